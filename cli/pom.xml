@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.epochsync</groupId>
+    <artifactId>epochsync-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>epochsync-cli</artifactId>
+  <description>The epochsync command.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.epochsync</groupId>
+      <artifactId>epochsync-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsync</groupId>
+      <artifactId>epochsync-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsync</groupId>
+      <artifactId>epochsync-bench</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

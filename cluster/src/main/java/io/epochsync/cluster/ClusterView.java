@@ -1,0 +1,40 @@
+package io.epochsync.cluster;
+
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.core.cursor.CursorKey;
+import io.epochsync.core.model.TeamRef;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's cached copy of the controller's state. It stays usable while the controller is down.
+ * All methods and futures run on the event loop; futures fail with {@link UnavailableException}.
+ */
+public interface ClusterView {
+  int getLocalNode();
+
+  /** Returns the random ID that the cluster received when it was created. */
+  long getClusterId();
+
+  int getPartitionCount();
+
+  /** Returns the keys that verify cursors. The first one signs new cursors. */
+  List<CursorKey> getCursorKeys();
+
+  /** Returns the nodes that hold {@code partition}, starting with its last known leader. */
+  List<Integer> getReplicaNodes(int partition);
+
+  /** Returns the base URL at which clients reach {@code node}. */
+  String getClientUrl(int node);
+
+  /** Returns the team from the cache, or null. */
+  @Nullable TeamRef findCachedTeam(String team);
+
+  /** Returns the team, asking the controller if it is not cached. Empty means that it is unknown. */
+  CompletableFuture<Optional<TeamRef>> resolveTeam(String team);
+
+  /** Returns the team, after placing it on the least loaded partition if it is new. */
+  CompletableFuture<TeamRef> createTeam(String team);
+}

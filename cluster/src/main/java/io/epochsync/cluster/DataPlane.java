@@ -1,0 +1,48 @@
+package io.epochsync.cluster;
+
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.ReplicatedStateMachine;
+import io.epochsync.core.store.Store;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Everything on a node that serves teams and patients. The node's control plane tells it which
+ * partitions the node holds. All methods run on the event loop unless they say otherwise.
+ */
+public interface DataPlane {
+  /** Peer request types from this value up to {@link #LAST_RPC_TYPE} belong to the data plane. */
+  int FIRST_RPC_TYPE = 32;
+
+  int LAST_RPC_TYPE = 63;
+
+  /** The replica of one partition on this node. */
+  interface Replica {
+    ReplicatedStateMachine getStateMachine();
+
+    /** Starts to serve, with the Raft group that drives {@link #getStateMachine}. */
+    void start(RaftGroup group);
+
+    /** Returns a count of served work that never decreases, for load balancing. */
+    long getLoadCounter();
+
+    /** Aborts the replica's pages. Completes when nothing uses its store any more. */
+    CompletableFuture<Void> close();
+  }
+
+  /**
+   * Loads a partition from {@code store} in the background. The future fails with {@link
+   * CorruptStoreException} if the store is damaged.
+   *
+   * @param corruptionHandler called at most once, if the replica later finds its store damaged
+   */
+  CompletableFuture<Replica> openReplica(int partition, Store store, Consumer<RuntimeException> corruptionHandler);
+
+  /** Any thread may call this method. */
+  SyncService getSyncService();
+
+  /** Any thread may call this method. */
+  AdminService getAdminService();
+}

@@ -1,0 +1,78 @@
+package io.epochsync.cluster.api;
+
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.Operations;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of administrators on teams and patients. Any thread may call them, with identifiers
+ * that are already validated. Futures complete on the event loop when the call is complete,
+ * including its fence, and fail only with {@link ApiException}.
+ */
+public interface AdminService {
+  /** Who makes a call, and its optional {@code sourceVersion}. */
+  record Origin(String actor, OptionalLong sourceVersion) {}
+
+  /**
+   * A patient to import.
+   *
+   * @param records one {@code CREATE} operation for each record
+   */
+  record ImportedPatient(String patient, List<String> teams, Operations records) {}
+
+  /** What an import did with one patient. */
+  enum ImportOutcome { CREATED, EXISTING, PURGED, UNKNOWN_TEAM, TOO_LARGE }
+
+  /**
+   * What to purge.
+   *
+   * @param records the records to purge, or an empty list for the whole patient
+   */
+  record PurgeRequest(String patient, List<String> records, @Nullable String reference) {}
+
+  /** A device that has not confirmed a removal. {@code lastSyncMillis} is 0 if it is unknown. */
+  record PendingDevice(String team, String user, String device, long lastSyncMillis) {}
+
+  /** The progress of a purge. {@code erasedAtMillis} is 0 until it is erased. */
+  record PurgeStatus(String purge, String actor, @Nullable String reference, long fencedAtMillis, long erasedAtMillis, List<Integer> pendingReplicas, List<PendingDevice> pendingDevices) {}
+
+  /** A held mutation without its operations. */
+  record HeldSummary(String patient, String key, String user, String device, MutationResult.Reason reason, long heldAtMillis) {}
+
+  /** Part of a list. {@code next} is the {@code after} of the next part, or null at the end. */
+  record Listing<T>(List<T> items, @Nullable String next) {}
+
+  CompletableFuture<Void> createTeam(String team);
+
+  CompletableFuture<Void> setMembership(Origin origin, String team, String user, boolean isMember);
+
+  CompletableFuture<Void> revokeDevice(String actor, String user, String device);
+
+  /** Returns the assignment epoch. */
+  CompletableFuture<Long> assignPatient(Origin origin, String patient, List<String> teams);
+
+  /** Returns one outcome for each patient, in order. */
+  CompletableFuture<List<ImportOutcome>> importPatients(String actor, List<ImportedPatient> patients);
+
+  /** Sends a {@link GatedResponse.Patient} to {@code channel}, or fails it. */
+  void readPatient(String patient, ResponseChannel channel);
+
+  /** Returns the purge's ID once it is fenced. */
+  CompletableFuture<String> purge(String actor, PurgeRequest request);
+
+  CompletableFuture<PurgeStatus> getPurge(String purge);
+
+  CompletableFuture<Listing<HeldSummary>> listHeldWrites(@Nullable String team, @Nullable String patient, @Nullable String after, int limit);
+
+  /** Sends a {@link GatedResponse.HeldWrite} to {@code channel}, or fails it. */
+  void readHeldWrite(String patient, String key, ResponseChannel channel);
+
+  /** Releases or discards a held mutation, and returns the mutation's new outcome. */
+  CompletableFuture<MutationResult> resolveHeldWrite(String actor, String patient, String key, boolean release);
+
+  CompletableFuture<Void> truncateFeeds(long beforeMillis);
+}

@@ -1,0 +1,25 @@
+package io.epochsync.cluster.api;
+
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.Operations;
+import java.util.List;
+
+/** Content that leaves a node only through the send gate. */
+public sealed interface GatedResponse {
+  /**
+   * One page of a pull.
+   *
+   * @param isLast whether the response ends after this page
+   */
+  record Frames(List<Frame> frames, boolean isLast) implements GatedResponse {}
+
+  /**
+   * A patient as an administrator reads it.
+   *
+   * @param records one {@code CREATE} operation for each record
+   */
+  record Patient(String patient, List<String> teams, long assignmentEpoch, long version, Operations records) implements GatedResponse {}
+
+  /** A held mutation as an administrator reads it. */
+  record HeldWrite(AdminService.HeldSummary summary, Operations operations) implements GatedResponse {}
+}

@@ -1,0 +1,25 @@
+package io.epochsync.cluster.api;
+
+import io.epochsync.protocol.ApiException;
+
+/**
+ * The client connection of one request that reads record data. The event loop calls these methods,
+ * which do not block and take effect in call order.
+ */
+public interface ResponseChannel {
+  /** Starts to send {@code transmission}. The next one follows only after its {@code onWritten}. */
+  void send(Transmission transmission);
+
+  /**
+   * Requires that {@code transmission} finishes promptly, even if its request has ended. If none of
+   * its bytes were written, it is dropped and finishes as {@code WITHDRAWN}. Otherwise the peer has
+   * {@code drainMillis} to acknowledge all of them, after which the connection is reset.
+   */
+  void abort(Transmission transmission, long drainMillis);
+
+  /** Sends a problem response or, if pages were sent already, ends the stream after the last one. */
+  void fail(ApiException error);
+
+  /** Returns false once the connection has closed. */
+  boolean isOpen();
+}

@@ -1,0 +1,31 @@
+package io.epochsync.cluster.api;
+
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.PullRequest;
+import io.epochsync.protocol.TeamRoute;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The calls of tablets. Any thread may call them, with identifiers that are already validated.
+ * Futures complete on the event loop and fail only with {@link ApiException}.
+ */
+public interface SyncService {
+  /** How the frames of a pull reach the client, which decides how page sizes are estimated. */
+  enum PageEncoding {
+    /** The response is one page. */
+    JSON,
+    /** The response is a stream of pages. */
+    BINARY
+  }
+
+  CompletableFuture<List<TeamRoute>> listTeams(Caller caller);
+
+  /** Returns one result for each mutation, in order. */
+  CompletableFuture<List<MutationResult>> push(Caller caller, List<Mutation> mutations);
+
+  /** Sends {@link GatedResponse.Frames} to {@code channel}, or fails it. */
+  void pull(Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel);
+}

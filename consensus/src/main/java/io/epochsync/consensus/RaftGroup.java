@@ -1,0 +1,43 @@
+package io.epochsync.consensus;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * This node's replica of one Raft group. All methods and futures run on the event loop. Every
+ * future completes within a bounded time, and fails only with {@link UnavailableException}.
+ */
+public interface RaftGroup {
+  /** The node ID that stands for an unknown leader. */
+  int NO_LEADER = -1;
+
+  /** The largest payload of one entry. */
+  int MAX_PAYLOAD_BYTES = 12 << 20;
+
+  /**
+   * Replicates {@code payload}. Completes with the state machine's result after a majority has
+   * synced the entry and this replica has applied it. After a failure the entry may still commit.
+   */
+  CompletableFuture<Object> propose(byte[] payload);
+
+  /**
+   * Completes if a majority confirms, after this call, that this replica leads. The state machine
+   * has then applied every entry that was committed before the call. Concurrent calls are batched.
+   */
+  CompletableFuture<Void> confirmLeadership();
+
+  /** Returns whether this replica believes that it leads, and has applied its first entry. */
+  boolean isLeader();
+
+  /** Returns the node that this replica believes to lead, or {@link #NO_LEADER}. */
+  int getLeaderNode();
+
+  /** Returns whether the restart guard has released this replica and it has not stopped. */
+  boolean isServing();
+
+  /** Returns the nodes of the voters and learners in the latest configuration in the log. */
+  List<Integer> getMemberNodes();
+
+  /** Returns the monotonic time at which this replica started or last saw its configuration change. */
+  long getConfigurationChangeMillis();
+}

@@ -1,0 +1,53 @@
+package io.epochsync.consensus.runtime;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * A node's state thread, clocks and randomness. Raft, the partition state machines and the send
+ * gate run on this one thread. A task that throws halts the node.
+ */
+public interface EventLoop {
+  /** The order in which background jobs get a thread. */
+  enum Priority {
+    /** Jobs that a write or a removal waits for. */
+    URGENT,
+    /** Jobs that a page of changes waits for. */
+    READ,
+    /** Jobs that a resync waits for. */
+    BULK_READ,
+    /** Checkpoints, snapshot transfers and erasure. They can block, and have their own threads. */
+    MAINTENANCE
+  }
+
+  /** A scheduled task. */
+  interface Timer {
+    /** Prevents the task from running. Call it on the loop. */
+    void cancel();
+  }
+
+  /** Queues {@code task}, and never runs it inline. Any thread may call this method. */
+  void execute(Runnable task);
+
+  /** Runs {@code task} after {@code delayMillis} on the monotonic clock. Call it on the loop. */
+  Timer schedule(long delayMillis, Runnable task);
+
+  /**
+   * Runs {@code job} on another thread, and then {@code continuation} with its result on the loop.
+   * A job that throws halts the node. Call it on the loop.
+   */
+  <T> void runInBackground(Priority priority, Supplier<T> job, Consumer<T> continuation);
+
+  /** Returns the monotonic clock. Any thread may call this method. */
+  long getMonotonicMillis();
+
+  /** Returns the wall clock, which can jump. Any thread may call this method. */
+  long getWallMillis();
+
+  /** Returns the node's source of randomness. Call it on the loop. */
+  RandomGenerator getRandom();
+
+  /** Stops the node at once because of {@code cause}. Any thread may call this method. */
+  void halt(Throwable cause);
+}

@@ -1,0 +1,10 @@
+package io.epochsync.core.store;
+
+import org.jspecify.annotations.Nullable;
+
+/** Stored data failed a checksum. The replica must be rebuilt from its peers. */
+public final class CorruptStoreException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  public CorruptStoreException(String message, @Nullable Throwable cause) { super(message, cause); }
+}

@@ -1,0 +1,50 @@
+package io.epochsync.core.store;
+
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ordered key-value store of one partition. Keys are compared as unsigned bytes. Every method
+ * is thread-safe and can block. Damaged data causes a {@link CorruptStoreException}.
+ */
+public interface Store {
+  /** A consistent copy of all rows. */
+  interface Export extends AutoCloseable {
+    /** Returns the next rows in about 1 MiB, or an empty array after the last row. */
+    byte[] readChunk();
+
+    @Override
+    void close();
+  }
+
+  /** Receives the chunks of an {@link Export}, which stay invisible until {@link #commit}. */
+  interface Import {
+    void writeChunk(byte[] chunk);
+
+    /** Replaces all rows atomically and durably. */
+    void commit();
+
+    void abort();
+  }
+
+  byte @Nullable [] get(byte[] key);
+
+  /** Visits, in key order, the rows whose keys start with {@code prefix}, as of one instant. */
+  void scanPrefix(byte[] prefix, BiConsumer<byte[], byte[]> visitor);
+
+  /**
+   * Applies {@code batch} atomically. A power loss before the next {@link #sync} drops a suffix of
+   * the sequence of batches.
+   */
+  void write(RowBatch batch);
+
+  /** Makes every earlier write durable. */
+  void sync();
+
+  /** Removes every deleted or overwritten value from the disk. */
+  void eraseDeletedRows();
+
+  Export openExport();
+
+  Import beginImport();
+}

@@ -1,0 +1,31 @@
+package io.epochsync.protocol;
+
+/** The {@code code} of every problem response, with its HTTP status. */
+public enum ErrorCode implements WireName {
+  /** The request is malformed. Correct it. */
+  INVALID_REQUEST(400),
+  /** The token is missing, invalid or expired. Get a new one. */
+  UNAUTHENTICATED(401),
+  /** The token lacks the scope, or its user is not a member of the team. */
+  FORBIDDEN(403),
+  /** The path, team, patient, purge or held write does not exist. */
+  NOT_FOUND(404),
+  /** The patient was purged and cannot be assigned again. */
+  PATIENT_PURGED(409),
+  /** The target's state does not permit the call. */
+  CONFLICT(409),
+  /** The request exceeds a limit. Split it. */
+  TOO_LARGE(413),
+  /** This node has no replica of the data. Use one of {@code replicas}. */
+  WRONG_NODE(421),
+  /** The outcome is unknown. Repeat the same request after {@code Retry-After}. */
+  UNAVAILABLE(503),
+  /** The node has no capacity for the request. Repeat it after {@code Retry-After}. */
+  OVERLOADED(503);
+
+  private final int httpStatus;
+
+  ErrorCode(int httpStatus) { this.httpStatus = httpStatus; }
+
+  public int getHttpStatus() { return httpStatus; }
+}

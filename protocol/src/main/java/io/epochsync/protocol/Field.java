@@ -1,0 +1,29 @@
+package io.epochsync.protocol;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field name and its value.
+ *
+ * @param json the value as UTF-8 JSON text without surrounding whitespace; never modified
+ */
+@SuppressWarnings("ArrayRecordComponent") // equals and hashCode compare the content.
+public record Field(String name, byte[] json) {
+  public static Field of(String name, String json) { return new Field(name, json.getBytes(StandardCharsets.UTF_8)); }
+
+  public String getJsonText() { return new String(json, StandardCharsets.UTF_8); }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Field field && name.equals(field.name) && Arrays.equals(json, field.json);
+  }
+
+  @Override
+  public int hashCode() { return 31 * name.hashCode() + Arrays.hashCode(json); }
+
+  /** Omits the name and the value, so that a log message cannot contain them. */
+  @Override
+  public String toString() { return "Field[" + json.length + " bytes]"; }
+}

@@ -1,0 +1,44 @@
+package io.epochsync.protocol;
+
+/**
+ * One frame of the binary stream. A page is any number of frames and then a {@code PAGE_END}.
+ *
+ * <p>The header is the type (1 byte), {@code fromOffset} (8 bytes) and the payload length (4
+ * bytes), in big-endian order. Payloads are immutable and shared between readers.
+ *
+ * @param fromOffset for {@code CHANGES}, the reader skips changes with a lower offset; otherwise 0
+ */
+@SuppressWarnings("ArrayRecordComponent") // Frames are not compared.
+public record Frame(Type type, long fromOffset, byte[] payload) {
+  public static final String MEDIA_TYPE = "application/vnd.epochsync.pages";
+  public static final int HEADER_BYTES = 13;
+
+  /** The order of the constants is part of the binary format. */
+  public enum Type {
+    /** Removals and resyncs. */
+    NOTICES,
+    /** One {@link Event.State}. */
+    STATE,
+    /** One {@link ChangeBlock}. */
+    CHANGES,
+    /** The page's cursor and {@code hasMore}. */
+    PAGE_END
+  }
+
+  /** The decoded header of a frame. */
+  public record Header(Type type, long fromOffset, int payloadLength) {
+    public static Header read(ByteReader reader) {
+      Header header = new Header(reader.readEnum(Type.values()), reader.readLong(), reader.readInt());
+      if (header.payloadLength < 0 || header.payloadLength > Limits.MAX_FRAME_BYTES) {
+        throw new MalformedDataException("frame payload length " + header.payloadLength + " exceeds " + Limits.MAX_FRAME_BYTES);
+      }
+      return header;
+    }
+  }
+
+  public byte[] encodeHeader() {
+    return new ByteWriter(HEADER_BYTES).writeEnum(type).writeLong(fromOffset).writeInt(payload.length).toByteArray();
+  }
+
+  public int getByteCount() { return HEADER_BYTES + payload.length; }
+}

@@ -1,0 +1,101 @@
+package io.epochsync.protocol;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between events and the frames of the binary stream. */
+public final class FrameCodec {
+  private static final int FORMAT_VERSION = 1;
+  private static final int REMOVE_TEAM = 0;
+  private static final int REMOVE_PATIENT = 1;
+  private static final int REMOVE_RECORD = 2;
+  private static final int RESYNC = 3;
+
+  private FrameCodec() {}
+
+  /** Encodes removals and resyncs. */
+  public static Frame encodeNotices(List<Event> notices) {
+    return new Frame(Frame.Type.NOTICES, 0, createWriter().writeList(notices, FrameCodec::writeNotice).toByteArray());
+  }
+
+  public static Frame encodeState(Event.State state) {
+    ByteWriter writer = createWriter().writeString(state.patient()).writeVarint(state.version())
+        .writeBoolean(state.first()).writeBoolean(state.last()).writeVarint(state.throughVersion());
+    ByteWriter raw = new ByteWriter(state.records().getByteCount() + 20);
+    state.records().write(raw);
+    Compression.writeSection(raw, writer);
+    return new Frame(Frame.Type.STATE, 0, writer.toByteArray());
+  }
+
+  public static Frame encodePageEnd(@Nullable String cursor, boolean hasMore) {
+    return new Frame(Frame.Type.PAGE_END, 0, createWriter().writeOptionalString(cursor).writeBoolean(hasMore).toByteArray());
+  }
+
+  /** Decodes the frames of one page, the last of which must be its only {@code PAGE_END}. */
+  public static Page decodePage(List<Frame> frames) {
+    List<Event> events = new ArrayList<>();
+    for (Frame frame : frames.subList(0, frames.size() - 1)) {
+      events.addAll(decodeEvents(frame));
+    }
+    return decodePageEnd(frames.get(frames.size() - 1), events);
+  }
+
+  /** Returns the page that has {@code events} and is ended by {@code frame}. */
+  public static Page decodePageEnd(Frame frame, List<Event> events) {
+    if (frame.type() != Frame.Type.PAGE_END) {
+      throw new MalformedDataException("page ends with a frame of type " + frame.type());
+    }
+    ByteReader reader = createReader(frame);
+    return new Page(events, reader.readOptionalString(), reader.readBoolean());
+  }
+
+  /** Returns the events of a frame other than {@code PAGE_END}, in order. */
+  public static List<? extends Event> decodeEvents(Frame frame) {
+    return switch (frame.type()) {
+      case NOTICES -> createReader(frame).readList(FrameCodec::readNotice);
+      case STATE -> Collections.singletonList(readState(createReader(frame)));
+      case CHANGES -> ChangeBlock.decode(frame.payload(), frame.fromOffset());
+      case PAGE_END -> throw new MalformedDataException("PAGE_END frame inside a page");
+    };
+  }
+
+  private static ByteWriter createWriter() { return new ByteWriter().writeByte(FORMAT_VERSION); }
+
+  private static ByteReader createReader(Frame frame) {
+    ByteReader reader = new ByteReader(frame.payload());
+    reader.readFormatVersion("frame", FORMAT_VERSION);
+    return reader;
+  }
+
+  private static Event.State readState(ByteReader reader) {
+    return new Event.State(reader.readString(), reader.readVarint(), reader.readBoolean(), reader.readBoolean(), reader.readVarint(),
+        Operations.read(new ByteReader(Compression.readSection(reader, Limits.MAX_FRAME_BYTES))));
+  }
+
+  private static void writeNotice(Event event, ByteWriter writer) {
+    if (event instanceof Event.RemoveTeam removal) {
+      writer.writeByte(REMOVE_TEAM).writeEnum(removal.reason());
+    } else if (event instanceof Event.RemovePatient removal) {
+      writer.writeByte(REMOVE_PATIENT).writeString(removal.patient()).writeEnum(removal.reason());
+    } else if (event instanceof Event.RemoveRecord removal) {
+      writer.writeByte(REMOVE_RECORD).writeString(removal.patient()).writeString(removal.record());
+    } else if (event instanceof Event.Resync resync) {
+      writer.writeByte(RESYNC).writeEnum(resync.reason()).writeOptionalString(resync.patient()).writeString(resync.detail());
+    } else {
+      throw new IllegalArgumentException("event of " + event.getClass() + " is not a notice");
+    }
+  }
+
+  private static Event readNotice(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case REMOVE_TEAM -> new Event.RemoveTeam(reader.readEnum(Event.RemoveReason.values()));
+      case REMOVE_PATIENT -> new Event.RemovePatient(reader.readString(), reader.readEnum(Event.RemoveReason.values()));
+      case REMOVE_RECORD -> new Event.RemoveRecord(reader.readString(), reader.readString());
+      case RESYNC -> new Event.Resync(reader.readEnum(Event.ResyncReason.values()), reader.readOptionalString(), reader.readString());
+      default -> throw new MalformedDataException("unknown notice tag " + tag);
+    };
+  }
+}

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.epochsync</groupId>
+    <artifactId>epochsync-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>epochsync-storage</artifactId>
+  <description>The RocksDB store.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.epochsync</groupId>
+      <artifactId>epochsync-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+      <version>11.8.1</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>
