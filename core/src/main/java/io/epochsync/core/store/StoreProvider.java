@@ -1,0 +1,24 @@
+package io.epochsync.core.store;
+
+/**
+ * The stores of one node, one per Raft group. Every method is thread-safe and can block.
+ *
+ * <p>A group ID is any {@code int}: a partition's index (0 to 4095) or the controller's ID.
+ */
+public interface StoreProvider extends AutoCloseable {
+  /**
+   * Returns the store of {@code groupId}, which is empty if it was never written or was destroyed.
+   * Repeated calls return the same store until {@link #destroyStore}.
+   */
+  Store openStore(int groupId);
+
+  /**
+   * Deletes all rows of {@code groupId} atomically and durably, and erases them from the disk.
+   * Later calls on a store that was opened before throw {@link IllegalStateException}.
+   */
+  void destroyStore(int groupId);
+
+  /** Releases the files. Batches written after the last {@link Store#sync} can be lost. */
+  @Override
+  void close();
+}
