@@ -1,0 +1,62 @@
+package io.epochsync.client.replica;
+
+import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.OperationScanner;
+import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The records of one patient, and the effect of each operation on them. Not thread-safe. */
+public final class RecordSet {
+  private final Map<String, Map<String, Field>> fieldsByRecord = new LinkedHashMap<>();
+
+  /** Applies {@code operations}: a create merges fields, and an update needs an existing record. */
+  public void apply(Operations operations) {
+    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
+      String record = scanner.getRecord();
+      if (scanner.getKind() == Operation.Kind.DELETE) {
+        fieldsByRecord.remove(record);
+        continue;
+      }
+      Map<String, Field> fields = scanner.getKind() == Operation.Kind.CREATE
+          ? fieldsByRecord.computeIfAbsent(record, unused -> new LinkedHashMap<>())
+          : fieldsByRecord.get(record);
+      while (fields != null && scanner.nextField()) {
+        String name = scanner.getFieldName();
+        if (scanner.isUnset()) {
+          fields.remove(name);
+        } else {
+          fields.put(name, new Field(name, scanner.getJson()));
+        }
+      }
+    }
+  }
+
+  public void removeRecord(String record) {
+    fieldsByRecord.remove(record);
+  }
+
+  /** Returns one {@code CREATE} operation for each record. */
+  public Operations toOperations() {
+    List<Operation> operations = new ArrayList<>(fieldsByRecord.size());
+    fieldsByRecord.forEach((record, fields) ->
+        operations.add(new Operation(Operation.Kind.CREATE, record, new ArrayList<>(fields.values()), Collections.emptyList())));
+    return Operations.encode(operations);
+  }
+
+  /** Returns a snapshot of the JSON text of each value, sorted by record ID and field name. */
+  public Map<String, Map<String, String>> toJsonValues() {
+    Map<String, Map<String, String>> records = new TreeMap<>();
+    fieldsByRecord.forEach((record, fields) -> {
+      Map<String, String> values = new TreeMap<>();
+      fields.forEach((name, field) -> values.put(name, field.getJsonText()));
+      records.put(record, Collections.unmodifiableMap(values));
+    });
+    return Collections.unmodifiableMap(records);
+  }
+}

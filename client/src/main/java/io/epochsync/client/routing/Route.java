@@ -1,0 +1,59 @@
+package io.epochsync.client.routing;
+
+import io.epochsync.client.wire.Problem;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Chooses the node and the delay for one sequence of requests, such as the pulls of one team.
+ *
+ * <p>Requests go to the first replica, which is the leader, and to the next one after a transient
+ * failure. A 421 replaces the replicas. Only the first 421 after a success is followed without a
+ * delay, so nodes that name each other cannot cause a busy loop. Not thread-safe.
+ */
+public final class Route {
+  private final Backoff backoff;
+  private List<String> replicas;
+  private int replicaIndex;
+  private boolean wasRedirected;
+
+  /** Creates a route to {@code replicas}, a non-empty list of base URLs with the leader first. */
+  public Route(List<String> replicas, Backoff backoff) {
+    if (replicas.isEmpty()) {
+      throw new IllegalArgumentException("replicas must contain at least one base URL");
+    }
+    this.replicas = new ArrayList<>(replicas);
+    this.backoff = backoff;
+  }
+
+  /** Returns the base URL for the next request. */
+  public String getBaseUrl() {
+    return replicas.get(replicaIndex);
+  }
+
+  /** Returns to the leader if {@code newReplicas} is not empty and differs from the known list. */
+  public void updateReplicas(List<String> newReplicas) {
+    if (!newReplicas.isEmpty() && !newReplicas.equals(replicas)) {
+      replicas = new ArrayList<>(newReplicas);
+      replicaIndex = 0;
+    }
+  }
+
+  public void recordSuccess() {
+    backoff.reset();
+    wasRedirected = false;
+  }
+
+  /** Records that the request to {@code baseUrl} failed, and returns the delay in milliseconds. */
+  public long recordFailure(String baseUrl, Problem problem) {
+    updateReplicas(problem.replicas());
+    if (problem.isTransient() && baseUrl.equals(getBaseUrl())) {
+      replicaIndex = (replicaIndex + 1) % replicas.size();
+    }
+    if (!problem.replicas().isEmpty() && !wasRedirected) {
+      wasRedirected = true;
+      return 0;
+    }
+    return backoff.nextDelayMillis(problem.retryAfterMillis());
+  }
+}

@@ -1,0 +1,188 @@
+package io.epochsync.client.wire;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.epochsync.protocol.MalformedDataException;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.TeamRoute;
+import io.epochsync.protocol.WireName;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes the JSON responses that a tablet receives. Unknown members are skipped, so that a server
+ * can add some. A body of another shape causes {@link MalformedDataException}. Stateless.
+ */
+public final class ResponseDecoder {
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final Map<String, MutationResult.Status> STATUSES = indexByWireName(MutationResult.Status.values());
+  private static final Map<String, MutationResult.Reason> REASONS = indexByWireName(MutationResult.Reason.values());
+
+  private interface ElementReader<T> {
+    T read(JsonParser parser) throws IOException;
+  }
+
+  private ResponseDecoder() {}
+
+  /** Returns the results of a push of {@code mutationCount} mutations, in order. */
+  public static List<MutationResult> decodePushResults(byte[] body, int mutationCount) {
+    List<MutationResult> results = readArrayMember(body, "results", ResponseDecoder::readResult);
+    if (results.size() != mutationCount) {
+      throw new MalformedDataException("response has " + results.size() + " results, expected " + mutationCount);
+    }
+    return results;
+  }
+
+  public static List<TeamRoute> decodeTeams(byte[] body) {
+    return readArrayMember(body, "teams", ResponseDecoder::readTeam);
+  }
+
+  /**
+   * Decodes a response whose status is not 200. A body that is not a problem, such as a load
+   * balancer's, gives an empty code.
+   *
+   * @param retryAfter the {@code Retry-After} header in seconds
+   */
+  public static Problem decodeProblem(int status, @Nullable String retryAfter, byte[] body) {
+    long retryAfterMillis = retryAfter != null && retryAfter.matches("[0-9]{1,6}") ? Long.parseLong(retryAfter) * 1000 : 0;
+    String code = "";
+    String detail = "the response has no detail";
+    List<String> replicas = Collections.emptyList();
+    try (JsonParser parser = JSON.createParser(body)) {
+      parser.nextToken();
+      requireToken(parser, JsonToken.START_OBJECT);
+      for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
+        switch (name) {
+          case "code" -> code = readString(parser);
+          case "detail" -> detail = readString(parser);
+          case "replicas" -> replicas = readArray(parser, ResponseDecoder::readString);
+          default -> parser.skipChildren();
+        }
+      }
+    } catch (IOException | MalformedDataException e) {
+      detail = "the response body of " + body.length + " bytes is not a problem document";
+    }
+    return new Problem(status, code, detail, replicas, retryAfterMillis);
+  }
+
+  private static <T> List<T> readArrayMember(byte[] body, String memberName, ElementReader<T> elementReader) {
+    List<T> elements = null;
+    try (JsonParser parser = JSON.createParser(body)) {
+      parser.nextToken();
+      requireToken(parser, JsonToken.START_OBJECT);
+      for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
+        if (name.equals(memberName)) {
+          elements = readArray(parser, elementReader);
+        } else {
+          parser.skipChildren();
+        }
+      }
+    } catch (IOException e) {
+      throw new MalformedDataException("response of " + body.length + " bytes is not valid JSON", e);
+    }
+    return requireMember(elements, memberName);
+  }
+
+  private static MutationResult readResult(JsonParser parser) throws IOException {
+    requireToken(parser, JsonToken.START_OBJECT);
+    MutationResult.Status status = null;
+    MutationResult.Reason reason = null;
+    long version = 0;
+    boolean duplicate = false;
+    List<MutationResult.Conflict> conflicts = Collections.emptyList();
+    String detail = null;
+    for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
+      switch (name) {
+        case "status" -> status = STATUSES.get(readString(parser));
+        case "reason" -> reason = REASONS.get(readString(parser));
+        case "version" -> version = parser.getLongValue();
+        case "duplicate" -> duplicate = parser.getBooleanValue();
+        case "conflicts" -> conflicts = readArray(parser, ResponseDecoder::readConflict);
+        case "detail" -> detail = readString(parser);
+        default -> parser.skipChildren();
+      }
+    }
+    if (status != MutationResult.Status.APPLIED) {
+      requireMember(reason, "reason");
+    }
+    return new MutationResult(requireMember(status, "status"), reason, version, duplicate, conflicts, detail);
+  }
+
+  private static MutationResult.Conflict readConflict(JsonParser parser) throws IOException {
+    requireToken(parser, JsonToken.START_OBJECT);
+    String record = null;
+    String field = null;
+    for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
+      switch (name) {
+        case "record" -> record = readString(parser);
+        case "field" -> field = readString(parser);
+        default -> parser.skipChildren();
+      }
+    }
+    return new MutationResult.Conflict(requireMember(record, "record"), requireMember(field, "field"));
+  }
+
+  private static TeamRoute readTeam(JsonParser parser) throws IOException {
+    requireToken(parser, JsonToken.START_OBJECT);
+    String team = null;
+    List<String> replicas = Collections.emptyList();
+    for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
+      switch (name) {
+        case "team" -> team = readString(parser);
+        case "replicas" -> replicas = readArray(parser, ResponseDecoder::readString);
+        default -> parser.skipChildren();
+      }
+    }
+    return new TeamRoute(requireMember(team, "team"), replicas);
+  }
+
+  /** Advances to the next value other than JSON null and returns its name, or null at the end. */
+  private static @Nullable String nextMember(JsonParser parser) throws IOException {
+    String name = parser.nextFieldName();
+    while (name != null && parser.nextToken() == JsonToken.VALUE_NULL) {
+      name = parser.nextFieldName();
+    }
+    return name;
+  }
+
+  private static <T> List<T> readArray(JsonParser parser, ElementReader<T> elementReader) throws IOException {
+    requireToken(parser, JsonToken.START_ARRAY);
+    List<T> elements = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      elements.add(elementReader.read(parser));
+    }
+    return elements;
+  }
+
+  private static String readString(JsonParser parser) throws IOException {
+    requireToken(parser, JsonToken.VALUE_STRING);
+    return parser.getText();
+  }
+
+  private static void requireToken(JsonParser parser, JsonToken expected) {
+    if (parser.currentToken() != expected) {
+      throw new MalformedDataException("response has token " + parser.currentToken() + ", expected " + expected);
+    }
+  }
+
+  private static <T> T requireMember(@Nullable T value, String name) {
+    if (value == null) {
+      throw new MalformedDataException("response member \"" + name + "\" is missing or has an unknown value");
+    }
+    return value;
+  }
+
+  private static <T extends WireName> Map<String, T> indexByWireName(T[] values) {
+    Map<String, T> index = new HashMap<>();
+    for (T value : values) {
+      index.put(value.getWireName(), value);
+    }
+    return index;
+  }
+}
