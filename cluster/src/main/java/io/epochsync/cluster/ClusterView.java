@@ -32,7 +32,9 @@ public interface ClusterView {
   /** Returns the team from the cache, or null. */
   @Nullable TeamRef findCachedTeam(String team);
 
-  /** Returns the team, asking the controller if it is not cached. Empty means that it is unknown. */
+  /**
+   * Returns the team, asking the controller if it is not cached. Empty means that it is unknown.
+   */
   CompletableFuture<Optional<TeamRef>> resolveTeam(String team);
 
   /** Returns the team, after placing it on the least loaded partition if it is new. */

@@ -38,7 +38,8 @@ public interface DataPlane {
    *
    * @param corruptionHandler called at most once, if the replica later finds its store damaged
    */
-  CompletableFuture<Replica> openReplica(int partition, Store store, Consumer<RuntimeException> corruptionHandler);
+  CompletableFuture<Replica> openReplica(
+      int partition, Store store, Consumer<RuntimeException> corruptionHandler);
 
   /** Any thread may call this method. */
   SyncService getSyncService();

@@ -38,6 +38,8 @@ public interface RaftGroup {
   /** Returns the nodes of the voters and learners in the latest configuration in the log. */
   List<Integer> getMemberNodes();
 
-  /** Returns the monotonic time at which this replica started or last saw its configuration change. */
+  /**
+   * Returns the monotonic time at which this replica started or last saw its configuration change.
+   */
   long getConfigurationChangeMillis();
 }

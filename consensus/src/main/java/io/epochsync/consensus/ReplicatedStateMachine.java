@@ -50,7 +50,9 @@ public interface ReplicatedStateMachine {
   /** Called when this replica has applied the first entry of its term, and when that term ends. */
   void onLeadershipChanged(boolean isLeader);
 
-  /** Completes when {@link #getDurableIndex} has reached the applied index at the time of the call. */
+  /**
+   * Completes when {@link #getDurableIndex} has reached the applied index at the time of the call.
+   */
   CompletableFuture<Void> makeDurable();
 
   /** Opens a copy whose index is at least the applied index at the time of the call. */

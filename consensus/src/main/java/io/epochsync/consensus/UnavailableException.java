@@ -4,5 +4,7 @@ package io.epochsync.consensus;
 public final class UnavailableException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  public UnavailableException(String message) { super(message, null, false, false); }
+  public UnavailableException(String message) {
+    super(message, null, false, false);
+  }
 }

@@ -10,7 +10,9 @@ public final class ApiException extends RuntimeException {
   private final ErrorCode code;
   private final transient List<String> replicas;
 
-  public ApiException(ErrorCode code, String detail) { this(code, detail, Collections.emptyList()); }
+  public ApiException(ErrorCode code, String detail) {
+    this(code, detail, Collections.emptyList());
+  }
 
   public ApiException(ErrorCode code, String detail, List<String> replicas) {
     super(detail, null, false, false);
@@ -18,8 +20,12 @@ public final class ApiException extends RuntimeException {
     this.replicas = replicas;
   }
 
-  public ErrorCode getCode() { return code; }
+  public ErrorCode getCode() {
+    return code;
+  }
 
   /** Returns the base URLs to use after {@link ErrorCode#WRONG_NODE}. */
-  public List<String> getReplicas() { return replicas; }
+  public List<String> getReplicas() {
+    return replicas;
+  }
 }

@@ -16,7 +16,9 @@ public final class ByteReader {
   private final int limit;
   private int position;
 
-  public ByteReader(byte[] buffer) { this(buffer, 0, buffer.length); }
+  public ByteReader(byte[] buffer) {
+    this(buffer, 0, buffer.length);
+  }
 
   public ByteReader(byte[] buffer, int offset, int length) {
     this.buffer = buffer;
@@ -24,19 +26,34 @@ public final class ByteReader {
     this.limit = offset + length;
   }
 
-  public byte[] getArray() { return buffer; }
+  public byte[] getArray() {
+    return buffer;
+  }
 
   /** Returns the index in {@link #getArray} of the next byte. */
-  public int getPosition() { return position; }
+  public int getPosition() {
+    return position;
+  }
 
-  public int getRemaining() { return limit - position; }
+  public int getRemaining() {
+    return limit - position;
+  }
 
-  public boolean hasRemaining() { return position < limit; }
+  public boolean hasRemaining() {
+    return position < limit;
+  }
 
   /** Advances by {@code length} bytes and returns the position before them. */
   public int skip(int length) {
     if (length < 0 || length > limit - position) {
-      throw new MalformedDataException("expected " + length + " bytes at position " + position + ", but " + getRemaining() + " remain");
+      throw new MalformedDataException(
+          "expected "
+              + length
+              + " bytes at position "
+              + position
+              + ", but "
+              + getRemaining()
+              + " remain");
     }
     int start = position;
     position += length;
@@ -44,9 +61,13 @@ public final class ByteReader {
   }
 
   /** Returns the next byte as a value from 0 to 255. */
-  public int readByte() { return buffer[skip(1)] & 0xFF; }
+  public int readByte() {
+    return buffer[skip(1)] & 0xFF;
+  }
 
-  public boolean readBoolean() { return readByte() != 0; }
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
 
   public long readVarint() {
     long value = 0;
@@ -69,27 +90,38 @@ public final class ByteReader {
   public int readBoundedInt(int maximum) {
     long value = readVarint();
     if (value < 0 || value > maximum) {
-      throw new MalformedDataException("value " + value + " before position " + position + " exceeds the maximum " + maximum);
+      throw new MalformedDataException(
+          "value " + value + " before position " + position + " exceeds the maximum " + maximum);
     }
     return (int) value;
   }
 
   /** Reads a varint that must be a non-negative {@code int}. */
-  public int readVarintAsInt() { return readBoundedInt(Integer.MAX_VALUE); }
+  public int readVarintAsInt() {
+    return readBoundedInt(Integer.MAX_VALUE);
+  }
 
   /** Reads a length, or a count of elements that take at least one byte each. */
-  public int readCount() { return readBoundedInt(getRemaining()); }
+  public int readCount() {
+    return readBoundedInt(getRemaining());
+  }
 
-  public int readInt() { return readByte() << 24 | readByte() << 16 | readByte() << 8 | readByte(); }
+  public int readInt() {
+    return readByte() << 24 | readByte() << 16 | readByte() << 8 | readByte();
+  }
 
-  public long readLong() { return (long) readInt() << 32 | (readInt() & 0xFFFFFFFFL); }
+  public long readLong() {
+    return (long) readInt() << 32 | (readInt() & 0xFFFFFFFFL);
+  }
 
   public byte[] readRaw(int length) {
     int start = skip(length);
     return Arrays.copyOfRange(buffer, start, start + length);
   }
 
-  public byte[] readBytes() { return readRaw(readCount()); }
+  public byte[] readBytes() {
+    return readRaw(readCount());
+  }
 
   public String readString() {
     int length = readCount();
@@ -101,7 +133,9 @@ public final class ByteReader {
     return value.isEmpty() ? null : value;
   }
 
-  public <T extends Enum<T>> T readEnum(T[] values) { return values[readBoundedInt(values.length - 1)]; }
+  public <T extends Enum<T>> T readEnum(T[] values) {
+    return values[readBoundedInt(values.length - 1)];
+  }
 
   public <T> List<T> readList(Function<ByteReader, T> elementReader) {
     int count = readCount();
@@ -112,13 +146,16 @@ public final class ByteReader {
     return elements;
   }
 
-  public List<String> readStrings() { return readList(ByteReader::readString); }
+  public List<String> readStrings() {
+    return readList(ByteReader::readString);
+  }
 
   /** Reads a format version and requires that it is {@code expected}. */
   public void readFormatVersion(String formatName, int expected) {
     int actual = readByte();
     if (actual != expected) {
-      throw new MalformedDataException(formatName + " has format version " + actual + ", expected " + expected);
+      throw new MalformedDataException(
+          formatName + " has format version " + actual + ", expected " + expected);
     }
   }
 }

@@ -11,18 +11,30 @@ public final class ByteWriter {
   private byte[] buffer;
   private int size;
 
-  public ByteWriter() { this(64); }
+  public ByteWriter() {
+    this(64);
+  }
 
-  public ByteWriter(int initialCapacity) { buffer = new byte[initialCapacity]; }
+  public ByteWriter(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
 
-  public int size() { return size; }
+  public int size() {
+    return size;
+  }
 
   /** Returns the backing array, whose first {@link #size} bytes are valid until the next write. */
-  public byte[] getArray() { return buffer; }
+  public byte[] getArray() {
+    return buffer;
+  }
 
-  public byte[] toByteArray() { return Arrays.copyOf(buffer, size); }
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
 
-  public void clear() { size = 0; }
+  public void clear() {
+    size = 0;
+  }
 
   public ByteWriter writeByte(int value) {
     reserve(1);
@@ -30,7 +42,9 @@ public final class ByteWriter {
     return this;
   }
 
-  public ByteWriter writeBoolean(boolean value) { return writeByte(value ? 1 : 0); }
+  public ByteWriter writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
 
   /** Writes {@code value} as unsigned LEB128. */
   public ByteWriter writeVarint(long value) {
@@ -45,7 +59,9 @@ public final class ByteWriter {
   }
 
   /** Writes {@code value} as zigzag LEB128. */
-  public ByteWriter writeSignedVarint(long value) { return writeVarint((value << 1) ^ (value >> 63)); }
+  public ByteWriter writeSignedVarint(long value) {
+    return writeVarint((value << 1) ^ (value >> 63));
+  }
 
   /** Writes four bytes in big-endian order. */
   public ByteWriter writeInt(int value) {
@@ -53,9 +69,13 @@ public final class ByteWriter {
   }
 
   /** Writes eight bytes in big-endian order. */
-  public ByteWriter writeLong(long value) { return writeInt((int) (value >>> 32)).writeInt((int) value); }
+  public ByteWriter writeLong(long value) {
+    return writeInt((int) (value >>> 32)).writeInt((int) value);
+  }
 
-  public ByteWriter writeRaw(byte[] bytes) { return writeRaw(bytes, 0, bytes.length); }
+  public ByteWriter writeRaw(byte[] bytes) {
+    return writeRaw(bytes, 0, bytes.length);
+  }
 
   public ByteWriter writeRaw(byte[] bytes, int offset, int length) {
     reserve(length);
@@ -64,18 +84,28 @@ public final class ByteWriter {
     return this;
   }
 
-  public ByteWriter writeRaw(ByteWriter other) { return writeRaw(other.buffer, 0, other.size); }
+  public ByteWriter writeRaw(ByteWriter other) {
+    return writeRaw(other.buffer, 0, other.size);
+  }
 
   /** Writes a varint length and then {@code bytes}. */
-  public ByteWriter writeBytes(byte[] bytes) { return writeVarint(bytes.length).writeRaw(bytes); }
+  public ByteWriter writeBytes(byte[] bytes) {
+    return writeVarint(bytes.length).writeRaw(bytes);
+  }
 
   /** Writes a varint length and then the UTF-8 bytes of {@code value}. */
-  public ByteWriter writeString(String value) { return writeBytes(value.getBytes(StandardCharsets.UTF_8)); }
+  public ByteWriter writeString(String value) {
+    return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
 
   /** Writes a string that is never empty, with the empty string standing for null. */
-  public ByteWriter writeOptionalString(@Nullable String value) { return writeString(value == null ? "" : value); }
+  public ByteWriter writeOptionalString(@Nullable String value) {
+    return writeString(value == null ? "" : value);
+  }
 
-  public ByteWriter writeEnum(Enum<?> value) { return writeVarint(value.ordinal()); }
+  public ByteWriter writeEnum(Enum<?> value) {
+    return writeVarint(value.ordinal());
+  }
 
   /** Writes a varint count and then each element. */
   public <T> ByteWriter writeList(Collection<T> elements, BiConsumer<T, ByteWriter> elementWriter) {

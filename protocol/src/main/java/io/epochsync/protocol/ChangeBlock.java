@@ -87,13 +87,16 @@ public final class ChangeBlock {
     ChangeBlock block = new ChangeBlock(payload);
     Event.Change[] slots = new Event.Change[block.commitTimes.length];
     while (block.structure.hasRemaining()) {
-      block.readRun(block.structure.readString(), change -> {
-        int index = (int) (change.offset() - block.firstOffset);
-        if (slots[index] != null) {
-          throw new MalformedDataException("block has two changes at offset " + change.offset());
-        }
-        slots[index] = change;
-      });
+      block.readRun(
+          block.structure.readString(),
+          change -> {
+            int index = (int) (change.offset() - block.firstOffset);
+            if (slots[index] != null) {
+              throw new MalformedDataException(
+                  "block has two changes at offset " + change.offset());
+            }
+            slots[index] = change;
+          });
     }
     List<Event.Change> changes = new ArrayList<>(slots.length);
     for (Event.Change change : slots) {
@@ -104,7 +107,9 @@ public final class ChangeBlock {
     return changes;
   }
 
-  /** Returns {@code payload} without what {@code filter} drops: the same array if that is nothing. */
+  /**
+   * Returns {@code payload} without what {@code filter} drops: the same array if that is nothing.
+   */
   public static byte[] filter(byte[] payload, Filter filter) {
     ChangeBlock block = new ChangeBlock(payload);
     byte[] oldStructure = block.structure.getArray();
@@ -148,7 +153,8 @@ public final class ChangeBlock {
   public static List<Event.Change> filterChanges(List<Event.Change> changes, Filter filter) {
     List<Event.Change> kept = new ArrayList<>(changes.size());
     for (Event.Change change : changes) {
-      Event.Change filtered = filter.affectsPatient(change.patient()) ? filter.filterChange(change) : change;
+      Event.Change filtered =
+          filter.affectsPatient(change.patient()) ? filter.filterChange(change) : change;
       if (filtered != null) {
         kept.add(filtered);
       }
@@ -156,7 +162,8 @@ public final class ChangeBlock {
     return kept;
   }
 
-  private static byte[] compress(long firstOffset, int span, ByteWriter structure, ByteWriter values) {
+  private static byte[] compress(
+      long firstOffset, int span, ByteWriter structure, ByteWriter values) {
     ByteWriter output = new ByteWriter((structure.size() + values.size()) / 2 + 64);
     output.writeByte(FORMAT_VERSION).writeVarint(firstOffset).writeVarint(span);
     Compression.writeSection(structure, output);
@@ -164,8 +171,15 @@ public final class ChangeBlock {
     return output.toByteArray();
   }
 
-  /** Writes one patient's {@code changes}, starting a new run wherever versions are not adjacent. */
-  private static void writeRuns(List<Event.Change> changes, long firstOffset, Map<String, Integer> userIndexes, ByteWriter structure, ByteWriter values) {
+  /**
+   * Writes one patient's {@code changes}, starting a new run wherever versions are not adjacent.
+   */
+  private static void writeRuns(
+      List<Event.Change> changes,
+      long firstOffset,
+      Map<String, Integer> userIndexes,
+      ByteWriter structure,
+      ByteWriter values) {
     int start = 0;
     while (start < changes.size()) {
       Event.Change first = changes.get(start);
@@ -177,7 +191,9 @@ public final class ChangeBlock {
       long nextOffset = firstOffset;
       for (; start < end; start++) {
         Event.Change change = changes.get(start);
-        structure.writeVarint(change.offset() - nextOffset).writeVarint(Objects.requireNonNull(userIndexes.get(change.user())));
+        structure
+            .writeVarint(change.offset() - nextOffset)
+            .writeVarint(Objects.requireNonNull(userIndexes.get(change.user())));
         change.operations().write(structure, values);
         nextOffset = change.offset() + 1;
       }
@@ -190,7 +206,14 @@ public final class ChangeBlock {
     for (int remaining = structure.readCount(); remaining > 0; remaining--) {
       index += structure.readBoundedInt(commitTimes.length - 1 - index);
       String user = users.get(structure.readBoundedInt(users.size() - 1));
-      consumer.accept(new Event.Change(patient, version++, user, commitTimes[index], Operations.read(structure, values), firstOffset + index));
+      consumer.accept(
+          new Event.Change(
+              patient,
+              version++,
+              user,
+              commitTimes[index],
+              Operations.read(structure, values),
+              firstOffset + index));
       index++;
     }
   }

@@ -10,13 +10,17 @@ public final class Compression {
   private static final int LEVEL = 3;
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true));
-  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR = ThreadLocal.withInitial(ZstdDecompressCtx::new);
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   private Compression() {}
 
   public static void writeSection(ByteWriter raw, ByteWriter output) {
     byte[] compressed = new byte[(int) Zstd.compressBound(raw.size())];
-    int length = COMPRESSOR.get().compressByteArray(compressed, 0, compressed.length, raw.getArray(), 0, raw.size());
+    int length =
+        COMPRESSOR
+            .get()
+            .compressByteArray(compressed, 0, compressed.length, raw.getArray(), 0, raw.size());
     output.writeVarint(raw.size()).writeVarint(length).writeRaw(compressed, 0, length);
   }
 
@@ -26,12 +30,17 @@ public final class Compression {
     int length = input.readCount();
     int actualLength;
     try {
-      actualLength = DECOMPRESSOR.get().decompressByteArray(raw, 0, raw.length, input.getArray(), input.skip(length), length);
+      actualLength =
+          DECOMPRESSOR
+              .get()
+              .decompressByteArray(
+                  raw, 0, raw.length, input.getArray(), input.skip(length), length);
     } catch (ZstdException e) {
       throw new MalformedDataException("invalid zstd frame of " + length + " bytes", e);
     }
     if (actualLength != raw.length) {
-      throw new MalformedDataException("section has " + actualLength + " bytes, expected " + raw.length);
+      throw new MalformedDataException(
+          "section has " + actualLength + " bytes, expected " + raw.length);
     }
     return raw;
   }

@@ -25,7 +25,11 @@ public enum ErrorCode implements WireName {
 
   private final int httpStatus;
 
-  ErrorCode(int httpStatus) { this.httpStatus = httpStatus; }
+  ErrorCode(int httpStatus) {
+    this.httpStatus = httpStatus;
+  }
 
-  public int getHttpStatus() { return httpStatus; }
+  public int getHttpStatus() {
+    return httpStatus;
+  }
 }

@@ -5,21 +5,38 @@ import org.jspecify.annotations.Nullable;
 /** One event of a page. The order of the enums' constants is part of the binary format. */
 public sealed interface Event {
   /** Why a team, a patient or a record is removed. */
-  enum RemoveReason implements WireName { MEMBERSHIP_REVOKED, DEVICE_REVOKED, ACCESS_REVOKED, PURGED }
+  enum RemoveReason implements WireName {
+    MEMBERSHIP_REVOKED,
+    DEVICE_REVOKED,
+    ACCESS_REVOKED,
+    PURGED
+  }
 
   /** What a client discards or expects after a {@link Resync}. */
-  enum ResyncScope implements WireName { TEAM, CHANGED_PATIENTS, PATIENT }
+  enum ResyncScope implements WireName {
+    TEAM,
+    CHANGED_PATIENTS,
+    PATIENT
+  }
 
   /** Which stamp of the cursor did not match. */
   enum ResyncReason implements WireName {
-    INITIAL_SYNC(ResyncScope.TEAM), CURSOR_INVALID(ResyncScope.TEAM), HISTORY_CHANGED(ResyncScope.TEAM),
-    MEMBERSHIP_CHANGED(ResyncScope.TEAM), TOMBSTONE_HORIZON_PASSED(ResyncScope.CHANGED_PATIENTS), ACCESS_GAINED(ResyncScope.PATIENT);
+    INITIAL_SYNC(ResyncScope.TEAM),
+    CURSOR_INVALID(ResyncScope.TEAM),
+    HISTORY_CHANGED(ResyncScope.TEAM),
+    MEMBERSHIP_CHANGED(ResyncScope.TEAM),
+    TOMBSTONE_HORIZON_PASSED(ResyncScope.CHANGED_PATIENTS),
+    ACCESS_GAINED(ResyncScope.PATIENT);
 
     private final ResyncScope scope;
 
-    ResyncReason(ResyncScope scope) { this.scope = scope; }
+    ResyncReason(ResyncScope scope) {
+      this.scope = scope;
+    }
 
-    public ResyncScope getScope() { return scope; }
+    public ResyncScope getScope() {
+      return scope;
+    }
   }
 
   /** The user or the device lost the team. */
@@ -44,14 +61,30 @@ public sealed interface Event {
    * @param throughVersion if {@code last}, the version from which the client's copy is exact
    * @param records one {@code CREATE} operation for each record
    */
-  record State(String patient, long version, boolean first, boolean last, long throughVersion, Operations records) implements Event {}
+  record State(
+      String patient,
+      long version,
+      boolean first,
+      boolean last,
+      long throughVersion,
+      Operations records)
+      implements Event {}
 
   /**
    * An applied mutation.
    *
    * @param offset the position in the team's feed, which JSON pages do not expose
    */
-  record Change(String patient, long version, String user, long committedAtMillis, Operations operations, long offset) implements Event {
-    public Change withOperations(Operations newOperations) { return new Change(patient, version, user, committedAtMillis, newOperations, offset); }
+  record Change(
+      String patient,
+      long version,
+      String user,
+      long committedAtMillis,
+      Operations operations,
+      long offset)
+      implements Event {
+    public Change withOperations(Operations newOperations) {
+      return new Change(patient, version, user, committedAtMillis, newOperations, offset);
+    }
   }
 }

@@ -11,19 +11,29 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // equals and hashCode compare the content.
 public record Field(String name, byte[] json) {
-  public static Field of(String name, String json) { return new Field(name, json.getBytes(StandardCharsets.UTF_8)); }
+  public static Field of(String name, String json) {
+    return new Field(name, json.getBytes(StandardCharsets.UTF_8));
+  }
 
-  public String getJsonText() { return new String(json, StandardCharsets.UTF_8); }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof Field field && name.equals(field.name) && Arrays.equals(json, field.json);
+  public String getJsonText() {
+    return new String(json, StandardCharsets.UTF_8);
   }
 
   @Override
-  public int hashCode() { return 31 * name.hashCode() + Arrays.hashCode(json); }
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Field field
+        && name.equals(field.name)
+        && Arrays.equals(json, field.json);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * name.hashCode() + Arrays.hashCode(json);
+  }
 
   /** Omits the name and the value, so that a log message cannot contain them. */
   @Override
-  public String toString() { return "Field[" + json.length + " bytes]"; }
+  public String toString() {
+    return "Field[" + json.length + " bytes]";
+  }
 }

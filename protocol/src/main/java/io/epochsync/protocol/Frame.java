@@ -28,17 +28,25 @@ public record Frame(Type type, long fromOffset, byte[] payload) {
   /** The decoded header of a frame. */
   public record Header(Type type, long fromOffset, int payloadLength) {
     public static Header read(ByteReader reader) {
-      Header header = new Header(reader.readEnum(Type.values()), reader.readLong(), reader.readInt());
+      Header header =
+          new Header(reader.readEnum(Type.values()), reader.readLong(), reader.readInt());
       if (header.payloadLength < 0 || header.payloadLength > Limits.MAX_FRAME_BYTES) {
-        throw new MalformedDataException("frame payload length " + header.payloadLength + " exceeds " + Limits.MAX_FRAME_BYTES);
+        throw new MalformedDataException(
+            "frame payload length " + header.payloadLength + " exceeds " + Limits.MAX_FRAME_BYTES);
       }
       return header;
     }
   }
 
   public byte[] encodeHeader() {
-    return new ByteWriter(HEADER_BYTES).writeEnum(type).writeLong(fromOffset).writeInt(payload.length).toByteArray();
+    return new ByteWriter(HEADER_BYTES)
+        .writeEnum(type)
+        .writeLong(fromOffset)
+        .writeInt(payload.length)
+        .toByteArray();
   }
 
-  public int getByteCount() { return HEADER_BYTES + payload.length; }
+  public int getByteCount() {
+    return HEADER_BYTES + payload.length;
+  }
 }

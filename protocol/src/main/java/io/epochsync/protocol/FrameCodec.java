@@ -17,12 +17,20 @@ public final class FrameCodec {
 
   /** Encodes removals and resyncs. */
   public static Frame encodeNotices(List<Event> notices) {
-    return new Frame(Frame.Type.NOTICES, 0, createWriter().writeList(notices, FrameCodec::writeNotice).toByteArray());
+    return new Frame(
+        Frame.Type.NOTICES,
+        0,
+        createWriter().writeList(notices, FrameCodec::writeNotice).toByteArray());
   }
 
   public static Frame encodeState(Event.State state) {
-    ByteWriter writer = createWriter().writeString(state.patient()).writeVarint(state.version())
-        .writeBoolean(state.first()).writeBoolean(state.last()).writeVarint(state.throughVersion());
+    ByteWriter writer =
+        createWriter()
+            .writeString(state.patient())
+            .writeVarint(state.version())
+            .writeBoolean(state.first())
+            .writeBoolean(state.last())
+            .writeVarint(state.throughVersion());
     ByteWriter raw = new ByteWriter(state.records().getByteCount() + 20);
     state.records().write(raw);
     Compression.writeSection(raw, writer);
@@ -30,7 +38,10 @@ public final class FrameCodec {
   }
 
   public static Frame encodePageEnd(@Nullable String cursor, boolean hasMore) {
-    return new Frame(Frame.Type.PAGE_END, 0, createWriter().writeOptionalString(cursor).writeBoolean(hasMore).toByteArray());
+    return new Frame(
+        Frame.Type.PAGE_END,
+        0,
+        createWriter().writeOptionalString(cursor).writeBoolean(hasMore).toByteArray());
   }
 
   /** Decodes the frames of one page, the last of which must be its only {@code PAGE_END}. */
@@ -61,7 +72,9 @@ public final class FrameCodec {
     };
   }
 
-  private static ByteWriter createWriter() { return new ByteWriter().writeByte(FORMAT_VERSION); }
+  private static ByteWriter createWriter() {
+    return new ByteWriter().writeByte(FORMAT_VERSION);
+  }
 
   private static ByteReader createReader(Frame frame) {
     ByteReader reader = new ByteReader(frame.payload());
@@ -70,7 +83,12 @@ public final class FrameCodec {
   }
 
   private static Event.State readState(ByteReader reader) {
-    return new Event.State(reader.readString(), reader.readVarint(), reader.readBoolean(), reader.readBoolean(), reader.readVarint(),
+    return new Event.State(
+        reader.readString(),
+        reader.readVarint(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readVarint(),
         Operations.read(new ByteReader(Compression.readSection(reader, Limits.MAX_FRAME_BYTES))));
   }
 
@@ -82,7 +100,11 @@ public final class FrameCodec {
     } else if (event instanceof Event.RemoveRecord removal) {
       writer.writeByte(REMOVE_RECORD).writeString(removal.patient()).writeString(removal.record());
     } else if (event instanceof Event.Resync resync) {
-      writer.writeByte(RESYNC).writeEnum(resync.reason()).writeOptionalString(resync.patient()).writeString(resync.detail());
+      writer
+          .writeByte(RESYNC)
+          .writeEnum(resync.reason())
+          .writeOptionalString(resync.patient())
+          .writeString(resync.detail());
     } else {
       throw new IllegalArgumentException("event of " + event.getClass() + " is not a notice");
     }
@@ -92,9 +114,15 @@ public final class FrameCodec {
     int tag = reader.readByte();
     return switch (tag) {
       case REMOVE_TEAM -> new Event.RemoveTeam(reader.readEnum(Event.RemoveReason.values()));
-      case REMOVE_PATIENT -> new Event.RemovePatient(reader.readString(), reader.readEnum(Event.RemoveReason.values()));
+      case REMOVE_PATIENT ->
+          new Event.RemovePatient(
+              reader.readString(), reader.readEnum(Event.RemoveReason.values()));
       case REMOVE_RECORD -> new Event.RemoveRecord(reader.readString(), reader.readString());
-      case RESYNC -> new Event.Resync(reader.readEnum(Event.ResyncReason.values()), reader.readOptionalString(), reader.readString());
+      case RESYNC ->
+          new Event.Resync(
+              reader.readEnum(Event.ResyncReason.values()),
+              reader.readOptionalString(),
+              reader.readString());
       default -> throw new MalformedDataException("unknown notice tag " + tag);
     };
   }

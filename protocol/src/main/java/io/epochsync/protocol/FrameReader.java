@@ -12,7 +12,9 @@ public final class FrameReader {
   private byte[] payload = NO_PAYLOAD;
   private int payloadPosition;
 
-  /** Consumes {@code input} until a frame is complete and returns it, or null if input ends first. */
+  /**
+   * Consumes {@code input} until a frame is complete and returns it, or null if input ends first.
+   */
   public @Nullable Frame readFrame(ByteBuffer input) {
     if (header == null) {
       while (headerBuffer.hasRemaining() && input.hasRemaining()) {

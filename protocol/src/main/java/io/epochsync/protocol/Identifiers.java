@@ -13,7 +13,10 @@ public final class Identifiers {
     }
     for (int index = 0; index < text.length(); index++) {
       char next = text.charAt(index);
-      boolean isAlphanumeric = (next >= 'a' && next <= 'z') || (next >= '0' && next <= '9') || (next >= 'A' && next <= 'Z');
+      boolean isAlphanumeric =
+          (next >= 'a' && next <= 'z')
+              || (next >= '0' && next <= '9')
+              || (next >= 'A' && next <= 'Z');
       if (!isAlphanumeric && (index == 0 || "-._:@|".indexOf(next) < 0)) {
         return false;
       }

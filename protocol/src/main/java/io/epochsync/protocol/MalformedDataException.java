@@ -4,7 +4,11 @@ package io.epochsync.protocol;
 public final class MalformedDataException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  public MalformedDataException(String message) { super(message); }
+  public MalformedDataException(String message) {
+    super(message);
+  }
 
-  public MalformedDataException(String message, Throwable cause) { super(message, cause); }
+  public MalformedDataException(String message, Throwable cause) {
+    super(message, cause);
+  }
 }

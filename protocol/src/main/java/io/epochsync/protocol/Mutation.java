@@ -8,7 +8,14 @@ import org.jspecify.annotations.Nullable;
  * @param baseVersion the patient version that the author had seen, or {@link #NO_BASE_VERSION}
  * @param team a routing hint, and the team of a patient that {@code createPatient} creates
  */
-public record Mutation(String key, String patient, Operations operations, long baseVersion, @Nullable String team, boolean holdOnConflict, boolean createPatient) {
+public record Mutation(
+    String key,
+    String patient,
+    Operations operations,
+    long baseVersion,
+    @Nullable String team,
+    boolean holdOnConflict,
+    boolean createPatient) {
   public static final long NO_BASE_VERSION = -1;
 
   public static Mutation of(String key, String patient, Operations operations) {

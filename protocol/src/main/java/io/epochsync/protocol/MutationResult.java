@@ -11,22 +11,46 @@ import org.jspecify.annotations.Nullable;
  * @param version the patient version of an applied mutation, otherwise 0
  * @param detail names the cause of an {@code INVALID} or {@code TOO_LARGE} rejection
  */
-public record MutationResult(Status status, @Nullable Reason reason, long version, boolean duplicate, List<Conflict> conflicts, @Nullable String detail) {
+public record MutationResult(
+    Status status,
+    @Nullable Reason reason,
+    long version,
+    boolean duplicate,
+    List<Conflict> conflicts,
+    @Nullable String detail) {
   /** The order of the constants is part of the binary formats. */
-  public enum Status implements WireName { APPLIED, HELD, REJECTED, RETRY }
+  public enum Status implements WireName {
+    APPLIED,
+    HELD,
+    REJECTED,
+    RETRY
+  }
 
   /** Why a mutation was not applied. The order of the constants is part of the binary formats. */
   public enum Reason implements WireName {
-    ACCESS_REVOKED(Status.HELD), DEVICE_REVOKED(Status.HELD), RECORD_DELETED(Status.HELD), RECORD_NOT_FOUND(Status.HELD),
-    KEY_EXPIRED(Status.HELD), CONFLICT(Status.HELD), FORBIDDEN(Status.REJECTED), PURGED(Status.REJECTED),
-    KEY_REUSED(Status.REJECTED), INVALID(Status.REJECTED), TOO_LARGE(Status.REJECTED), DISCARDED(Status.REJECTED),
+    ACCESS_REVOKED(Status.HELD),
+    DEVICE_REVOKED(Status.HELD),
+    RECORD_DELETED(Status.HELD),
+    RECORD_NOT_FOUND(Status.HELD),
+    KEY_EXPIRED(Status.HELD),
+    CONFLICT(Status.HELD),
+    FORBIDDEN(Status.REJECTED),
+    PURGED(Status.REJECTED),
+    KEY_REUSED(Status.REJECTED),
+    INVALID(Status.REJECTED),
+    TOO_LARGE(Status.REJECTED),
+    DISCARDED(Status.REJECTED),
     UNAVAILABLE(Status.RETRY);
 
     private final Status status;
 
-    Reason(Status status) { this.status = status; }
+    Reason(Status status) {
+      this.status = status;
+    }
 
-    public Status getStatus() { return status; }
+    public Status getStatus() {
+      return status;
+    }
   }
 
   /** A field that another device changed after the mutation's base version. */
@@ -36,9 +60,12 @@ public record MutationResult(Status status, @Nullable Reason reason, long versio
     return new MutationResult(Status.APPLIED, null, version, duplicate, conflicts, null);
   }
 
-  public static MutationResult refused(Reason reason) { return refused(reason, null); }
+  public static MutationResult refused(Reason reason) {
+    return refused(reason, null);
+  }
 
   public static MutationResult refused(Reason reason, @Nullable String detail) {
-    return new MutationResult(reason.getStatus(), reason, 0, false, Collections.emptyList(), detail);
+    return new MutationResult(
+        reason.getStatus(), reason, 0, false, Collections.emptyList(), detail);
   }
 }

@@ -83,29 +83,51 @@ public final class OperationScanner {
     }
   }
 
-  public Operation.Kind getKind() { return kind; }
+  public Operation.Kind getKind() {
+    return kind;
+  }
 
-  public int getRecordStart() { return recordStart; }
+  public int getRecordStart() {
+    return recordStart;
+  }
 
-  public int getRecordLength() { return recordLength; }
+  public int getRecordLength() {
+    return recordLength;
+  }
 
-  public String getRecord() { return new String(structure.getArray(), recordStart, recordLength, StandardCharsets.UTF_8); }
+  public String getRecord() {
+    return new String(structure.getArray(), recordStart, recordLength, StandardCharsets.UTF_8);
+  }
 
-  public int getNameStart() { return nameStart; }
+  public int getNameStart() {
+    return nameStart;
+  }
 
-  public int getNameLength() { return nameLength; }
+  public int getNameLength() {
+    return nameLength;
+  }
 
-  public String getFieldName() { return new String(structure.getArray(), nameStart, nameLength, StandardCharsets.UTF_8); }
+  public String getFieldName() {
+    return new String(structure.getArray(), nameStart, nameLength, StandardCharsets.UTF_8);
+  }
 
   /** Returns whether the current field is removed instead of set, in which case it has no value. */
-  public boolean isUnset() { return isUnset; }
+  public boolean isUnset() {
+    return isUnset;
+  }
 
   /** Returns whether the value is a JSON string, whose quotes are not part of the value's range. */
-  public boolean isString() { return isString; }
+  public boolean isString() {
+    return isString;
+  }
 
-  public int getValueStart() { return valueStart; }
+  public int getValueStart() {
+    return valueStart;
+  }
 
-  public int getValueLength() { return valueLength; }
+  public int getValueLength() {
+    return valueLength;
+  }
 
   /** Returns the current field's value as complete JSON text. */
   public byte[] getJson() {

@@ -28,14 +28,19 @@ public final class Operations {
     this.structureLength = structureLength;
   }
 
-  public static Operations of(Operation... operations) { return encode(Arrays.asList(operations)); }
+  public static Operations of(Operation... operations) {
+    return encode(Arrays.asList(operations));
+  }
 
   public static Operations encode(List<Operation> operations) {
     ByteWriter structure = new ByteWriter().writeVarint(operations.size());
     ByteWriter values = new ByteWriter();
     for (Operation operation : operations) {
       int unsetFlag = operation.unset().isEmpty() ? 0 : HAS_UNSET_FLAG;
-      structure.writeVarint(operation.kind().ordinal() | unsetFlag | (long) operation.set().size() << SET_COUNT_SHIFT);
+      structure.writeVarint(
+          operation.kind().ordinal()
+              | unsetFlag
+              | (long) operation.set().size() << SET_COUNT_SHIFT);
       structure.writeString(operation.record());
       for (Field field : operation.set()) {
         int quoteLength = field.json()[0] == '"' ? 1 : 0;
@@ -55,7 +60,8 @@ public final class Operations {
     int structureLength = reader.readCount();
     byte[] bytes = reader.readBytes();
     if (structureLength > bytes.length) {
-      throw new MalformedDataException("structure of " + structureLength + " bytes exceeds the total of " + bytes.length);
+      throw new MalformedDataException(
+          "structure of " + structureLength + " bytes exceeds the total of " + bytes.length);
     }
     return new Operations(bytes, structureLength);
   }
@@ -65,18 +71,31 @@ public final class Operations {
     int structureStart = structure.getPosition();
     int valuesStart = values.getPosition();
     new OperationScanner(structure, values).skipAll();
-    return join(structure.getArray(), structureStart, structure.getPosition() - structureStart,
-        values.getArray(), valuesStart, values.getPosition() - valuesStart);
+    return join(
+        structure.getArray(),
+        structureStart,
+        structure.getPosition() - structureStart,
+        values.getArray(),
+        valuesStart,
+        values.getPosition() - valuesStart);
   }
 
-  private static Operations join(byte[] structure, int structureStart, int structureLength, byte[] values, int valuesStart, int valuesLength) {
+  private static Operations join(
+      byte[] structure,
+      int structureStart,
+      int structureLength,
+      byte[] values,
+      int valuesStart,
+      int valuesLength) {
     byte[] bytes = new byte[structureLength + valuesLength];
     System.arraycopy(structure, structureStart, bytes, 0, structureLength);
     System.arraycopy(values, valuesStart, bytes, structureLength, valuesLength);
     return new Operations(bytes, structureLength);
   }
 
-  public void write(ByteWriter writer) { writer.writeVarint(structureLength).writeBytes(bytes); }
+  public void write(ByteWriter writer) {
+    writer.writeVarint(structureLength).writeBytes(bytes);
+  }
 
   void write(ByteWriter structure, ByteWriter values) {
     structure.writeRaw(bytes, 0, structureLength);
@@ -84,15 +103,23 @@ public final class Operations {
   }
 
   /** Returns the encoding, which the caller must not modify. */
-  public byte[] getBytes() { return bytes; }
+  public byte[] getBytes() {
+    return bytes;
+  }
 
-  public int getByteCount() { return bytes.length; }
+  public int getByteCount() {
+    return bytes.length;
+  }
 
-  public boolean isEmpty() { return bytes[0] == 0; }
+  public boolean isEmpty() {
+    return bytes[0] == 0;
+  }
 
   /** Returns a scanner that visits the operations without decoding them into objects. */
   public OperationScanner scan() {
-    return new OperationScanner(new ByteReader(bytes, 0, structureLength), new ByteReader(bytes, structureLength, bytes.length - structureLength));
+    return new OperationScanner(
+        new ByteReader(bytes, 0, structureLength),
+        new ByteReader(bytes, structureLength, bytes.length - structureLength));
   }
 
   public List<Operation> decode() {
@@ -118,15 +145,23 @@ public final class Operations {
       return this;
     }
     List<Operation> operations = decode();
-    return operations.removeIf(operation -> records.contains(operation.record())) ? encode(operations) : this;
+    return operations.removeIf(operation -> records.contains(operation.record()))
+        ? encode(operations)
+        : this;
   }
 
   @Override
-  public boolean equals(@Nullable Object other) { return other instanceof Operations operations && Arrays.equals(bytes, operations.bytes); }
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Operations operations && Arrays.equals(bytes, operations.bytes);
+  }
 
   @Override
-  public int hashCode() { return Arrays.hashCode(bytes); }
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
+  }
 
   @Override
-  public String toString() { return "Operations[" + bytes.length + " bytes]"; }
+  public String toString() {
+    return "Operations[" + bytes.length + " bytes]";
+  }
 }

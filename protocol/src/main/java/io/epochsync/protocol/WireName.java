@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 public interface WireName {
   String name();
 
-  default String getWireName() { return name().toLowerCase(Locale.ROOT); }
+  default String getWireName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 
   /** Returns the element of {@code values} that has {@code wireName}, or null. */
   static <T extends WireName> @Nullable T find(T[] values, String wireName) {

@@ -25,7 +25,13 @@ public interface AdminService {
   record ImportedPatient(String patient, List<String> teams, Operations records) {}
 
   /** What an import did with one patient. */
-  enum ImportOutcome { CREATED, EXISTING, PURGED, UNKNOWN_TEAM, TOO_LARGE }
+  enum ImportOutcome {
+    CREATED,
+    EXISTING,
+    PURGED,
+    UNKNOWN_TEAM,
+    TOO_LARGE
+  }
 
   /**
    * What to purge.
@@ -38,10 +44,23 @@ public interface AdminService {
   record PendingDevice(String team, String user, String device, long lastSyncMillis) {}
 
   /** The progress of a purge. {@code erasedAtMillis} is 0 until it is erased. */
-  record PurgeStatus(String purge, String actor, @Nullable String reference, long fencedAtMillis, long erasedAtMillis, List<Integer> pendingReplicas, List<PendingDevice> pendingDevices) {}
+  record PurgeStatus(
+      String purge,
+      String actor,
+      @Nullable String reference,
+      long fencedAtMillis,
+      long erasedAtMillis,
+      List<Integer> pendingReplicas,
+      List<PendingDevice> pendingDevices) {}
 
   /** A held mutation without its operations. */
-  record HeldSummary(String patient, String key, String user, String device, MutationResult.Reason reason, long heldAtMillis) {}
+  record HeldSummary(
+      String patient,
+      String key,
+      String user,
+      String device,
+      MutationResult.Reason reason,
+      long heldAtMillis) {}
 
   /** Part of a list. {@code next} is the {@code after} of the next part, or null at the end. */
   record Listing<T>(List<T> items, @Nullable String next) {}
@@ -56,7 +75,8 @@ public interface AdminService {
   CompletableFuture<Long> assignPatient(Origin origin, String patient, List<String> teams);
 
   /** Returns one outcome for each patient, in order. */
-  CompletableFuture<List<ImportOutcome>> importPatients(String actor, List<ImportedPatient> patients);
+  CompletableFuture<List<ImportOutcome>> importPatients(
+      String actor, List<ImportedPatient> patients);
 
   /** Sends a {@link GatedResponse.Patient} to {@code channel}, or fails it. */
   void readPatient(String patient, ResponseChannel channel);
@@ -66,13 +86,15 @@ public interface AdminService {
 
   CompletableFuture<PurgeStatus> getPurge(String purge);
 
-  CompletableFuture<Listing<HeldSummary>> listHeldWrites(@Nullable String team, @Nullable String patient, @Nullable String after, int limit);
+  CompletableFuture<Listing<HeldSummary>> listHeldWrites(
+      @Nullable String team, @Nullable String patient, @Nullable String after, int limit);
 
   /** Sends a {@link GatedResponse.HeldWrite} to {@code channel}, or fails it. */
   void readHeldWrite(String patient, String key, ResponseChannel channel);
 
   /** Releases or discards a held mutation, and returns the mutation's new outcome. */
-  CompletableFuture<MutationResult> resolveHeldWrite(String actor, String patient, String key, boolean release);
+  CompletableFuture<MutationResult> resolveHeldWrite(
+      String actor, String patient, String key, boolean release);
 
   CompletableFuture<Void> truncateFeeds(long beforeMillis);
 }

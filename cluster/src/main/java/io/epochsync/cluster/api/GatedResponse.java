@@ -18,8 +18,11 @@ public sealed interface GatedResponse {
    *
    * @param records one {@code CREATE} operation for each record
    */
-  record Patient(String patient, List<String> teams, long assignmentEpoch, long version, Operations records) implements GatedResponse {}
+  record Patient(
+      String patient, List<String> teams, long assignmentEpoch, long version, Operations records)
+      implements GatedResponse {}
 
   /** A held mutation as an administrator reads it. */
-  record HeldWrite(AdminService.HeldSummary summary, Operations operations) implements GatedResponse {}
+  record HeldWrite(AdminService.HeldSummary summary, Operations operations)
+      implements GatedResponse {}
 }

@@ -17,7 +17,9 @@ public interface ResponseChannel {
    */
   void abort(Transmission transmission, long drainMillis);
 
-  /** Sends a problem response or, if pages were sent already, ends the stream after the last one. */
+  /**
+   * Sends a problem response or, if pages were sent already, ends the stream after the last one.
+   */
   void fail(ApiException error);
 
   /** Returns false once the connection has closed. */

@@ -23,6 +23,8 @@ public interface Transmission {
   /** Reports that the kernel has accepted every byte, so that the next page can be built. */
   void onWritten();
 
-  /** Reports the outcome, exactly once. Without an abort, it may be reported up to a second late. */
+  /**
+   * Reports the outcome, exactly once. Without an abort, it may be reported up to a second late.
+   */
   void onFinished(Outcome outcome);
 }

@@ -9,11 +9,19 @@ public record TeamRef(String name, int partition) {
   private static final String UNASSIGNED_PREFIX = "~";
 
   /** Returns the memberless team that holds the patients without a team in {@code partition}. */
-  public static TeamRef getUnassigned(int partition) { return new TeamRef(UNASSIGNED_PREFIX + partition, partition); }
+  public static TeamRef getUnassigned(int partition) {
+    return new TeamRef(UNASSIGNED_PREFIX + partition, partition);
+  }
 
-  public static TeamRef read(ByteReader reader) { return new TeamRef(reader.readString(), reader.readVarintAsInt()); }
+  public static TeamRef read(ByteReader reader) {
+    return new TeamRef(reader.readString(), reader.readVarintAsInt());
+  }
 
-  public void write(ByteWriter writer) { writer.writeString(name).writeVarint(partition); }
+  public void write(ByteWriter writer) {
+    writer.writeString(name).writeVarint(partition);
+  }
 
-  public boolean isUnassigned() { return name.startsWith(UNASSIGNED_PREFIX); }
+  public boolean isUnassigned() {
+    return name.startsWith(UNASSIGNED_PREFIX);
+  }
 }

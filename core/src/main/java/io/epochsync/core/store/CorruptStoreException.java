@@ -6,5 +6,7 @@ import org.jspecify.annotations.Nullable;
 public final class CorruptStoreException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  public CorruptStoreException(String message, @Nullable Throwable cause) { super(message, cause); }
+  public CorruptStoreException(String message, @Nullable Throwable cause) {
+    super(message, cause);
+  }
 }

@@ -12,9 +12,15 @@ public final class RowBatch {
 
   private final List<Write> writes = new ArrayList<>();
 
-  public void put(byte[] key, byte[] value) { writes.add(new Write(key, value)); }
+  public void put(byte[] key, byte[] value) {
+    writes.add(new Write(key, value));
+  }
 
-  public void delete(byte[] key) { writes.add(new Write(key, null)); }
+  public void delete(byte[] key) {
+    writes.add(new Write(key, null));
+  }
 
-  public List<Write> getWrites() { return writes; }
+  public List<Write> getWrites() {
+    return writes;
+  }
 }
