@@ -28,7 +28,12 @@
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <maven.compiler.release>25</maven.compiler.release>
+    <!-- These checks report deliberate idioms of this code base, or only style. -->
+    <errorprone.options>-Xplugin:ErrorProne -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:LongDoubleConversion:OFF -Xep:StringSplitter:OFF -Xep:AddressSelection:OFF -Xep:ThreadPriorityCheck:OFF -Xep:ByteBufferBackingArray:OFF -Xep:InlineMeSuggester:OFF -Xep:ImmutableEnumChecker:OFF -Xep:MixedMutabilityReturnType:OFF -Xep:ReferenceEquality:OFF -Xep:AssignmentExpression:OFF -Xep:JavaDurationGetSecondsToToSeconds:OFF -XepOpt:NullAway:AnnotatedPackages=io.epochsync -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin,picocli.CommandLine.ParentCommand,picocli.CommandLine.ArgGroup</errorprone.options>
+    <javac.lint>-Xlint:all,-processing,-serial,-classfile,-try,-this-escape,-restricted,-path</javac.lint>
+    <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.options>
   </properties>
 
   <dependencyManagement>
@@ -79,6 +84,27 @@
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
       </dependency>
+      <dependency>
+        <groupId>io.epochsync</groupId>
+        <artifactId>epochsync-core</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.epochsync</groupId>
+        <artifactId>epochsync-consensus</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.epochsync</groupId>
+        <artifactId>epochsync-cluster</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -108,18 +134,259 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-assembly-plugin</artifactId>
+          <version>3.8.0</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-clean-plugin</artifactId>
+          <version>3.5.0</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.11.0</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-resources-plugin</artifactId>
+          <version>3.5.0</version>
+        </plugin>
+        <plugin>
+          <groupId>de.thetaphi</groupId>
+          <artifactId>forbiddenapis</artifactId>
+          <version>3.11</version>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
+      <plugin>
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <version>3.7.0</version>
+        <dependencies>
+          <dependency>
+            <groupId>de.skuzzle.enforcer</groupId>
+            <artifactId>restrict-imports-enforcer-rule</artifactId>
+            <version>3.0.2</version>
+          </dependency>
+        </dependencies>
+        <executions>
+          <execution>
+            <id>check-dependency-direction</id>
+            <goals>
+              <goal>enforce</goal>
+            </goals>
+            <configuration>
+              <rules>
+                <requireJavaVersion>
+                  <version>[25,)</version>
+                  <message>The build needs JDK 25. Use ./mvnw, which finds it, or set JAVA_HOME.</message>
+                </requireJavaVersion>
+                <RestrictImports>
+                  <includeTestCode>false</includeTestCode>
+                  <groups>
+                    <group>
+                      <basePackage>io.epochsync.protocol.**</basePackage>
+                      <bannedImport>io.epochsync.**</bannedImport>
+                      <allowedImports>
+                        <allowedImport>io.epochsync.protocol.**</allowedImport>
+                      </allowedImports>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.core.**</basePackage>
+                      <bannedImport>io.epochsync.**</bannedImport>
+                      <allowedImports>
+                        <allowedImport>io.epochsync.core.**</allowedImport>
+                        <allowedImport>io.epochsync.protocol.**</allowedImport>
+                      </allowedImports>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.storage.**</basePackage>
+                      <bannedImport>io.epochsync.**</bannedImport>
+                      <allowedImports>
+                        <allowedImport>io.epochsync.storage.**</allowedImport>
+                        <allowedImport>io.epochsync.protocol.**</allowedImport>
+                        <allowedImport>io.epochsync.core.**</allowedImport>
+                      </allowedImports>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.consensus.**</basePackage>
+                      <bannedImport>io.epochsync.**</bannedImport>
+                      <allowedImports>
+                        <allowedImport>io.epochsync.consensus.**</allowedImport>
+                      </allowedImports>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.cluster.**</basePackage>
+                      <bannedImport>io.epochsync.**</bannedImport>
+                      <allowedImports>
+                        <allowedImport>io.epochsync.cluster.**</allowedImport>
+                        <allowedImport>io.epochsync.protocol.**</allowedImport>
+                        <allowedImport>io.epochsync.core.**</allowedImport>
+                        <allowedImport>io.epochsync.consensus.**</allowedImport>
+                      </allowedImports>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.server.**</basePackage>
+                      <bannedImport>io.epochsync.**</bannedImport>
+                      <allowedImports>
+                        <allowedImport>io.epochsync.server.**</allowedImport>
+                        <allowedImport>io.epochsync.protocol.**</allowedImport>
+                        <allowedImport>io.epochsync.core.**</allowedImport>
+                        <allowedImport>io.epochsync.consensus.**</allowedImport>
+                        <allowedImport>io.epochsync.cluster.**</allowedImport>
+                        <allowedImport>io.epochsync.storage.**</allowedImport>
+                      </allowedImports>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.client.**</basePackage>
+                      <bannedImport>io.epochsync.**</bannedImport>
+                      <allowedImports>
+                        <allowedImport>io.epochsync.client.**</allowedImport>
+                        <allowedImport>io.epochsync.protocol.**</allowedImport>
+                      </allowedImports>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.bench.**</basePackage>
+                      <bannedImport>io.epochsync.**</bannedImport>
+                      <allowedImports>
+                        <allowedImport>io.epochsync.bench.**</allowedImport>
+                        <allowedImport>io.epochsync.protocol.**</allowedImport>
+                        <allowedImport>io.epochsync.client.**</allowedImport>
+                      </allowedImports>
+                    </group>
+                  </groups>
+                </RestrictImports>
+              </rules>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.16.0</version>
+        <configuration>
+          <showWarnings>true</showWarnings>
+          <annotationProcessorPaths>
+            <path>
+              <groupId>com.google.errorprone</groupId>
+              <artifactId>error_prone_core</artifactId>
+              <version>2.53.0</version>
+            </path>
+            <path>
+              <groupId>com.uber.nullaway</groupId>
+              <artifactId>nullaway</artifactId>
+              <version>0.14.4</version>
+            </path>
+          </annotationProcessorPaths>
+          <compilerArgs>
+            <arg>-Werror</arg>
+            <arg>${javac.lint}</arg>
+            <arg>-XDcompilePolicy=simple</arg>
+            <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
+            <arg>--should-stop=ifError=FLOW</arg>
+          </compilerArgs>
+        </configuration>
+        <executions>
+          <execution>
+            <id>default-compile</id>
+            <configuration>
+              <compilerArgs combine.children="append">
+                <arg>${errorprone.options} -Xep:NullAway:WARN</arg>
+              </compilerArgs>
+            </configuration>
+          </execution>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <compilerArgs combine.children="append">
+                <arg>${errorprone.options} -Xep:NullAway:OFF</arg>
+              </compilerArgs>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <argLine>${test.jvm.options}</argLine>
+          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.5.1</version>
+        <executions>
+          <!-- Other modules depend on test doubles, so the jar must exist even if tests are skipped. -->
+          <execution>
+            <id>test-jar</id>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>com.diffplug.spotless</groupId>
+        <artifactId>spotless-maven-plugin</artifactId>
+        <version>3.11.0</version>
+        <configuration>
+          <java>
+            <googleJavaFormat>
+              <version>1.36.1</version>
+            </googleJavaFormat>
+          </java>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>check</goal>
+            </goals>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Skips all linting. Its own output directory keeps unchecked classes out of the full build. -->
+    <profile>
+      <id>fast</id>
+      <properties>
+        <enforcer.skip>true</enforcer.skip>
+        <forbiddenapis.skip>true</forbiddenapis.skip>
+        <spotless.check.skip>true</spotless.check.skip>
+      </properties>
+      <build>
+        <directory>${project.basedir}/target/fast</directory>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <annotationProcessorPaths combine.self="override"/>
+              <compilerArgs combine.self="override"/>
+            </configuration>
+            <executions>
+              <execution>
+                <id>default-compile</id>
+                <configuration>
+                  <compilerArgs combine.self="override"/>
+                </configuration>
+              </execution>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration>
+                  <compilerArgs combine.self="override"/>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
