@@ -1,0 +1,92 @@
+package io.epochsync.server.config;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Reads and writes {@code node.yaml}. Relative paths in it are relative to its directory. */
+public final class ConfigLoader {
+  private static final YAMLMapper MAPPER = YAMLMapper.builder()
+      .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+      .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+      .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+      .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
+      .build();
+
+  private ConfigLoader() {}
+
+  /** Returns the content of {@code file} over the defaults, or throws {@link ConfigException}. */
+  public static NodeConfig load(Path file) {
+    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    try (InputStream defaults = ConfigLoader.class.getResourceAsStream("defaults.yaml")) {
+      if (!(MAPPER.readTree(Files.readAllBytes(file)) instanceof ObjectNode content)) {
+        throw new ConfigException(file + ": expected a YAML mapping");
+      }
+      if (!content.hasNonNull("nodeId")) {
+        throw new ConfigException(file + ": nodeId is required");
+      }
+      return MAPPER.copy().registerModule(new SimpleModule().addDeserializer(Path.class, new PathDeserializer(directory)))
+          .treeToValue(merge((ObjectNode) MAPPER.readTree(defaults), content), NodeConfig.class);
+    } catch (JsonProcessingException error) {
+      throw new ConfigException(file + ": " + describeError(error), error);
+    } catch (IOException error) {
+      throw new ConfigException("cannot read " + file + ": " + error.getClass().getSimpleName(), error);
+    }
+  }
+
+  /** Writes {@code content} to {@code file}, with {@code overrides} merged into it at any depth. */
+  public static void write(Path file, Map<String, ?> content, Map<String, ?> overrides) throws IOException {
+    MAPPER.writeValue(file.toFile(), merge(MAPPER.valueToTree(content), MAPPER.valueToTree(overrides)));
+  }
+
+  private static ObjectNode merge(ObjectNode target, ObjectNode overrides) {
+    for (Map.Entry<String, JsonNode> entry : overrides.properties()) {
+      if (target.get(entry.getKey()) instanceof ObjectNode section && entry.getValue() instanceof ObjectNode sectionOverrides) {
+        merge(section, sectionOverrides);
+      } else if (!entry.getValue().isNull()) {
+        target.set(entry.getKey(), entry.getValue());
+      }
+    }
+    return target;
+  }
+
+  private static String describeError(JsonProcessingException error) {
+    if (!(error instanceof JsonMappingException mappingError)) {
+      return error.getOriginalMessage();
+    }
+    String key = mappingError.getPath().stream().map(JsonMappingException.Reference::getFieldName).filter(Objects::nonNull).collect(Collectors.joining("."));
+    if (error instanceof UnrecognizedPropertyException unknown) {
+      return "unknown key " + key + ", expected one of " + unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
+    }
+    String message = error.getCause() instanceof ConfigException cause ? String.valueOf(cause.getMessage()) : error.getOriginalMessage();
+    return message.contains(key) ? message : key + ": " + message;
+  }
+
+  private static final class PathDeserializer extends JsonDeserializer<Path> {
+    private final Path directory;
+
+    PathDeserializer(Path directory) { this.directory = directory; }
+
+    @Override
+    public Path deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+      return directory.resolve(context.readValue(parser, String.class)).normalize();
+    }
+  }
+}

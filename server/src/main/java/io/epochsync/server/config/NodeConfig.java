@@ -1,0 +1,189 @@
+package io.epochsync.server.config;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated content of {@code node.yaml}. {@link ConfigLoader} supplies the defaults.
+ *
+ * @param tls null only if the node listens on loopback addresses alone
+ */
+public record NodeConfig(
+    int nodeId, Path dataDirectory, @Nullable Path pidFile, String zone, Client client, Peer peer, Cluster cluster,
+    Auth auth, @Nullable Tls tls, Cors cors, Limits limits, Cache cache, Threads threads) {
+
+  public NodeConfig {
+    requireRange("nodeId", nodeId, 0, Short.MAX_VALUE);
+    requirePresent("dataDirectory", dataDirectory);
+    requirePresent("client", client);
+    requirePresent("peer", peer);
+    if (tls == null) {
+      requireLoopback("client.listen", client.listen());
+      requireLoopback("peer.listen", peer.listen());
+    }
+  }
+
+  /** Returns the base URL at which clients reach this node. */
+  public String getClientUrl() {
+    URI url = client.advertisedUrl();
+    return url != null ? url.toString() : (tls == null ? "http://" : "https://") + client.listen();
+  }
+
+  /** Where the node serves the HTTP API. */
+  public record Client(Address listen, @Nullable URI advertisedUrl) {
+    public Client {
+      requirePresent("client.listen", listen);
+      if (advertisedUrl == null) {
+        requireSpecific("client.advertisedUrl", listen);
+      } else if (!advertisedUrl.toString().matches("https?://[^/?#]+")) {
+        throw new ConfigException("client.advertisedUrl is '" + advertisedUrl + "', expected http(s)://HOST[:PORT] without a path");
+      }
+    }
+  }
+
+  /** Where the node accepts connections from other nodes. */
+  public record Peer(Address listen, @Nullable Address advertisedAddress) {
+    public Peer {
+      requirePresent("peer.listen", listen);
+      if (advertisedAddress == null) {
+        requireSpecific("peer.advertisedAddress", listen);
+      }
+    }
+
+    public Address getReachableAddress() { return advertisedAddress != null ? advertisedAddress : listen; }
+  }
+
+  /**
+   * How the node finds its cluster. {@code partitions} and {@code replicas} apply only when the
+   * cluster is created.
+   *
+   * @param seeds the peer addresses of the founding nodes
+   */
+  public record Cluster(List<Address> seeds, int partitions, int replicas) {
+    public Cluster {
+      requirePresent("cluster.seeds", seeds);
+      requireRange("the length of cluster.seeds", seeds.size(), 1, Short.MAX_VALUE);
+      requireRange("cluster.partitions", partitions, 1, 4096);
+      requireRange("cluster.replicas", replicas, 1, 7);
+      seeds = List.copyOf(seeds);
+    }
+  }
+
+  /**
+   * How tokens are verified: with a shared secret or with a JWKS, never both.
+   *
+   * @param jwksUrl an {@code https:} or {@code file:} URL, or an {@code http:} URL on loopback
+   */
+  public record Auth(@Nullable Path secretFile, @Nullable URI jwksUrl, @Nullable String issuer, String audience, int jwksRefreshSeconds) {
+    public Auth {
+      if ((secretFile == null) == (jwksUrl == null)) {
+        throw new ConfigException("exactly one of auth.secretFile and auth.jwksUrl must be set");
+      }
+      requirePresent("auth.audience", audience);
+      requireRange("auth.jwksRefreshSeconds", jwksRefreshSeconds, 1, 86_400);
+      if (jwksUrl != null) {
+        requirePresent("auth.issuer", issuer);
+        String scheme = String.valueOf(jwksUrl.getScheme());
+        boolean isLocalHttp = scheme.equals("http") && jwksUrl.getHost() != null && new Address(jwksUrl.getHost(), 0).isLoopback();
+        if (!scheme.equals("https") && !scheme.equals("file") && !isLocalHttp) {
+          throw new ConfigException("auth.jwksUrl is '" + jwksUrl + "', expected an https: or file: URL");
+        }
+      }
+    }
+  }
+
+  /**
+   * PEM files for TLS. Peers must present a certificate signed by {@code authorityFile}.
+   *
+   * @param clientCertificateFile what tablets see instead of {@code certificateFile}
+   */
+  public record Tls(Path certificateFile, Path keyFile, Path authorityFile, @Nullable Path clientCertificateFile, @Nullable Path clientKeyFile) {
+    public Tls {
+      requirePresent("tls.certificateFile", certificateFile);
+      requirePresent("tls.keyFile", keyFile);
+      requirePresent("tls.authorityFile", authorityFile);
+      if ((clientCertificateFile == null) != (clientKeyFile == null)) {
+        throw new ConfigException("tls.clientCertificateFile and tls.clientKeyFile must be set together");
+      }
+    }
+  }
+
+  /** The browser origins that may call the API; {@code *} stands for any. */
+  public record Cors(List<String> allowedOrigins) {
+    public Cors {
+      allowedOrigins = List.copyOf(allowedOrigins);
+      for (String origin : allowedOrigins) {
+        if (!origin.matches("\\*|[a-z][a-z0-9+.-]*://[^/?#\\s]+")) {
+          throw new ConfigException("cors.allowedOrigins has '" + origin + "', expected * or SCHEME://HOST[:PORT]");
+        }
+      }
+    }
+  }
+
+  /** Bounds on what clients can consume. A size of 0 is derived from the heap size. */
+  public record Limits(int maxConnections, int maxConnectionsPerDevice, int requestsPerSecondPerDevice,
+      int inFlightRequestMegabytes, int inFlightResponseMegabytes, int readTimeoutSeconds, int writeTimeoutSeconds,
+      int idleTimeoutSeconds, int minBytesPerSecond) {
+    public Limits {
+      requireAtLeast("limits.maxConnections", maxConnections, 1);
+      requireAtLeast("limits.maxConnectionsPerDevice", maxConnectionsPerDevice, 1);
+      requireAtLeast("limits.requestsPerSecondPerDevice", requestsPerSecondPerDevice, 1);
+      requireAtLeast("limits.inFlightRequestMegabytes", inFlightRequestMegabytes, inFlightRequestMegabytes == 0 ? 0 : 32);
+      requireAtLeast("limits.inFlightResponseMegabytes", inFlightResponseMegabytes, 0);
+      requireAtLeast("limits.readTimeoutSeconds", readTimeoutSeconds, 1);
+      requireAtLeast("limits.writeTimeoutSeconds", writeTimeoutSeconds, 1);
+      requireAtLeast("limits.idleTimeoutSeconds", idleTimeoutSeconds, 1);
+      requireAtLeast("limits.minBytesPerSecond", minBytesPerSecond, 1);
+    }
+  }
+
+  /** Cache sizes. A size of 0 megabytes is derived from the heap size. */
+  public record Cache(int blockMegabytes, int storeMegabytes, int tokenCount) {
+    public Cache {
+      requireAtLeast("cache.blockMegabytes", blockMegabytes, 0);
+      requireAtLeast("cache.storeMegabytes", storeMegabytes, 0);
+      requireAtLeast("cache.tokenCount", tokenCount, 1);
+    }
+  }
+
+  /** Thread counts. A count of 0 is derived from the available processors. */
+  public record Threads(int http) {
+    public Threads {
+      requireRange("threads.http", http, 0, 1024);
+    }
+  }
+
+  /** Returns {@code megabytes} in bytes or, if it is 0, the heap size over {@code heapDivisor}. */
+  public static long resolveBytes(int megabytes, int heapDivisor) {
+    return megabytes > 0 ? (long) megabytes << 20 : Runtime.getRuntime().maxMemory() / heapDivisor;
+  }
+
+  private static void requirePresent(String key, @Nullable Object value) {
+    if (value == null) {
+      throw new ConfigException(key + " is required");
+    }
+  }
+
+  private static void requireAtLeast(String key, int value, int minimum) { requireRange(key, value, minimum, Integer.MAX_VALUE); }
+
+  private static void requireRange(String key, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new ConfigException(key + " is " + value + ", expected " + (maximum == Integer.MAX_VALUE ? "at least " + minimum : minimum + " to " + maximum));
+    }
+  }
+
+  private static void requireLoopback(String key, Address address) {
+    if (!address.isLoopback()) {
+      throw new ConfigException(key + " is " + address + ", which is not a loopback address, so tls is required;"
+          + " 'epochsync certificates' generates certificates for tests");
+    }
+  }
+
+  private static void requireSpecific(String key, Address listen) {
+    if (listen.isWildcard()) {
+      throw new ConfigException(key + " is required when listening on " + listen);
+    }
+  }
+}
