@@ -18,7 +18,11 @@ public interface EventLoop {
     /** Jobs that a resync waits for. */
     BULK_READ,
     /** Checkpoints, snapshot transfers and erasure. They can block, and have their own threads. */
-    MAINTENANCE
+    MAINTENANCE,
+    /** Writes and syncs of the write-ahead log, which has its own thread. */
+    LOG_WRITE,
+    /** Reads of the write-ahead log, which have their own thread. */
+    LOG_READ
   }
 
   /** A scheduled task. */

@@ -1,0 +1,45 @@
+package io.epochsync.consensus;
+
+/**
+ * The settings of a {@link RaftHost}.
+ *
+ * @param heartbeatMillis the interval between a leader's messages to an idle follower
+ * @param electionTimeoutMillis the silence after which a follower suspects its leader
+ * @param segmentBytes the size at which the write-ahead log starts a new file
+ * @param maxLogBytes the size above which the write-ahead log is compacted
+ * @param maxLogEntries the number of entries of all groups above which the log is compacted
+ * @param snapshotInterval the number of entries between a group's snapshot manifests
+ * @param minFreeDiskBytes the free space below which the node accepts no new entries
+ * @param snapshotBytesPerSecond the rate at which the node sends snapshots, for all groups together
+ */
+public record ConsensusConfig(
+    long heartbeatMillis,
+    long electionTimeoutMillis,
+    int segmentBytes,
+    long maxLogBytes,
+    long maxLogEntries,
+    int snapshotInterval,
+    long minFreeDiskBytes,
+    long snapshotBytesPerSecond) {
+
+  /** The settings for production. */
+  public static final ConsensusConfig DEFAULT =
+      new ConsensusConfig(200, 1_000, 64 << 20, 1L << 30, 3_000_000, 1_024, 256L << 20, 100L << 20);
+
+  public ConsensusConfig {
+    requireAtLeast("heartbeatMillis", heartbeatMillis, 10);
+    requireAtLeast("electionTimeoutMillis", electionTimeoutMillis, 3 * heartbeatMillis);
+    requireAtLeast("segmentBytes", segmentBytes, 1_024);
+    requireAtLeast("maxLogBytes", maxLogBytes, 4L * segmentBytes);
+    requireAtLeast("maxLogEntries", maxLogEntries, 16);
+    requireAtLeast("snapshotInterval", snapshotInterval, 10);
+    requireAtLeast("minFreeDiskBytes", minFreeDiskBytes, 0);
+    requireAtLeast("snapshotBytesPerSecond", snapshotBytesPerSecond, 1_024);
+  }
+
+  private static void requireAtLeast(String name, long value, long minimum) {
+    if (value < minimum) {
+      throw new IllegalArgumentException(name + " must be at least " + minimum + ", but is " + value);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.epochsync.consensus;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * All Raft replicas of one node, with their shared write-ahead log and connections. All methods and
+ * futures run on the event loop. Every replica starts under the restart guard.
+ */
+public interface RaftHost {
+  /** The ID of the controller's group. Partitions use the IDs below it. */
+  int CONTROLLER_GROUP = 4096;
+
+  /**
+   * The state of the write-ahead log.
+   *
+   * @param isDiskFull whether the node refuses new entries for lack of space
+   */
+  record LogStatus(long sizeBytes, long syncCount, boolean isDiskFull) {}
+
+  PeerRpc getRpc();
+
+  LogStatus getLogStatus();
+
+  /** Returns the groups that have a replica in the write-ahead log, with that replica's identity. */
+  SortedMap<Integer, Member> getStoredGroups();
+
+  /**
+   * Creates this node's replica of a new group. Every one of {@code voters} must do so with the
+   * same list, and the group starts when all of them have.
+   */
+  RaftReplica bootstrapGroup(
+      int group, List<Member> voters, ReplicatedStateMachine stateMachine, ReplicaListener listener);
+
+  /** Starts a replica that is among {@link #getStoredGroups} and is not running. */
+  RaftReplica reopenGroup(int group, ReplicatedStateMachine stateMachine, ReplicaListener listener);
+
+  /**
+   * Creates a replica of an existing group with an empty log. It waits until a leader contacts it,
+   * which happens once {@code member} is a learner. A member whose log was lost may also join under
+   * its old identity, with no membership change.
+   */
+  RaftReplica joinGroup(
+      int group, Member member, ReplicatedStateMachine stateMachine, ReplicaListener listener);
+
+  /**
+   * Stops this node's replica of {@code group}, if any, and deletes its log. Completes when the
+   * deletion is durable. Its entries stay in shared files until {@link #eraseLog} or compaction.
+   */
+  CompletableFuture<Void> deleteGroup(int group);
+
+  /**
+   * Completes when no log file, heap entry or snapshot transfer of this node holds an entry of
+   * {@code group} up to {@code index}, which the replica must have applied. For a group without a
+   * stored replica it covers all entries. It calls {@code makeDurable} on every group with older
+   * entries, so request the erasure of all groups together. Fails after a minute.
+   */
+  CompletableFuture<Void> eraseLog(int group, long index);
+
+  /** Stops all replicas and closes the log. */
+  CompletableFuture<Void> close();
+}

@@ -1,0 +1,34 @@
+package io.epochsync.consensus;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The administration of a {@link RaftGroup}. Membership changes and leadership transfers need the
+ * leader, run one at a time, and succeed at once if their result is already committed.
+ */
+public interface RaftReplica extends RaftGroup {
+  Member getMember();
+
+  ReplicaStatus getStatus();
+
+  /** Adds {@code member} without a vote. A group has at most two learners. */
+  CompletableFuture<Void> addLearner(Member member);
+
+  /** Makes the learner {@code member} a voter. Fails unless it has caught up. */
+  CompletableFuture<Void> promoteLearner(Member member);
+
+  /** Removes a voter or a learner, which can be this replica. */
+  CompletableFuture<Void> removeMember(Member member);
+
+  /** Completes when this replica follows the voter on {@code node}. Fails unless that has caught up. */
+  CompletableFuture<Void> transferLeadership(int node);
+
+  /**
+   * Releases the restart guard on an operator's word that this replica's disk is current. If that
+   * is false, acknowledged writes can be lost.
+   */
+  void confirmDisk();
+
+  /** Stops the replica and keeps its log. It makes no further call to its state machine. */
+  void close();
+}
