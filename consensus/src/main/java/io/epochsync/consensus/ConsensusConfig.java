@@ -39,7 +39,8 @@ public record ConsensusConfig(
 
   private static void requireAtLeast(String name, long value, long minimum) {
     if (value < minimum) {
-      throw new IllegalArgumentException(name + " must be at least " + minimum + ", but is " + value);
+      throw new IllegalArgumentException(
+          name + " must be at least " + minimum + ", but is " + value);
     }
   }
 }

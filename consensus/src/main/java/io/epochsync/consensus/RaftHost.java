@@ -23,7 +23,9 @@ public interface RaftHost {
 
   LogStatus getLogStatus();
 
-  /** Returns the groups that have a replica in the write-ahead log, with that replica's identity. */
+  /**
+   * Returns the groups that have a replica in the write-ahead log, with that replica's identity.
+   */
   SortedMap<Integer, Member> getStoredGroups();
 
   /**
@@ -31,7 +33,10 @@ public interface RaftHost {
    * same list, and the group starts when all of them have.
    */
   RaftReplica bootstrapGroup(
-      int group, List<Member> voters, ReplicatedStateMachine stateMachine, ReplicaListener listener);
+      int group,
+      List<Member> voters,
+      ReplicatedStateMachine stateMachine,
+      ReplicaListener listener);
 
   /** Starts a replica that is among {@link #getStoredGroups} and is not running. */
   RaftReplica reopenGroup(int group, ReplicatedStateMachine stateMachine, ReplicaListener listener);

@@ -20,7 +20,9 @@ public interface RaftReplica extends RaftGroup {
   /** Removes a voter or a learner, which can be this replica. */
   CompletableFuture<Void> removeMember(Member member);
 
-  /** Completes when this replica follows the voter on {@code node}. Fails unless that has caught up. */
+  /**
+   * Completes when this replica follows the voter on {@code node}. Fails unless that has caught up.
+   */
   CompletableFuture<Void> transferLeadership(int node);
 
   /**

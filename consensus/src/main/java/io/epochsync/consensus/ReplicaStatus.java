@@ -48,5 +48,6 @@ public record ReplicaStatus(
    * @param silenceMillis the time since the member's last response
    * @param isCaughtUp whether the member responds and is close enough to be promoted or to lead
    */
-  public record Progress(long matchIndex, long lagEntries, long silenceMillis, boolean isCaughtUp) {}
+  public record Progress(
+      long matchIndex, long lagEntries, long silenceMillis, boolean isCaughtUp) {}
 }

@@ -1,8 +1,8 @@
 package io.epochsync.consensus.runtime;
 
-import io.epochsync.protocol.ByteReader;
-import io.epochsync.protocol.ByteWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -23,22 +23,22 @@ public record MetadataFile(Disk disk, String name) {
     try (Disk.File file = disk.openFile(name)) {
       bytes = file.read(0, Math.toIntExact(file.getSize()));
     }
-    ByteReader reader = new ByteReader(bytes);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
     int length = bytes.length - Integer.BYTES;
-    if (length < 0 || reader.readInt() != Checksums.computeCrc32c(bytes, Integer.BYTES, length)) {
+    if (length < 0 || buffer.getInt() != Checksums.computeCrc32c(bytes, Integer.BYTES, length)) {
       throw new IOException("the file " + name + " is corrupt: its checksum does not match");
     }
-    return Optional.of(reader.readRaw(length));
+    return Optional.of(Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length));
   }
 
   /** Replaces the content. A power loss leaves either the old content or the new one. */
   public void write(byte[] content) throws IOException {
-    ByteWriter writer = new ByteWriter(content.length + Integer.BYTES);
-    writer.writeInt(Checksums.computeCrc32c(content, 0, content.length)).writeRaw(content);
+    ByteBuffer buffer = ByteBuffer.allocate(content.length + Integer.BYTES);
+    buffer.putInt(Checksums.computeCrc32c(content, 0, content.length)).put(content);
     String temporaryName = name + ".tmp";
     try (Disk.File file = disk.openFile(temporaryName)) {
       file.truncate(0);
-      file.write(0, writer.getArray(), 0, writer.size());
+      file.write(0, buffer.array(), 0, buffer.capacity());
       file.sync();
     }
     disk.renameFile(temporaryName, name);
