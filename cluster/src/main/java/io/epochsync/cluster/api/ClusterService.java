@@ -1,0 +1,48 @@
+package io.epochsync.cluster.api;
+
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.ApiException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of operators on the cluster. Any thread may call them, on any node. Futures complete on
+ * the event loop and fail only with {@link ApiException}.
+ *
+ * <p>A call that changes a node completes when the controller has committed the change. Replicas
+ * then move in the background, and {@link #getStatus} shows their progress. Every call can be
+ * repeated.
+ */
+public interface ClusterService {
+  /**
+   * Returns the controller's status, or this node's cached one if the controller is unavailable.
+   */
+  CompletableFuture<ClusterStatus> getStatus();
+
+  /** Returns up to {@code limit} teams whose IDs follow {@code after}, in ID order. */
+  CompletableFuture<AdminService.Listing<TeamRef>> listTeams(@Nullable String after, int limit);
+
+  /**
+   * Makes {@code node} take its share of replicas. A new node joins by itself when it starts, so
+   * this call activates a spare, cancels a drain, or lets a removed node join again.
+   */
+  CompletableFuture<Void> addNode(int node);
+
+  /** Moves every replica off {@code node}, which stays in the cluster and forwards requests. */
+  CompletableFuture<Void> drainNode(int node);
+
+  /** Moves every replica off {@code node}, running or not, and then removes it from the cluster. */
+  CompletableFuture<Void> removeNode(int node);
+
+  /** Activates {@code replacementNode}, which must have joined, and removes {@code node}. */
+  CompletableFuture<Void> replaceNode(int node, int replacementNode);
+
+  /**
+   * States that the disk of {@code node} is not an old copy, so that its replicas stop waiting for
+   * answers from their peers. It works without the controller. Returns the number of such replicas.
+   */
+  CompletableFuture<Integer> confirmDisk(int node);
+
+  /** Starts to sign cursors with a new key, and returns its ID. Earlier cursors stay valid. */
+  CompletableFuture<Integer> rotateCursorKey();
+}

@@ -1,0 +1,94 @@
+package io.epochsync.cluster.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes and replicas of the cluster, as their latest heartbeats describe them.
+ *
+ * @param clusterId 16 hexadecimal digits
+ * @param isCurrent false if the controller did not answer. The placement then comes from the cache
+ *     of {@code reportingNode}, and only that node's replicas have a known condition.
+ * @param isSettled whether every replica serves, every group has a leader, and no move is under way
+ *     or due
+ * @param controller the controller's Raft group, whose {@code id} is -1
+ */
+public record ClusterStatus(
+    String clusterId,
+    boolean isCurrent,
+    int reportingNode,
+    boolean isSettled,
+    int replicationFactor,
+    int teamCount,
+    int signingKeyId,
+    List<Node> nodes,
+    Group controller,
+    List<Group> partitions) {
+
+  /** Whether a node takes replicas. */
+  public enum NodeMode {
+    /** It takes its share of replicas. */
+    ACTIVE,
+    /** It holds no replicas until it replaces another node. */
+    SPARE,
+    /** Its replicas move to other nodes, and it takes no new ones. */
+    DRAINING,
+    /** As {@link #DRAINING}, and it leaves the cluster with its last replica. */
+    REMOVING,
+    /** It has left the cluster, and cannot join again until it is added. */
+    REMOVED
+  }
+
+  /** What the controller concludes from a node's heartbeats. */
+  public enum NodeHealth {
+    UP,
+    /** It hands over its leaders because it is about to stop. */
+    STOPPING,
+    /** Its heartbeats have stopped. */
+    DOWN,
+    /** It has been down for longer than the replacement timeout. */
+    DEAD,
+    UNKNOWN
+  }
+
+  /** A replica's part in its Raft group. */
+  public enum ReplicaRole {
+    LEADER,
+    FOLLOWER,
+    /** It is catching up and does not vote. */
+    LEARNER
+  }
+
+  /**
+   * One node. The counts cover partitions only.
+   *
+   * @param loadPerSecond the work that its replicas served recently
+   */
+  public record Node(
+      int id,
+      String peerAddress,
+      String clientUrl,
+      String zone,
+      NodeMode mode,
+      NodeHealth health,
+      int replicaCount,
+      int leaderCount,
+      long loadPerSecond) {}
+
+  /**
+   * One Raft group.
+   *
+   * @param leader the leader's node, or -1
+   */
+  public record Group(int id, int leader, int teamCount, List<Replica> replicas) {}
+
+  /**
+   * One replica.
+   *
+   * @param lag how many entries it is behind the group's most advanced replica. Replicas report at
+   *     different times, so a busy group shows up to one heartbeat interval of entries.
+   * @param waitingFor what it waits for before it serves, or null if it serves
+   */
+  public record Replica(
+      int node, ReplicaRole role, long appliedIndex, long lag, @Nullable String waitingFor) {}
+}
