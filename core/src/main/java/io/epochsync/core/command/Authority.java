@@ -1,0 +1,18 @@
+package io.epochsync.core.command;
+
+import io.epochsync.protocol.MutationResult;
+
+/** Why the author of a push may, or may not, write. */
+public sealed interface Authority {
+  /** The receiving team must check the author's membership. */
+  record AsMember() implements Authority {}
+
+  /** The author may write to any patient. */
+  record AsAdministrator() implements Authority {}
+
+  /** The mirror {@code team} has checked the membership, and must still be assigned. */
+  record ViaMirror(String team) implements Authority {}
+
+  /** The author has no access under {@code assignmentEpoch}, so new mutations are held. */
+  record Denied(MutationResult.Reason reason, long assignmentEpoch) implements Authority {}
+}

@@ -1,0 +1,41 @@
+package io.epochsync.core.command;
+
+import io.epochsync.core.directory.AccessRequest;
+import io.epochsync.core.directory.Directory;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.message.OutboxPosition;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.protocol.Mutation;
+import java.util.List;
+
+/** An input of the partition state machine. A log entry holds a time and a list of commands. */
+public sealed interface Command {
+  RecordCodec<Command> CODEC = RecordCodec.of(Command.class);
+
+  /** A leader's first command, with a random ID for the timeline. */
+  record StartTerm(long timelineId) implements Command {}
+
+  /** Applies mutations at {@code team}. Its result is {@link CommandResult.Written}. */
+  record Push(String team, Author author, Authority authority, List<Mutation> mutations)
+      implements Command {}
+
+  /** Releases or discards a held write. Its result is {@link CommandResult.Written}. */
+  record ResolveHeld(String team, String patient, String key, boolean release, String actor)
+      implements Command {}
+
+  /** Applies outbox fragments. Its result is {@link CommandResult.Delivered}. */
+  record Deliver(int source, long firstSequence, List<byte[]> fragments) implements Command {}
+
+  /** Drops outbox fragments that their destinations have committed. */
+  record Trim(List<OutboxPosition> positions) implements Command {}
+
+  /** Queues an access operation in a directory. */
+  record Submit(Target target, AccessRequest request) implements Command {}
+
+  /** Finishes an access operation whose fences have been awaited. */
+  record CompleteFence(Directory.PendingFence fence) implements Command {}
+
+  /** Moves the tombstone horizon of {@code team} forward to {@code offset}. */
+  record Truncate(String team, long offset) implements Command {}
+}

@@ -1,0 +1,20 @@
+package io.epochsync.core.command;
+
+import io.epochsync.core.message.OutboxPosition;
+import java.util.List;
+
+/** What applying a {@link Command} returns to its proposer. */
+public sealed interface CommandResult {
+  /** The command has no result. */
+  record Done() implements CommandResult {}
+
+  /**
+   * One outcome for each mutation. No caller may see them before {@code dependencies} are
+   * delivered, because only then does the feed of every assigned team hold the changes.
+   */
+  record Written(List<WriteOutcome> outcomes, List<OutboxPosition> dependencies)
+      implements CommandResult {}
+
+  /** The last sequence number that the destination has applied from the source. */
+  record Delivered(long sequence) implements CommandResult {}
+}

@@ -1,0 +1,19 @@
+package io.epochsync.core.command;
+
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.MutationResult;
+
+/** What a team did with one mutation. */
+public sealed interface WriteOutcome {
+  /** The home has decided. */
+  record Decided(MutationResult result) implements WriteOutcome {}
+
+  /** The author is a member, but the team is a mirror of {@code home}. */
+  record Forward(TeamRef home) implements WriteOutcome {}
+
+  /** The team cannot decide now. The directories must route the mutation again. */
+  record Reroute() implements WriteOutcome {}
+
+  /** The home has no held write with the key, and never had one. */
+  record NotHeld() implements WriteOutcome {}
+}

@@ -1,0 +1,43 @@
+package io.epochsync.core.cursor;
+
+import io.epochsync.core.partition.Timeline;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tablet's position in one team. The server keeps no state for it.
+ *
+ * @param accessEpoch the tablet has every removal up to this epoch
+ * @param gainEpoch the tablet has, or the scan will send, each patient admitted up to this epoch
+ * @param offset the next change that the tablet needs; during a scan, where the feed continues
+ * @param horizon the tombstone horizon when the cursor was issued
+ */
+public record Cursor(
+    Timeline.Position timeline,
+    long membershipEpoch,
+    long accessEpoch,
+    long gainEpoch,
+    long offset,
+    long horizon,
+    @Nullable Scan scan,
+    @Nullable PartialState partialState) {
+  /**
+   * The progress of a resync, which sends patients in ID order.
+   *
+   * @param baseline only patients that changed at or after this offset are sent; null for all
+   */
+  public record Scan(@Nullable Long baseline, String afterPatient) {}
+
+  /**
+   * A state of which the tablet has some chunks.
+   *
+   * @param version the version of the first chunk
+   * @param readOffset the feed head when the last chunk was read; later chunks must not be older
+   */
+  public record PartialState(
+      String patient, long admissionEpoch, long version, String afterRecord, long readOffset) {}
+
+  Cursor withPartialState(PartialState state) {
+    return new Cursor(
+        timeline, membershipEpoch, accessEpoch, gainEpoch, offset, horizon, scan, state);
+  }
+}

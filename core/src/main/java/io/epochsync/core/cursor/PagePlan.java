@@ -1,0 +1,88 @@
+package io.epochsync.core.cursor;
+
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.patient.RecordSet;
+import io.epochsync.core.team.SharedBuild;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameCodec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of one page, decided on the state thread and built from shared parts.
+ *
+ * @param chunk a part of a large state that ends the page, in which case {@code cursor} is the
+ *     cursor after the state's last chunk
+ * @param changeCount the number of feed offsets that the page covers
+ * @param isResync whether the page belongs to a scan of the team
+ */
+public record PagePlan(
+    List<Part> parts,
+    @Nullable StateChunk chunk,
+    Cursor cursor,
+    boolean hasMore,
+    PageScope scope,
+    long changeCount,
+    boolean isResync) {
+  /** One frame of a page. */
+  public sealed interface Part {}
+
+  /** Removals or resyncs. */
+  public record Notices(List<Event> events) implements Part {}
+
+  /** A frame whose payload readers share. */
+  public record SharedFrame(Frame.Type type, long fromOffset, SharedBuild<byte[]> payload)
+      implements Part {}
+
+  /**
+   * The next chunk of a state that may be larger than a page.
+   *
+   * @param unfinishedCursor the cursor, without its partial state, if more chunks follow
+   */
+  public record StateChunk(
+      PatientCopy.Admission admission,
+      SharedBuild<PatientImage> image,
+      Cursor.@Nullable PartialState previous,
+      long maxRawBytes,
+      Cursor unfinishedCursor) {
+    /** The frame of a chunk, and the cursor after it unless it is the last one. */
+    public record Result(Frame frame, @Nullable Cursor unfinishedCursor) {}
+
+    /** Cuts the chunk from the built {@link #image}. Any thread may call this method. */
+    public Result cut(SharedBuild.Stamped<PatientImage> built) {
+      PatientImage source = built.value();
+      RecordSet.Chunk records =
+          source
+              .getRecords()
+              .encodeChunk(previous == null ? "" : previous.afterRecord(), maxRawBytes);
+      long version = previous == null ? source.getVersion() : previous.version();
+      String resumeAfter = records.resumeAfter();
+      Frame frame =
+          FrameCodec.encodeState(
+              new Event.State(
+                  admission.patient(),
+                  version,
+                  previous == null,
+                  resumeAfter == null,
+                  source.getVersion(),
+                  records.records()));
+      return new Result(
+          frame,
+          resumeAfter == null
+              ? null
+              : unfinishedCursor.withPartialState(
+                  new Cursor.PartialState(
+                      admission.patient(),
+                      admission.epoch(),
+                      version,
+                      resumeAfter,
+                      built.stamp())));
+    }
+  }
+
+  public boolean isEmpty() {
+    return parts.isEmpty() && chunk == null;
+  }
+}

@@ -1,0 +1,334 @@
+package io.epochsync.core.cursor;
+
+import io.epochsync.core.model.Author;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.team.Feed;
+import io.epochsync.core.team.Member;
+import io.epochsync.core.team.Removal;
+import io.epochsync.core.team.SharedBuild;
+import io.epochsync.core.team.SizeEstimator;
+import io.epochsync.core.team.Team;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Event.ResyncReason;
+import io.epochsync.protocol.Frame;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a cursor with a team and plans the next page. One instance plans one page, on the state
+ * thread of a replica that has applied everything committed before the request.
+ *
+ * <p>A page has, in this order: removals, a resync of the team or its changed patients, scanned
+ * states, gained patients, and changes. Each stage starts only when the earlier ones are complete,
+ * so a change never precedes the state of its patient.
+ */
+public final class PagePlanner {
+  private static final int NOTICE_RAW_BYTES = 40;
+
+  private final Partition partition;
+  private final Team team;
+  private final Author reader;
+  private final Member member;
+  private final Budget budget;
+  private final List<PagePlan.Part> parts = new ArrayList<>();
+  private final Set<String> statePatients = new HashSet<>();
+  private long accessEpoch;
+  private long gainEpoch;
+  private long offset;
+  private Cursor.@Nullable Scan scan;
+  private Cursor.@Nullable PartialState partialState;
+  private PagePlan.@Nullable StateChunk chunk;
+  private long plannedBytes;
+  private long firstChangeOffset;
+  private boolean hasRecordData;
+  private boolean isResync;
+
+  /**
+   * The size of a page.
+   *
+   * @param targetBytes the page ends when it has reached this size
+   * @param maxBytes a state or a block that is larger than this is split
+   */
+  public record Budget(int targetBytes, int maxBytes, SizeEstimator estimator) {}
+
+  /** {@code reader} must be a member of {@code team} whose device is not revoked. */
+  public PagePlanner(Partition partition, Team team, Author reader, Budget budget) {
+    this.partition = partition;
+    this.team = team;
+    this.reader = reader;
+    this.budget = budget;
+    member = Objects.requireNonNull(team.findMember(reader.user()));
+  }
+
+  public PagePlan planPage(StartPosition start) {
+    boolean isComplete =
+        switch (start) {
+          case StartPosition.Head _ -> startAtHead();
+          case StartPosition.Beginning _ ->
+              startTeamResync(ResyncReason.INITIAL_SYNC, "the request has no cursor");
+          case StartPosition.Invalid _ ->
+              startTeamResync(
+                  ResyncReason.CURSOR_INVALID,
+                  "the cursor was not issued by this cluster for team "
+                      + team.getName()
+                      + " and user "
+                      + reader.user());
+          case StartPosition.At at -> resume(at.cursor());
+        };
+    isComplete = isComplete && planScan() && planGains();
+    firstChangeOffset = offset;
+    long changeStartOffset = offset;
+    isComplete = isComplete && planChanges();
+    return createPlan(!isComplete, offset - changeStartOffset);
+  }
+
+  /** Returns a page with only the removals that {@code start} lacks, or null if it lacks none. */
+  public @Nullable PagePlan planRemovalsOnly(StartPosition start) {
+    if (!(start instanceof StartPosition.At at) || findTeamResync(at.cursor()) != null) {
+      return null;
+    }
+    restore(at.cursor());
+    planRemovals();
+    firstChangeOffset = offset;
+    return parts.isEmpty() ? null : createPlan(true, 0);
+  }
+
+  private boolean startAtHead() {
+    accessEpoch = team.getAccessEpoch();
+    gainEpoch = accessEpoch;
+    offset = team.getFeed().getHeadOffset();
+    return true;
+  }
+
+  private boolean startTeamResync(ResyncReason reason, String detail) {
+    startAtHead();
+    return startScan(new Event.Resync(reason, null, detail), null);
+  }
+
+  private boolean startScan(Event.Resync resync, @Nullable Long baseline) {
+    addNotices(List.of(resync));
+    scan = new Cursor.Scan(baseline, "");
+    partialState = null;
+    offset = team.selectScanOffset(member);
+    return true;
+  }
+
+  private boolean resume(Cursor cursor) {
+    Event.Resync teamResync = findTeamResync(cursor);
+    if (teamResync != null) {
+      return startTeamResync(teamResync.reason(), teamResync.detail());
+    }
+    restore(cursor);
+    if (!planRemovals()) {
+      return false;
+    }
+    long horizon = team.getFeed().getHorizon();
+    if (offset >= horizon) {
+      return true;
+    }
+    String detail =
+        "the cursor's offset "
+            + offset
+            + " is below the tombstone horizon "
+            + horizon
+            + ", which was "
+            + cursor.horizon()
+            + " at its issue";
+    // An interrupted scan keeps its baseline, or the patients that it has not reached would be
+    // lost.
+    return startScan(
+        new Event.Resync(ResyncReason.TOMBSTONE_HORIZON_PASSED, null, detail),
+        scan == null ? Long.valueOf(offset) : scan.baseline());
+  }
+
+  private Event.@Nullable Resync findTeamResync(Cursor cursor) {
+    if (!partition.hasInHistory(cursor.timeline())) {
+      return new Event.Resync(
+          ResyncReason.HISTORY_CHANGED,
+          null,
+          "the cursor's timeline at log index "
+              + cursor.timeline().index()
+              + " is not in this cluster's history");
+    }
+    Feed feed = team.getFeed();
+    if (cursor.offset() > feed.getHeadOffset()
+        || cursor.accessEpoch() > team.getAccessEpoch()
+        || cursor.horizon() > feed.getHorizon()
+        || cursor.membershipEpoch() > team.getMembershipEpoch()) {
+      return new Event.Resync(
+          ResyncReason.HISTORY_CHANGED,
+          null,
+          "a stamp of the cursor (offset "
+              + cursor.offset()
+              + ", access epoch "
+              + cursor.accessEpoch()
+              + ") is ahead of the team (offset "
+              + feed.getHeadOffset()
+              + ", access epoch "
+              + team.getAccessEpoch()
+              + ")");
+    }
+    if (cursor.membershipEpoch() != member.epoch()) {
+      return new Event.Resync(
+          ResyncReason.MEMBERSHIP_CHANGED,
+          null,
+          "the cursor's membership epoch "
+              + cursor.membershipEpoch()
+              + " differs from the current one, "
+              + member.epoch());
+    }
+    return null;
+  }
+
+  private void restore(Cursor cursor) {
+    accessEpoch = cursor.accessEpoch();
+    gainEpoch = cursor.gainEpoch();
+    offset = cursor.offset();
+    scan = cursor.scan();
+    partialState = cursor.partialState();
+  }
+
+  /** Returns whether all removals fit in the page. */
+  private boolean planRemovals() {
+    List<Removal> removals = team.getAccessLog().getRemovalsAfter(accessEpoch);
+    int count =
+        (int)
+            Math.min(
+                removals.size(),
+                Math.max(1, budget.maxBytes / budget.estimator.estimateBytes(NOTICE_RAW_BYTES, 1)));
+    if (count > 0) {
+      addNotices(removals.subList(0, count).stream().map(Removal::toEvent).toList());
+    }
+    accessEpoch =
+        count == removals.size() ? team.getAccessEpoch() : removals.get(count - 1).epoch();
+    return count == removals.size();
+  }
+
+  private boolean planScan() {
+    if (scan == null) {
+      return true;
+    }
+    isResync = true;
+    Long baseline = scan.baseline();
+    for (PatientCopy copy : team.getCopiesAfter(scan.afterPatient())) {
+      // A patient that was admitted after the scan started is sent as a gain.
+      boolean isIncluded =
+          copy.getAdmission().epoch() <= gainEpoch
+              && (baseline == null || copy.getChangeEndOffset() > baseline);
+      if (isIncluded
+          && !planState(copy, null, () -> scan = new Cursor.Scan(baseline, copy.getPatient()))) {
+        return false;
+      }
+    }
+    scan = null;
+    return true;
+  }
+
+  private boolean planGains() {
+    if (gainEpoch < accessEpoch) {
+      for (PatientCopy copy : team.getCopiesAdmittedAfter(gainEpoch)) {
+        long epoch = copy.getAdmission().epoch();
+        Event.Resync resync =
+            new Event.Resync(
+                ResyncReason.ACCESS_GAINED,
+                copy.getPatient(),
+                "admitted at access epoch " + epoch + ", after the cursor's " + gainEpoch);
+        if (!planState(copy, resync, () -> gainEpoch = epoch)) {
+          return false;
+        }
+      }
+    }
+    gainEpoch = accessEpoch;
+    partialState = null;
+    return true;
+  }
+
+  /**
+   * Adds the state of {@code copy} after {@code resync} if it fits, and then runs {@code advance}.
+   * Returns whether the page can take more.
+   */
+  private boolean planState(PatientCopy copy, Event.@Nullable Resync resync, Runnable advance) {
+    // A partial state of any other admission was abandoned when its patient was removed.
+    Cursor.PartialState previous =
+        partialState != null && partialState.admissionEpoch() == copy.getAdmission().epoch()
+            ? partialState
+            : null;
+    long stateBytes =
+        budget.estimator.estimateBytes(copy.getRecordBytesBound() + NOTICE_RAW_BYTES, 1);
+    if (hasRecordData && plannedBytes + stateBytes > budget.targetBytes) {
+      return false;
+    }
+    if (resync != null && previous == null) {
+      addNotices(List.of(resync));
+    }
+    hasRecordData = true;
+    plannedBytes += stateBytes;
+    statePatients.add(copy.getPatient());
+    partialState = null;
+    if (previous == null && stateBytes <= budget.maxBytes) {
+      parts.add(
+          new PagePlan.SharedFrame(Frame.Type.STATE, 0, StateBuild.ofFrame(team, copy, offset)));
+    } else {
+      SharedBuild<PatientImage> image =
+          StateBuild.ofImage(
+              team, copy, previous == null ? offset : Math.max(offset, previous.readOffset()));
+      chunk =
+          new PagePlan.StateChunk(
+              copy.getAdmission(),
+              image,
+              previous,
+              budget.estimator.estimateRawBytes(budget.maxBytes),
+              createCursor());
+    }
+    advance.run();
+    return chunk == null;
+  }
+
+  private boolean planChanges() {
+    Feed feed = team.getFeed();
+    while (offset < feed.getHeadOffset()) {
+      Feed.Segment segment =
+          feed.selectSegment(offset, member.joinOffset(), budget.maxBytes, budget.estimator);
+      if (hasRecordData && plannedBytes + segment.estimatedBytes() > budget.targetBytes) {
+        return false;
+      }
+      parts.add(new PagePlan.SharedFrame(Frame.Type.CHANGES, offset, segment.build()));
+      firstChangeOffset = Math.min(firstChangeOffset, segment.startOffset());
+      hasRecordData = true;
+      plannedBytes += segment.estimatedBytes();
+      offset = segment.endOffset();
+    }
+    return true;
+  }
+
+  private void addNotices(List<Event> events) {
+    parts.add(new PagePlan.Notices(events));
+    plannedBytes +=
+        budget.estimator.estimateBytes((long) NOTICE_RAW_BYTES * events.size(), events.size());
+  }
+
+  private Cursor createCursor() {
+    return new Cursor(
+        partition.getTimelinePosition(),
+        member.epoch(),
+        accessEpoch,
+        gainEpoch,
+        offset,
+        team.getFeed().getHorizon(),
+        scan,
+        partialState);
+  }
+
+  private PagePlan createPlan(boolean hasMore, long changeCount) {
+    PageScope scope =
+        new PageScope(
+            team, reader, team.getAccessEpoch(), statePatients, firstChangeOffset, offset);
+    return new PagePlan(parts, chunk, createCursor(), hasMore, scope, changeCount, isResync);
+  }
+}

@@ -1,0 +1,28 @@
+package io.epochsync.core.directory;
+
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.PatientImage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change of access that a directory carries out. */
+public sealed interface AccessOperation {
+  /** Creates a patient from a {@link PatientImage}, unless it exists or was purged. */
+  @SuppressWarnings("ArrayRecordComponent") // Operations are not compared.
+  record CreatePatient(List<TeamRef> teams, byte[] image) implements AccessOperation {}
+
+  /** Sets a patient's teams, and creates the patient if it is unknown. */
+  record AssignPatient(List<TeamRef> teams, @Nullable Long sourceVersion)
+      implements AccessOperation {}
+
+  /** Purges {@code records}, or the whole patient if there are none. */
+  record PurgePatient(String purge, List<String> records, @Nullable String reference)
+      implements AccessOperation {}
+
+  /** Grants or revokes a user's membership. */
+  record SetMembership(TeamRef team, boolean isMember, @Nullable Long sourceVersion)
+      implements AccessOperation {}
+
+  /** Revokes one of a user's devices in all teams. */
+  record RevokeDevice(String device) implements AccessOperation {}
+}

@@ -1,0 +1,23 @@
+package io.epochsync.core.directory;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an operation ended.
+ *
+ * @param assignmentEpoch the epoch of the patient, or 0 for a user or an unknown patient
+ * @param purge the ID under which a purge is recorded
+ */
+public record AccessOutcome(Status status, long assignmentEpoch, @Nullable String purge) {
+  /** The order of the constants is part of the storage format. */
+  public enum Status {
+    CHANGED,
+    UNCHANGED,
+    PATIENT_PURGED,
+    PATIENT_UNKNOWN
+  }
+
+  static AccessOutcome of(Status status, long assignmentEpoch) {
+    return new AccessOutcome(status, assignmentEpoch, null);
+  }
+}

@@ -1,0 +1,234 @@
+package io.epochsync.core.directory;
+
+import io.epochsync.core.message.Message;
+import io.epochsync.core.message.MessageSender;
+import io.epochsync.core.model.Lists;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.Assignment;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.protocol.Operations;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Starts access operations: updates the directory entry and sends the first messages. */
+final class AccessRules {
+  private static final byte[] EMPTY_IMAGE =
+      PatientImage.decode(
+              PatientImage.encodeNewPatient(Operations.EMPTY), PatientImage.Scope.RECORDS)
+          .encodeForTransfer(PatientImage.Scope.RECORDS, 0);
+
+  private final TeamRef unassignedTeam;
+  private final MessageSender sender;
+  private final Predicate<String> isPurgeRecorded;
+
+  AccessRules(int partition, MessageSender sender, Predicate<String> isPurgeRecorded) {
+    this.unassignedTeam = TeamRef.getUnassigned(partition);
+    this.sender = sender;
+    this.isPurgeRecorded = isPurgeRecorded;
+  }
+
+  /** Starts {@code request}. If {@code isRepeat}, it has run before and must not run again. */
+  Progress start(DirectoryEntry entry, AccessRequest request, boolean isRepeat, long timeMillis) {
+    PatientEntry patient = entry.patient;
+    return switch (request.operation()) {
+      case AccessOperation.CreatePatient create ->
+          patient == null
+              ? createPatient(entry, create.teams(), create.image(), null)
+              : leaveUnchanged(patient);
+      case AccessOperation.AssignPatient assign -> {
+        if (patient == null) {
+          yield createPatient(entry, assign.teams(), EMPTY_IMAGE, assign.sourceVersion());
+        }
+        yield isRepeat
+                || patient.isPurged()
+                || isStale(assign.sourceVersion(), patient.sourceVersion())
+            ? leaveUnchanged(patient)
+            : assignPatient(entry, patient, assign);
+      }
+      case AccessOperation.PurgePatient purge ->
+          patient == null
+              ? Progress.finish(AccessOutcome.of(AccessOutcome.Status.PATIENT_UNKNOWN, 0))
+              : purgePatient(entry, patient, purge, request.actor(), timeMillis);
+      case AccessOperation.SetMembership membership ->
+          isRepeat ? leaveUserUnchanged() : setMembership(entry, membership);
+      case AccessOperation.RevokeDevice revocation -> revokeDevice(entry, revocation.device());
+    };
+  }
+
+  private Progress createPatient(
+      DirectoryEntry entry,
+      List<TeamRef> requestedTeams,
+      byte[] image,
+      @Nullable Long sourceVersion) {
+    List<TeamRef> teams = normalizeTeams(requestedTeams);
+    TeamRef home = teams.getFirst();
+    Assignment assignment = new Assignment(1, home, teams);
+    entry.patient = new PatientEntry(assignment, List.of(), sourceVersion, null);
+    // The home starts alone, and then admits the other teams as in any reassignment.
+    sender.sendMessage(
+        home.partition(),
+        new Message.Admit(
+            home.name(),
+            entry.target.id(),
+            new PatientCopy.Transfer(
+                PatientCopy.Role.HOME, new Assignment(1, home, List.of(home)), 0, image)));
+    if (teams.size() > 1) {
+      sender.sendMessage(
+          home.partition(), new Message.Reassign(home.name(), entry.target.id(), assignment));
+    }
+    return Progress.await(
+        AccessOutcome.of(AccessOutcome.Status.CHANGED, 1),
+        teams.size() > 1 ? teams.size() + 1 : 1,
+        null,
+        List.of());
+  }
+
+  private Progress assignPatient(
+      DirectoryEntry entry, PatientEntry patient, AccessOperation.AssignPatient assign) {
+    Assignment old = patient.assignment();
+    List<TeamRef> teams = normalizeTeams(assign.teams());
+    List<TeamRef> lost = Lists.subtract(old.teams(), teams);
+    List<TeamRef> kept = Lists.subtract(old.teams(), lost);
+    Long sourceVersion =
+        assign.sourceVersion() == null ? patient.sourceVersion() : assign.sourceVersion();
+    if (lost.isEmpty() && kept.size() == teams.size()) {
+      entry.patient = new PatientEntry(old, patient.formerTeams(), sourceVersion, null);
+      return leaveUnchanged(patient);
+    }
+    boolean keepsHome = kept.contains(old.home());
+    TeamRef home = keepsHome ? old.home() : teams.getFirst();
+    Assignment assignment = new Assignment(old.epoch() + 1, home, teams);
+    entry.patient =
+        new PatientEntry(
+            assignment,
+            Lists.subtract(Lists.union(patient.formerTeams(), lost), teams),
+            sourceVersion,
+            null);
+    sender.sendMessage(
+        old.home().partition(),
+        new Message.Reassign(old.home().name(), entry.target.id(), assignment));
+    return Progress.await(
+        AccessOutcome.of(AccessOutcome.Status.CHANGED, assignment.epoch()),
+        teams.size() + lost.size(),
+        keepsHome ? null : home,
+        lost);
+  }
+
+  private Progress purgePatient(
+      DirectoryEntry entry,
+      PatientEntry patient,
+      AccessOperation.PurgePatient purge,
+      String actor,
+      long timeMillis) {
+    Assignment assignment = patient.assignment();
+    if (patient.isPurged() || isPurgeRecorded.test(purge.purge())) {
+      return Progress.finish(
+          new AccessOutcome(
+              AccessOutcome.Status.UNCHANGED,
+              assignment.epoch(),
+              isPurgeRecorded.test(purge.purge()) ? purge.purge() : patient.purge()));
+    }
+    TeamRef home = assignment.home();
+    if (purge.records().isEmpty()) {
+      entry.patient =
+          new PatientEntry(
+              assignment, patient.formerTeams(), patient.sourceVersion(), purge.purge());
+      sender.sendMessage(home.partition(), new Message.Evict(home.name(), entry.target.id(), true));
+    } else {
+      sender.sendMessage(
+          home.partition(),
+          new Message.PurgeRecords(
+              home.name(), entry.target.id(), purge.records(), actor, timeMillis));
+    }
+    return Progress.await(
+        new AccessOutcome(AccessOutcome.Status.CHANGED, assignment.epoch(), purge.purge()),
+        assignment.teams().size(),
+        null,
+        assignment.teams());
+  }
+
+  private Progress setMembership(DirectoryEntry entry, AccessOperation.SetMembership membership) {
+    UserEntry user = entry.user;
+    TeamRef team = membership.team();
+    List<UserEntry.SourceVersion> versions = user.sourceVersions();
+    if (membership.sourceVersion() != null) {
+      List<UserEntry.SourceVersion> stored =
+          versions.stream().filter(version -> version.team().equals(team.name())).toList();
+      if (!stored.isEmpty() && isStale(membership.sourceVersion(), stored.getFirst().value())) {
+        return leaveUserUnchanged();
+      }
+      versions =
+          Lists.append(
+              Lists.subtract(versions, stored),
+              new UserEntry.SourceVersion(team.name(), membership.sourceVersion()));
+    }
+    if (user.teams().contains(team) == membership.isMember()) {
+      entry.user = new UserEntry(user.teams(), user.formerTeams(), user.revokedDevices(), versions);
+      return leaveUserUnchanged();
+    }
+    if (membership.isMember()) {
+      entry.user =
+          new UserEntry(
+              Lists.append(user.teams(), team),
+              Lists.subtract(user.formerTeams(), List.of(team)),
+              user.revokedDevices(),
+              versions);
+      sender.sendMessage(
+          team.partition(),
+          new Message.Grant(team.name(), entry.target.id(), user.revokedDevices()));
+    } else {
+      entry.user =
+          new UserEntry(
+              Lists.subtract(user.teams(), List.of(team)),
+              Lists.append(user.formerTeams(), team),
+              user.revokedDevices(),
+              versions);
+      sender.sendMessage(team.partition(), new Message.Revoke(team.name(), entry.target.id()));
+    }
+    return Progress.await(
+        AccessOutcome.of(AccessOutcome.Status.CHANGED, 0),
+        1,
+        null,
+        membership.isMember() ? List.of() : List.of(team));
+  }
+
+  private Progress revokeDevice(DirectoryEntry entry, String device) {
+    UserEntry user = entry.user;
+    if (user.revokedDevices().contains(device)) {
+      return leaveUserUnchanged();
+    }
+    List<String> revokedDevices = Lists.append(user.revokedDevices(), device);
+    entry.user =
+        new UserEntry(user.teams(), user.formerTeams(), revokedDevices, user.sourceVersions());
+    for (TeamRef team : user.teams()) {
+      sender.sendMessage(
+          team.partition(),
+          new Message.RevokeDevices(team.name(), entry.target.id(), revokedDevices));
+    }
+    return Progress.await(
+        AccessOutcome.of(AccessOutcome.Status.CHANGED, 0), user.teams().size(), null, user.teams());
+  }
+
+  private List<TeamRef> normalizeTeams(List<TeamRef> teams) {
+    return teams.isEmpty() ? List.of(unassignedTeam) : teams.stream().distinct().toList();
+  }
+
+  private static boolean isStale(@Nullable Long sourceVersion, @Nullable Long storedVersion) {
+    return sourceVersion != null && storedVersion != null && sourceVersion <= storedVersion;
+  }
+
+  private static Progress leaveUnchanged(PatientEntry patient) {
+    return Progress.finish(
+        AccessOutcome.of(
+            patient.isPurged()
+                ? AccessOutcome.Status.PATIENT_PURGED
+                : AccessOutcome.Status.UNCHANGED,
+            patient.assignment().epoch()));
+  }
+
+  private static Progress leaveUserUnchanged() {
+    return Progress.finish(AccessOutcome.of(AccessOutcome.Status.UNCHANGED, 0));
+  }
+}

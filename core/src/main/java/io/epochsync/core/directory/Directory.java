@@ -1,0 +1,193 @@
+package io.epochsync.core.directory;
+
+import io.epochsync.core.message.Message;
+import io.epochsync.core.message.MessageSender;
+import io.epochsync.core.model.Lists;
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The patient and user directories of one partition. Each target runs one operation at a time, and
+ * all progress is replicated, so an operation finishes even if its caller or its leader disappears.
+ * Owned by the state thread.
+ */
+public final class Directory {
+  /** A delayed copy of a submission is recognized until this many later ones have started. */
+  private static final int REMEMBERED_REQUEST_COUNT = 32;
+
+  private static final RecordCodec<Purge> PURGE_CODEC = RecordCodec.of(Purge.class);
+
+  private final ChangeTracker changes;
+  private final MessageSender sender;
+  private final Listener listener;
+  private final AccessRules rules;
+  private final Map<Target, DirectoryEntry> entries = new HashMap<>();
+  private final Map<Target, PendingFence> pendingFences = new LinkedHashMap<>();
+  private final NavigableMap<String, Purge> purges = new TreeMap<>();
+
+  /** Receives events while entries are applied, on every replica. */
+  public interface Listener {
+    /** The leader must await the fences and then commit the completion of the request. */
+    void onFenceRequired(PendingFence fence);
+
+    void onRequestFinished(long requestId, AccessOutcome outcome);
+  }
+
+  /** A request that only awaits the fences of {@code partitions}. */
+  public record PendingFence(Target target, long requestId, List<Integer> partitions) {}
+
+  public Directory(int partition, ChangeTracker changes, MessageSender sender, Listener listener) {
+    this.changes = changes;
+    this.sender = sender;
+    this.listener = listener;
+    rules = new AccessRules(partition, sender, purges::containsKey);
+  }
+
+  public void load(Store store) {
+    for (Target.Kind kind : Target.Kind.values()) {
+      DirectoryEntry.getTable(kind)
+          .loadRows(
+              store,
+              DirectoryEntry.ROW_CODEC,
+              row -> {
+                DirectoryEntry entry = new DirectoryEntry(row);
+                entries.put(entry.target, entry);
+                if (entry.progress != null && entry.progress.awaitedReports() == 0) {
+                  addPendingFence(entry, entry.progress);
+                }
+              });
+    }
+    Table.PURGE.loadRows(store, PURGE_CODEC, purge -> purges.put(purge.id(), purge));
+  }
+
+  public @Nullable PatientEntry findPatient(String patient) {
+    DirectoryEntry entry = entries.get(Target.ofPatient(patient));
+    return entry == null ? null : entry.patient;
+  }
+
+  public UserEntry getUser(String user) {
+    DirectoryEntry entry = entries.get(Target.ofUser(user));
+    return entry == null ? UserEntry.EMPTY : entry.user;
+  }
+
+  /** Returns the completed purges by ID. */
+  public NavigableMap<String, Purge> getPurges() {
+    return Collections.unmodifiableNavigableMap(purges);
+  }
+
+  public List<PendingFence> listPendingFences() {
+    return List.copyOf(pendingFences.values());
+  }
+
+  public boolean isPending(PendingFence fence) {
+    return fence.equals(pendingFences.get(fence.target));
+  }
+
+  /** Queues {@code request}, unless it is queued already, and starts it if it is the first. */
+  public void submit(Target target, AccessRequest request, long timeMillis) {
+    DirectoryEntry entry = entries.computeIfAbsent(target, DirectoryEntry::new);
+    if (entry.queue.stream().noneMatch(queued -> queued.id() == request.id())) {
+      entry.queue = Lists.append(entry.queue, request);
+      advance(entry, timeMillis);
+    }
+  }
+
+  public void receiveReport(Target target, long timeMillis) {
+    DirectoryEntry entry = Objects.requireNonNull(entries.get(target));
+    Progress progress = Objects.requireNonNull(entry.progress, "a report arrived for no operation");
+    int awaitedReports = progress.awaitedReports() - 1;
+    TeamRef pendingHome = progress.pendingHome();
+    if (awaitedReports == 0 && pendingHome != null) {
+      // Only now has every mirror applied all changes of the old home.
+      sender.sendMessage(
+          pendingHome.partition(), new Message.Activate(pendingHome.name(), target.id()));
+      awaitedReports = 1;
+      pendingHome = null;
+    }
+    entry.progress =
+        new Progress(progress.outcome(), awaitedReports, pendingHome, progress.fencePartitions());
+    advance(entry, timeMillis);
+  }
+
+  /** Finishes a request whose fences the leader has awaited. Does nothing if it has finished. */
+  public void completeFence(PendingFence fence, long timeMillis) {
+    if (pendingFences.remove(fence.target, fence)) {
+      DirectoryEntry entry = Objects.requireNonNull(entries.get(fence.target));
+      entry.progress = Progress.finish(Objects.requireNonNull(entry.progress).outcome());
+      advance(entry, timeMillis);
+    }
+  }
+
+  /** Runs the queue of {@code entry} until it is empty or its head has to wait. */
+  private void advance(DirectoryEntry entry, long timeMillis) {
+    changes.markDirty(entry);
+    while (!entry.queue.isEmpty()) {
+      Progress progress = entry.progress == null ? startHead(entry, timeMillis) : entry.progress;
+      entry.progress = progress;
+      if (progress.awaitedReports() > 0) {
+        return;
+      }
+      if (!progress.fencePartitions().isEmpty()) {
+        if (!pendingFences.containsKey(entry.target)) {
+          listener.onFenceRequired(addPendingFence(entry, progress));
+        }
+        return;
+      }
+      finishHead(entry, progress.outcome(), timeMillis);
+    }
+  }
+
+  private Progress startHead(DirectoryEntry entry, long timeMillis) {
+    AccessRequest request = entry.queue.getFirst();
+    boolean isRepeat = entry.recentRequestIds.contains(request.id());
+    // A repeated creation changes nothing, so imports need no memory for it.
+    if (!isRepeat && !(request.operation() instanceof AccessOperation.CreatePatient)) {
+      List<Long> ids = entry.recentRequestIds;
+      entry.recentRequestIds =
+          Lists.append(
+              ids.subList(ids.size() < REMEMBERED_REQUEST_COUNT ? 0 : 1, ids.size()), request.id());
+    }
+    return rules.start(entry, request, isRepeat, timeMillis);
+  }
+
+  private void finishHead(DirectoryEntry entry, AccessOutcome outcome, long timeMillis) {
+    AccessRequest request = entry.queue.getFirst();
+    if (request.operation() instanceof AccessOperation.PurgePatient operation
+        && outcome.status() == AccessOutcome.Status.CHANGED) {
+      PatientEntry patient = Objects.requireNonNull(entry.patient);
+      Purge purge =
+          new Purge(
+              operation.purge(),
+              entry.target.id(),
+              operation.records(),
+              request.actor(),
+              operation.reference(),
+              timeMillis,
+              Lists.union(patient.assignment().teams(), patient.formerTeams()));
+      purges.put(purge.id(), purge);
+      changes.getNextCheckpoint().putRow(Table.PURGE.createKey(purge.id()), PURGE_CODEC, purge);
+    }
+    entry.queue = List.copyOf(entry.queue.subList(1, entry.queue.size()));
+    entry.progress = null;
+    listener.onRequestFinished(request.id(), outcome);
+  }
+
+  private PendingFence addPendingFence(DirectoryEntry entry, Progress progress) {
+    PendingFence fence =
+        new PendingFence(entry.target, entry.queue.getFirst().id(), progress.fencePartitions());
+    pendingFences.put(entry.target, fence);
+    return fence;
+  }
+}

@@ -1,0 +1,27 @@
+package io.epochsync.core.directory;
+
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.Assignment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the patient directory knows of a patient. It changes when an operation starts.
+ *
+ * @param assignment for a purged patient, its last assignment
+ * @param purge the ID of the purge that erased the whole patient, or null
+ */
+public record PatientEntry(
+    Assignment assignment,
+    List<TeamRef> formerTeams,
+    @Nullable Long sourceVersion,
+    @Nullable String purge) {
+  public boolean isPurged() {
+    return purge != null;
+  }
+
+  /** Returns whether {@code team} is a current or former team of the patient. */
+  public boolean hasEverHadTeam(TeamRef team) {
+    return assignment.teams().contains(team) || formerTeams.contains(team);
+  }
+}

@@ -1,0 +1,16 @@
+package io.epochsync.core.directory;
+
+import io.epochsync.core.model.TeamRef;
+import java.util.List;
+
+/** What the user directory knows of a user. It changes when an operation starts. */
+public record UserEntry(
+    List<TeamRef> teams,
+    List<TeamRef> formerTeams,
+    List<String> revokedDevices,
+    List<SourceVersion> sourceVersions) {
+  public static final UserEntry EMPTY = new UserEntry(List.of(), List.of(), List.of(), List.of());
+
+  /** The last {@code sourceVersion} of a membership call for {@code team}. */
+  public record SourceVersion(String team, long value) {}
+}

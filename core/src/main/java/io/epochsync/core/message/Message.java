@@ -1,0 +1,55 @@
+package io.epochsync.core.message;
+
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.patient.Assignment;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.protocol.Operations;
+import java.util.List;
+
+/** A message between partitions. Each is delivered once, and in order per pair of partitions. */
+public sealed interface Message {
+  RecordCodec<Message> CODEC = RecordCodec.of(Message.class);
+
+  /** From the directory or the home: {@code team} gains the patient or becomes its home. */
+  record Admit(String team, String patient, PatientCopy.Transfer transfer) implements Message {}
+
+  /** From the directory to the home: give the patient its new teams. */
+  record Reassign(String team, String patient, Assignment assignment) implements Message {}
+
+  /** From the home to a mirror that keeps the patient: all earlier changes have arrived. */
+  record Barrier(String team, String patient, Assignment assignment) implements Message {}
+
+  /** From the directory to the pending home: every team has reported, so start sequencing. */
+  record Activate(String team, String patient) implements Message {}
+
+  /** From the home to a mirror that loses the patient, or from the directory to purge a home. */
+  record Evict(String team, String patient, boolean isPurge) implements Message {}
+
+  /** From the directory to the home, and from the home to the mirrors. */
+  record PurgeRecords(
+      String team, String patient, List<String> records, String actor, long timeMillis)
+      implements Message {}
+
+  /** From the home to a mirror: an applied mutation. */
+  record Mirror(
+      String team,
+      String patient,
+      long version,
+      String user,
+      long committedAtMillis,
+      Operations operations)
+      implements Message {}
+
+  /** From the user directory. */
+  record Grant(String team, String user, List<String> revokedDevices) implements Message {}
+
+  /** From the user directory. */
+  record Revoke(String team, String user) implements Message {}
+
+  /** From the user directory: all of the user's revoked devices. */
+  record RevokeDevices(String team, String user, List<String> revokedDevices) implements Message {}
+
+  /** From a team to a directory: the team has done its part of the current operation. */
+  record Report(Target target) implements Message {}
+}

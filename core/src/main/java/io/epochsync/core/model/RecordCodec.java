@@ -1,0 +1,220 @@
+package io.epochsync.core.model;
+
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.MalformedDataException;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.Operations;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The binary codec of commands, messages and rows, derived from their record declarations.
+ *
+ * <p>A record is its components in order. A sealed interface is a two-byte hash of the simple name
+ * of the implementation, and then that record. Renaming such a record, or changing its components,
+ * therefore changes the storage format. Thread-safe.
+ */
+public final class RecordCodec<T> {
+  private static final Map<Class<?>, RecordCodec<?>> BASIC_CODECS =
+      Map.of(
+          long.class, create((value, writer) -> writer.writeVarint(value), ByteReader::readVarint),
+          int.class,
+              create((value, writer) -> writer.writeVarint(value), ByteReader::readVarintAsInt),
+          boolean.class,
+              create((value, writer) -> writer.writeBoolean(value), ByteReader::readBoolean),
+          String.class,
+              create((value, writer) -> writer.writeString(value), ByteReader::readString),
+          byte[].class, create((value, writer) -> writer.writeBytes(value), ByteReader::readBytes),
+          Operations.class, RecordCodec.<Operations>create(Operations::write, Operations::read),
+          Mutation.class, create(RecordCodec::writeMutation, RecordCodec::readMutation));
+
+  private final BiConsumer<T, ByteWriter> encoder;
+  private final Function<ByteReader, T> decoder;
+
+  private RecordCodec(BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder) {
+    this.encoder = encoder;
+    this.decoder = decoder;
+  }
+
+  /** Returns the codec of a record or of a sealed interface of records. Keep it in a constant. */
+  @SuppressWarnings("unchecked") // createCodec returns the codec of the given type.
+  public static <T> RecordCodec<T> of(Class<T> type) {
+    return (RecordCodec<T>) createCodec(type);
+  }
+
+  public void write(T value, ByteWriter writer) {
+    encoder.accept(value, writer);
+  }
+
+  public T read(ByteReader reader) {
+    return decoder.apply(reader);
+  }
+
+  public byte[] encode(T value) {
+    ByteWriter writer = new ByteWriter(192);
+    write(value, writer);
+    return writer.toByteArray();
+  }
+
+  public T decode(byte[] bytes) {
+    return read(new ByteReader(bytes));
+  }
+
+  private static <T> RecordCodec<T> create(
+      BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder) {
+    return new RecordCodec<>(encoder, decoder);
+  }
+
+  @SuppressWarnings("unchecked") // Each branch builds the codec of the given type.
+  private static RecordCodec<Object> createCodec(Class<?> type) {
+    RecordCodec<?> basic =
+        BASIC_CODECS.get(
+            type == Long.class ? long.class : type == Integer.class ? int.class : type);
+    if (basic != null) {
+      return (RecordCodec<Object>) basic;
+    }
+    if (type.isEnum()) {
+      Object[] values = type.getEnumConstants();
+      return create(
+          (value, writer) -> writer.writeEnum((Enum<?>) value),
+          reader -> values[reader.readBoundedInt(values.length - 1)]);
+    }
+    if (type.isSealed()) {
+      return createUnionCodec(type);
+    }
+    if (type.isRecord()) {
+      return createRecordCodec(type);
+    }
+    throw new IllegalArgumentException(type + " has no codec");
+  }
+
+  @SuppressWarnings("unchecked") // The only parameterized type is List.
+  private static RecordCodec<Object> createCodec(AnnotatedType type) {
+    if (type instanceof AnnotatedParameterizedType listType
+        && ((ParameterizedType) type.getType()).getRawType() == List.class) {
+      RecordCodec<Object> element = createCodec(listType.getAnnotatedActualTypeArguments()[0]);
+      return create(
+          (value, writer) -> writer.writeList((List<Object>) value, element.encoder),
+          reader -> reader.readList(element.decoder));
+    }
+    return createCodec((Class<?>) type.getType());
+  }
+
+  private static RecordCodec<Object> createUnionCodec(Class<?> type) {
+    record Variant(int tag, RecordCodec<Object> codec) {}
+    Map<Class<?>, Variant> variantsByClass = new HashMap<>();
+    Map<Integer, Variant> variantsByTag = new HashMap<>();
+    for (Class<?> subclass : type.getPermittedSubclasses()) {
+      Variant variant =
+          new Variant(subclass.getSimpleName().hashCode() & 0xFFFF, createCodec(subclass));
+      variantsByClass.put(subclass, variant);
+      if (variantsByTag.put(variant.tag, variant) != null) {
+        throw new IllegalArgumentException("the tag of " + subclass + " is not unique");
+      }
+    }
+    return create(
+        (value, writer) -> {
+          Variant variant = Objects.requireNonNull(variantsByClass.get(value.getClass()));
+          variant.codec.write(value, writer.writeByte(variant.tag >> 8).writeByte(variant.tag));
+        },
+        reader -> {
+          int tag = reader.readByte() << 8 | reader.readByte();
+          Variant variant = variantsByTag.get(tag);
+          if (variant == null) {
+            throw new MalformedDataException("unknown tag " + tag + " of " + type.getSimpleName());
+          }
+          return variant.codec.read(reader);
+        });
+  }
+
+  private static RecordCodec<Object> createRecordCodec(Class<?> type) {
+    record Component(Method accessor, boolean isNullable, RecordCodec<Object> codec) {}
+    List<Component> components = new ArrayList<>();
+    for (RecordComponent component : type.getRecordComponents()) {
+      AnnotatedType componentType = component.getAnnotatedType();
+      component.getAccessor().setAccessible(true);
+      components.add(
+          new Component(
+              component.getAccessor(),
+              componentType.isAnnotationPresent(Nullable.class),
+              createCodec(componentType)));
+    }
+    Constructor<?> constructor = findCanonicalConstructor(type);
+    return create(
+        (value, writer) -> {
+          try {
+            for (Component component : components) {
+              Object member = component.accessor.invoke(value);
+              if (component.isNullable) {
+                writer.writeBoolean(member != null);
+              }
+              if (member != null || !component.isNullable) {
+                component.codec.write(Objects.requireNonNull(member), writer);
+              }
+            }
+          } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot read a component of " + type, e);
+          }
+        },
+        reader -> {
+          Object[] arguments = new Object[components.size()];
+          for (int index = 0; index < arguments.length; index++) {
+            Component component = components.get(index);
+            if (!component.isNullable || reader.readBoolean()) {
+              arguments[index] = component.codec.read(reader);
+            }
+          }
+          try {
+            return constructor.newInstance(arguments);
+          } catch (ReflectiveOperationException e) {
+            throw new MalformedDataException("invalid components of " + type.getSimpleName(), e);
+          }
+        });
+  }
+
+  private static Constructor<?> findCanonicalConstructor(Class<?> type) {
+    try {
+      Constructor<?> constructor =
+          type.getDeclaredConstructor(
+              Arrays.stream(type.getRecordComponents())
+                  .map(RecordComponent::getType)
+                  .toArray(Class<?>[]::new));
+      constructor.setAccessible(true);
+      return constructor;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalArgumentException(type + " has no canonical constructor", e);
+    }
+  }
+
+  /** Every replica decodes every mutation, so this one record avoids reflection. */
+  private static void writeMutation(Mutation mutation, ByteWriter writer) {
+    mutation.operations().write(writer.writeString(mutation.key()).writeString(mutation.patient()));
+    writer.writeSignedVarint(mutation.baseVersion()).writeBoolean(mutation.holdOnConflict());
+  }
+
+  /** Leaves out {@code team} and {@code createPatient}, which only routing uses. */
+  private static Mutation readMutation(ByteReader reader) {
+    return new Mutation(
+        reader.readString(),
+        reader.readString(),
+        Operations.read(reader),
+        reader.readSignedVarint(),
+        null,
+        reader.readBoolean(),
+        false);
+  }
+}

@@ -1,0 +1,227 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.directory.Directory;
+import io.epochsync.core.message.Inbox;
+import io.epochsync.core.message.Message;
+import io.epochsync.core.message.Outbox;
+import io.epochsync.core.model.Invariants;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientStorage;
+import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
+import io.epochsync.core.team.BuildCache;
+import io.epochsync.core.team.Team;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic state machine of one partition: teams, directories, outboxes and inboxes.
+ *
+ * <p>Leaders, followers and recovery change it only through {@link #applyEntry}. Everything except
+ * record content and sealed feed blocks is in memory; {@link #captureCheckpoint} hands the changes
+ * to the store. It is loaded on any thread and then owned by the state thread.
+ */
+public final class Partition {
+  private static final int FORMAT_VERSION = 1;
+  private static final CommandResult DONE = new CommandResult.Done();
+
+  final PartitionConfig config;
+  final PartitionListener listener;
+  final ChangeTracker changes = new ChangeTracker();
+  final PatientStorage storage;
+  private final BuildCache cache;
+  private final Timeline timeline = new Timeline();
+  private final Directory directory;
+  private final NavigableMap<String, Team> teams = new TreeMap<>();
+  private final NavigableMap<String, PatientCopy> homesWithHeldWrites = new TreeMap<>();
+  private final Map<Integer, Outbox> outboxes = new TreeMap<>();
+  private final Map<Integer, Inbox> inboxes = new HashMap<>();
+  private final MutationApplier mutationApplier;
+  private final MessageApplier messageApplier;
+  private long appliedIndex;
+  private long lastContentId;
+
+  private Partition(
+      PartitionConfig config, Store store, BuildCache cache, PartitionListener listener) {
+    this.config = config;
+    this.cache = cache;
+    this.listener = listener;
+    storage = new PatientStorage(store, config.hashes(), changes);
+    directory = new Directory(config.partition(), changes, this::sendMessage, listener);
+    mutationApplier = new MutationApplier(this);
+    messageApplier = new MessageApplier(this);
+  }
+
+  /** Returns the state as of the last checkpoint in {@code store}, which may be empty. */
+  public static Partition load(
+      PartitionConfig config, Store store, BuildCache cache, PartitionListener listener) {
+    Partition partition = new Partition(config, store, cache, listener);
+    byte[] row = store.get(Table.PARTITION.getPrefix());
+    if (row != null) {
+      ByteReader reader = new ByteReader(row);
+      reader.readFormatVersion("partition store", FORMAT_VERSION);
+      partition.appliedIndex = reader.readVarint();
+      partition.lastContentId = reader.readVarint();
+    }
+    partition.timeline.load(store);
+    partition.directory.load(store);
+    Outbox.loadOutboxes(store, partition::getOutbox);
+    Inbox.loadInboxes(store, partition::getInbox);
+    Team.loadTeams(store, partition.storage, partition::getOrCreateTeam);
+    partition
+        .teams
+        .values()
+        .forEach(team -> team.getCopiesAfter("").forEach(partition::updateHeldListing));
+    return partition;
+  }
+
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  public Timeline.Position getTimelinePosition() {
+    return timeline.getPosition(appliedIndex);
+  }
+
+  /** Returns whether {@code position} lies in the history that led to the current state. */
+  public boolean hasInHistory(Timeline.Position position) {
+    return position.index() <= appliedIndex
+        && timeline.getPosition(position.index()).equals(position);
+  }
+
+  public Directory getDirectory() {
+    return directory;
+  }
+
+  /** Returns the team, or null if it has never had a member or a patient. */
+  public @Nullable Team findTeam(String name) {
+    return teams.get(name);
+  }
+
+  public Collection<Team> getTeams() {
+    return teams.values();
+  }
+
+  public Collection<Outbox> getOutboxes() {
+    return outboxes.values();
+  }
+
+  /** Returns, by patient, the copies that have held writes. */
+  public NavigableMap<String, PatientCopy> getHomesWithHeldWrites() {
+    return Collections.unmodifiableNavigableMap(homesWithHeldWrites);
+  }
+
+  /** Returns the approximate memory that the next checkpoint releases. */
+  public long getBufferedBytes() {
+    return changes.getBufferedBytes();
+  }
+
+  /** Applies the entry after the applied index, and returns one result for each command. */
+  public List<CommandResult> applyEntry(long index, byte[] payload) {
+    Invariants.checkEqual(appliedIndex + 1, index, "entry index", config);
+    appliedIndex = index;
+    if (payload.length == 0) {
+      return List.of();
+    }
+    LogEntry entry = LogEntry.decode(payload);
+    List<CommandResult> results = new ArrayList<>(entry.commands().size());
+    for (Command command : entry.commands()) {
+      results.add(applyCommand(command, entry.timeMillis()));
+    }
+    return results;
+  }
+
+  /** Returns the changes since the previous checkpoint, which must have finished. */
+  public Checkpoint captureCheckpoint() {
+    Checkpoint checkpoint = changes.captureCheckpoint();
+    byte[] row =
+        new ByteWriter()
+            .writeByte(FORMAT_VERSION)
+            .writeVarint(appliedIndex)
+            .writeVarint(lastContentId)
+            .toByteArray();
+    checkpoint.addStep((store, batch) -> batch.put(Table.PARTITION.getPrefix(), row));
+    return checkpoint;
+  }
+
+  /** Drops the decoded patients that recent commands have needed. */
+  public void releaseImages() {
+    storage.releaseImages();
+  }
+
+  Team getOrCreateTeam(String name) {
+    return teams.computeIfAbsent(name, _ -> new Team(name, changes, cache));
+  }
+
+  Outbox getOutbox(int destination) {
+    return outboxes.computeIfAbsent(destination, _ -> new Outbox(destination, changes));
+  }
+
+  long allocateContentId() {
+    return ++lastContentId;
+  }
+
+  void sendMessage(int destination, Message message) {
+    Outbox outbox = getOutbox(destination);
+    outbox.append(message);
+    listener.onMessageQueued(outbox);
+  }
+
+  void updateHeldListing(PatientCopy copy) {
+    if (copy.getHeldWrites().isEmpty()) {
+      removeFromHeldListing(copy);
+    } else {
+      homesWithHeldWrites.put(copy.getPatient(), copy);
+    }
+  }
+
+  void removeFromHeldListing(PatientCopy copy) {
+    homesWithHeldWrites.remove(copy.getPatient(), copy);
+  }
+
+  private Inbox getInbox(int source) {
+    return inboxes.computeIfAbsent(source, _ -> new Inbox(source, changes));
+  }
+
+  private CommandResult applyCommand(Command command, long timeMillis) {
+    switch (command) {
+      case Command.Push push -> {
+        return mutationApplier.applyPush(push, timeMillis);
+      }
+      case Command.ResolveHeld resolve -> {
+        return mutationApplier.resolveHeldWrite(resolve, timeMillis);
+      }
+      case Command.Deliver deliver -> {
+        return new CommandResult.Delivered(
+            getInbox(deliver.source())
+                .receive(
+                    deliver.firstSequence(),
+                    deliver.fragments(),
+                    message -> messageApplier.apply(message, timeMillis)));
+      }
+      case Command.StartTerm start -> timeline.startTerm(start.timelineId(), appliedIndex, changes);
+      case Command.Trim trim ->
+          trim.positions()
+              .forEach(position -> getOutbox(position.destination()).trim(position.sequence()));
+      case Command.Submit submit -> directory.submit(submit.target(), submit.request(), timeMillis);
+      case Command.CompleteFence complete -> directory.completeFence(complete.fence(), timeMillis);
+      case Command.Truncate truncate ->
+          getOrCreateTeam(truncate.team()).getFeed().truncate(truncate.offset());
+    }
+    return DONE;
+  }
+}

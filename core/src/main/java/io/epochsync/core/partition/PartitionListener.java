@@ -1,0 +1,20 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.directory.Directory;
+import io.epochsync.core.message.Outbox;
+import io.epochsync.core.team.Removal;
+import io.epochsync.core.team.Team;
+
+/** Receives events while entries are applied, on every replica. It must not change the state. */
+public interface PartitionListener extends Directory.Listener {
+  /** The team has a new change, patient or removal, or a member has lost access. */
+  void onTeamChanged(Team team);
+
+  /** The data that {@code removal} names must no longer leave this node. */
+  void onRemoval(Team team, Removal removal);
+
+  /** {@code user}, or one of their devices, has lost the team. */
+  void onAccessRevoked(Team team, String user);
+
+  void onMessageQueued(Outbox outbox);
+}

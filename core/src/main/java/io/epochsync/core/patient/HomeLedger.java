@@ -1,0 +1,129 @@
+package io.epochsync.core.patient;
+
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What only a patient's home keeps: tombstones, purge markers, field stamps, key outcomes and held
+ * writes. Its encoding is the same on every replica, because it travels in outbox messages.
+ */
+public final class HomeLedger {
+  private static final RecordCodec<Content> CODEC = RecordCodec.of(Content.class);
+
+  final Map<String, RecordStatus> removedRecords = new TreeMap<>();
+  final Map<Long, FieldStamp> stamps = new TreeMap<>();
+  final Map<String, KeyOutcome> outcomes = new TreeMap<>();
+  private final Map<String, HeldMutation> heldMutations = new TreeMap<>();
+
+  /** A held write and its operations. */
+  public record HeldMutation(HeldWrite write, Operations operations) {}
+
+  private record RemovedRecord(String record, RecordStatus status) {}
+
+  private record Content(
+      List<RemovedRecord> removedRecords,
+      List<FieldStamp> stamps,
+      List<KeyOutcome> outcomes,
+      List<HeldMutation> heldMutations) {}
+
+  public @Nullable HeldMutation findHeldMutation(String key) {
+    return heldMutations.get(key);
+  }
+
+  public List<HeldWrite> listHeldWrites() {
+    return heldMutations.values().stream().map(HeldMutation::write).toList();
+  }
+
+  void read(ByteReader reader) {
+    Content content = CODEC.read(reader);
+    content.removedRecords.forEach(removed -> removedRecords.put(removed.record, removed.status));
+    content.stamps.forEach(stamp -> stamps.put(stamp.fieldHash(), stamp));
+    content.outcomes.forEach(outcome -> outcomes.put(outcome.key(), outcome));
+    content.heldMutations.forEach(held -> heldMutations.put(held.write.key(), held));
+  }
+
+  void write(ByteWriter writer, long keyHorizonMillis) {
+    CODEC.write(
+        new Content(
+            removedRecords.entrySet().stream()
+                .map(entry -> new RemovedRecord(entry.getKey(), entry.getValue()))
+                .toList(),
+            List.copyOf(stamps.values()),
+            outcomes.values().stream()
+                .filter(outcome -> !outcome.isExpired(keyHorizonMillis))
+                .toList(),
+            List.copyOf(heldMutations.values())),
+        writer);
+  }
+
+  /** Records {@code entry}, except for its operations, which {@link #recordOperation} receives. */
+  void recordEntry(JournalEntry entry, Hashes hashes) {
+    switch (entry.kind()) {
+      case APPLIED -> outcomes.put(entry.key(), KeyOutcome.of(entry, hashes));
+      case HELD -> {
+        outcomes.put(entry.key(), KeyOutcome.of(entry, hashes));
+        heldMutations.put(
+            entry.key(),
+            new HeldMutation(Objects.requireNonNull(entry.held()), entry.operations()));
+      }
+      case RELEASED -> resolveHeldWrite(entry, null);
+      case DISCARDED -> resolveHeldWrite(entry, MutationResult.Reason.DISCARDED);
+      case RECORD_PURGED -> eraseRecord(entry.key(), hashes.hashText(entry.key()));
+      case MIRRORED -> {}
+    }
+  }
+
+  /** Records an operation of {@code entry} that is about to be applied to {@code records}. */
+  void recordOperation(JournalEntry entry, Operation operation, RecordSet records, Hashes hashes) {
+    if (operation.kind() == Operation.Kind.CREATE) {
+      removedRecords.remove(operation.record());
+    } else if (operation.kind() == Operation.Kind.DELETE && records.contains(operation.record())) {
+      removedRecords.put(operation.record(), RecordStatus.DELETED);
+    }
+    long recordHash = hashes.hashText(operation.record());
+    operation.set().forEach(field -> stampField(entry, recordHash, field.name(), hashes));
+    operation.unset().forEach(name -> stampField(entry, recordHash, name, hashes));
+  }
+
+  private void stampField(JournalEntry entry, long recordHash, String name, Hashes hashes) {
+    long fieldHash = hashes.hashPair(recordHash, hashes.hashText(name));
+    FieldStamp last = stamps.get(fieldHash);
+    long otherVersion =
+        last == null
+            ? 0
+            : FieldStamp.getForeignVersion(
+                entry.authorHash(), last.authorHash(), last.version(), last.otherVersion());
+    stamps.put(
+        fieldHash,
+        new FieldStamp(fieldHash, recordHash, entry.authorHash(), entry.version(), otherVersion));
+  }
+
+  private void resolveHeldWrite(JournalEntry entry, MutationResult.@Nullable Reason refusal) {
+    heldMutations.remove(entry.key());
+    outcomes.computeIfPresent(
+        entry.key(), (key, outcome) -> outcome.resolve(refusal, entry.version()));
+  }
+
+  private void eraseRecord(String record, long recordHash) {
+    removedRecords.put(record, RecordStatus.PURGED);
+    stamps.values().removeIf(stamp -> stamp.recordHash() == recordHash);
+    outcomes.replaceAll(
+        (key, outcome) ->
+            outcome.recordHashes().contains(recordHash) ? outcome.eraseHashes() : outcome);
+    heldMutations.replaceAll(
+        (key, held) ->
+            new HeldMutation(held.write, held.operations.excludeRecords(Set.of(record))));
+    heldMutations.values().removeIf(held -> held.operations.isEmpty());
+  }
+}

@@ -1,0 +1,186 @@
+package io.epochsync.core.patient;
+
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.RowBatch;
+import io.epochsync.core.store.Table;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored and buffered content of one patient copy: an image and a journal. A write appends
+ * bytes to a buffer; a checkpoint stores the buffer as one row, and folds the journal into the
+ * image when it has grown. Owned by the state thread.
+ */
+public final class PatientContent {
+  private static final int MIN_ROWS_TO_FOLD = 16;
+  private static final int MIN_BYTES_TO_FOLD = 64 << 10;
+  private static final int MAX_BYTES_TO_SEARCH = 32 << 10;
+
+  private final long id;
+  private byte @Nullable [] unstoredImage;
+  private ContentSnapshot.@Nullable JournalChunk flushingChunk;
+  private @Nullable ByteWriter buffer;
+  private long firstBufferedEntry;
+  private long entryCount;
+  private int storedRowCount;
+  private long storedJournalBytes;
+  private long recordBytesBound;
+  private boolean hasPurgedData;
+
+  /** The persistent part of the bookkeeping. Replicas can differ in all but {@code id}. */
+  public record Header(
+      long id,
+      long entryCount,
+      int storedRowCount,
+      long storedJournalBytes,
+      long recordBytesBound) {}
+
+  public PatientContent(Header header) {
+    id = header.id;
+    entryCount = header.entryCount;
+    storedRowCount = header.storedRowCount;
+    storedJournalBytes = header.storedJournalBytes;
+    recordBytesBound = header.recordBytesBound;
+  }
+
+  public PatientContent(long id, byte[] image, long recordBytes) {
+    this(new Header(id, 0, 0, 0, recordBytes));
+    unstoredImage = image;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public long getEntryCount() {
+    return entryCount;
+  }
+
+  /** Returns an upper bound of the size of the live records. */
+  public long getRecordBytesBound() {
+    return recordBytesBound;
+  }
+
+  /** Appends {@code entry} and returns the number of bytes that it takes. */
+  public int append(JournalEntry entry) {
+    if (buffer == null) {
+      buffer = new ByteWriter(entry.operations().getByteCount() + 192);
+      firstBufferedEntry = entryCount + 1;
+    }
+    int start = buffer.size();
+    entry.write(buffer);
+    entryCount++;
+    recordBytesBound += entry.operations().getByteCount();
+    hasPurgedData |= entry.kind() == JournalEntry.Kind.RECORD_PURGED;
+    return buffer.size() - start;
+  }
+
+  public ContentSnapshot createSnapshot(Hashes hashes) {
+    List<ContentSnapshot.JournalChunk> chunks = new ArrayList<>(2);
+    if (flushingChunk != null) {
+      chunks.add(flushingChunk);
+    }
+    if (buffer != null) {
+      chunks.add(
+          new ContentSnapshot.JournalChunk(firstBufferedEntry, buffer.getArray(), buffer.size()));
+    }
+    return new ContentSnapshot(id, unstoredImage, chunks, hashes);
+  }
+
+  /**
+   * Returns the outcome of {@code key} if a short search of the buffered entries settles it, which
+   * is the usual case for a retry. Null means that the image must decide.
+   */
+  public @Nullable KeyOutcome findBufferedOutcome(String key, Hashes hashes) {
+    JournalEntry found = null;
+    for (ContentSnapshot.JournalChunk chunk : createSnapshot(hashes).chunks()) {
+      if (chunk.length() > MAX_BYTES_TO_SEARCH) {
+        return null;
+      }
+      for (ByteReader reader = chunk.openReader(); reader.hasRemaining(); ) {
+        JournalEntry entry = JournalEntry.read(reader);
+        if (entry.kind() != JournalEntry.Kind.APPLIED && entry.kind() != JournalEntry.Kind.HELD) {
+          return null;
+        }
+        found = entry.key().equals(key) ? entry : found;
+      }
+    }
+    return found == null ? null : KeyOutcome.of(found, hashes);
+  }
+
+  /** Adds the buffered content to {@code checkpoint} and returns the matching header. */
+  public Header captureRows(Checkpoint checkpoint, long keyHorizonMillis, Hashes hashes) {
+    ContentSnapshot snapshot = createSnapshot(hashes);
+    flushingChunk = buffer == null ? null : snapshot.chunks().getLast();
+    buffer = null;
+    if (flushingChunk != null) {
+      storedRowCount++;
+      storedJournalBytes += flushingChunk.length();
+    }
+    // The threshold depends on the ID so that patients with equal histories do not fold together.
+    if (hasPurgedData
+        || storedRowCount > MIN_ROWS_TO_FOLD + id % MIN_ROWS_TO_FOLD
+        || storedJournalBytes > Math.max(MIN_BYTES_TO_FOLD, recordBytesBound - storedJournalBytes)
+        || (unstoredImage != null && !PatientImage.isCompressed(unstoredImage))) {
+      captureFold(checkpoint, snapshot, keyHorizonMillis);
+    } else {
+      checkpoint.addStep((store, batch) -> writeRows(snapshot, batch));
+    }
+    checkpoint.addCompletion(
+        () -> {
+          flushingChunk = null;
+          unstoredImage = null;
+        });
+    return new Header(id, entryCount, storedRowCount, storedJournalBytes, recordBytesBound);
+  }
+
+  /** Adds the deletion of every row of this content to {@code checkpoint}. */
+  public void captureDeletion(Checkpoint checkpoint) {
+    checkpoint.addStep(
+        (store, batch) ->
+            store.scanPrefix(
+                Table.PATIENT_CONTENT.createKey(id), (key, value) -> batch.delete(key)));
+  }
+
+  private static void writeRows(ContentSnapshot snapshot, RowBatch batch) {
+    if (snapshot.unstoredImage() != null) {
+      batch.put(
+          createImageKey(snapshot), ContentSnapshot.encodeImageRow(0, snapshot.unstoredImage()));
+    }
+    for (ContentSnapshot.JournalChunk chunk : snapshot.chunks()) {
+      batch.put(
+          Table.PATIENT_CONTENT.createKey(snapshot.contentId(), chunk.firstEntry()),
+          Arrays.copyOf(chunk.bytes(), chunk.length()));
+    }
+  }
+
+  private void captureFold(Checkpoint checkpoint, ContentSnapshot snapshot, long keyHorizonMillis) {
+    long foldedEntryCount = entryCount;
+    long[] boundExcess = {recordBytesBound};
+    hasPurgedData = false;
+    storedRowCount = 0;
+    storedJournalBytes = 0;
+    checkpoint.addStep(
+        (store, batch) -> {
+          PatientImage image =
+              Objects.requireNonNull(
+                  snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER, batch::delete));
+          batch.put(
+              createImageKey(snapshot),
+              ContentSnapshot.encodeImageRow(
+                  foldedEntryCount, image.encodeForStorage(keyHorizonMillis)));
+          boundExcess[0] -= image.getRecords().getByteCount();
+        });
+    checkpoint.addCompletion(() -> recordBytesBound -= boundExcess[0]);
+  }
+
+  private static byte[] createImageKey(ContentSnapshot snapshot) {
+    return Table.PATIENT_CONTENT.createKey(snapshot.contentId(), ContentSnapshot.IMAGE_POSITION);
+  }
+}

@@ -1,0 +1,136 @@
+package io.epochsync.core.patient;
+
+import io.epochsync.core.model.Hashes;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Compression;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+
+/**
+ * The fully decoded content of a patient copy. The write path avoids it through {@link
+ * PatientIndex}; states, handoffs, purges and checkpoints load it. Not thread-safe.
+ *
+ * <p>The encoding is a format version, whether it is compressed, the patient version, and two
+ * sections: the records and the {@link HomeLedger}. The uncompressed form is the same on every
+ * replica.
+ */
+public final class PatientImage {
+  private static final int FORMAT_VERSION = 1;
+
+  private final RecordSet records = new RecordSet();
+  private final HomeLedger ledger = new HomeLedger();
+  private final Scope scope;
+  private long version;
+
+  /** How much of an image is decoded or encoded. */
+  public enum Scope {
+    RECORDS,
+    RECORDS_AND_LEDGER
+  }
+
+  private PatientImage(Scope scope) {
+    this.scope = scope;
+  }
+
+  /** Returns the compressed image of a new patient that has {@code records}. */
+  public static byte[] encodeNewPatient(Operations records) {
+    return encode(0, records, new HomeLedger(), 0, true);
+  }
+
+  public static PatientImage decode(byte[] bytes, Scope scope) {
+    PatientImage image = new PatientImage(scope);
+    ByteReader reader = new ByteReader(bytes);
+    reader.readFormatVersion("patient image", FORMAT_VERSION);
+    boolean isCompressed = reader.readBoolean();
+    image.version = reader.readVarint();
+    image.records.applyAll(Operations.read(readSection(reader, isCompressed)));
+    if (scope == Scope.RECORDS_AND_LEDGER) {
+      image.ledger.read(readSection(reader, isCompressed));
+    }
+    return image;
+  }
+
+  static boolean isCompressed(byte[] bytes) {
+    return bytes[1] != 0;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  public RecordSet getRecords() {
+    return records;
+  }
+
+  public HomeLedger getLedger() {
+    return ledger;
+  }
+
+  /** Returns the uncompressed form that another team receives. */
+  public byte[] encodeForTransfer(Scope transferScope, long keyHorizonMillis) {
+    return encode(
+        version,
+        records.encodeAll(),
+        transferScope == Scope.RECORDS ? new HomeLedger() : ledger,
+        keyHorizonMillis,
+        false);
+  }
+
+  byte[] encodeForStorage(long keyHorizonMillis) {
+    return encode(version, records.encodeAll(), ledger, keyHorizonMillis, true);
+  }
+
+  void apply(JournalEntry entry, Hashes hashes) {
+    boolean updatesLedger =
+        scope == Scope.RECORDS_AND_LEDGER && entry.kind() != JournalEntry.Kind.MIRRORED;
+    version = entry.version();
+    if (updatesLedger) {
+      ledger.recordEntry(entry, hashes);
+    }
+    if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
+      records.apply(Operation.delete(entry.key()));
+    } else if (entry.kind() != JournalEntry.Kind.HELD) {
+      for (Operation operation : entry.operations().decode()) {
+        if (updatesLedger) {
+          ledger.recordOperation(entry, operation, records, hashes);
+        }
+        records.apply(operation);
+      }
+    }
+  }
+
+  private static byte[] encode(
+      long version,
+      Operations records,
+      HomeLedger ledger,
+      long keyHorizonMillis,
+      boolean isCompressed) {
+    ByteWriter output =
+        new ByteWriter(records.getByteCount() + 64)
+            .writeByte(FORMAT_VERSION)
+            .writeBoolean(isCompressed)
+            .writeVarint(version);
+    ByteWriter section = new ByteWriter(records.getByteCount() + 20);
+    records.write(section);
+    writeSection(section, output, isCompressed);
+    section.clear();
+    ledger.write(section, keyHorizonMillis);
+    writeSection(section, output, isCompressed);
+    return output.toByteArray();
+  }
+
+  private static void writeSection(ByteWriter section, ByteWriter output, boolean isCompressed) {
+    if (isCompressed) {
+      Compression.writeSection(section, output);
+    } else {
+      output.writeRaw(section);
+    }
+  }
+
+  private static ByteReader readSection(ByteReader reader, boolean isCompressed) {
+    return isCompressed
+        ? new ByteReader(Compression.readSection(reader, Integer.MAX_VALUE))
+        : reader;
+  }
+}

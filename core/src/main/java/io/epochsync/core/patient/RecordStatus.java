@@ -1,0 +1,20 @@
+package io.epochsync.core.patient;
+
+import io.epochsync.protocol.Operation;
+
+/** What a patient's home knows of a record ID. The order is part of the storage format. */
+public enum RecordStatus {
+  MISSING,
+  LIVE,
+  DELETED,
+  PURGED;
+
+  /** Returns the status after an applied operation of {@code kind}. */
+  public RecordStatus apply(Operation.Kind kind) {
+    return switch (kind) {
+      case CREATE -> LIVE;
+      case UPDATE -> this;
+      case DELETE -> this == LIVE ? DELETED : this;
+    };
+  }
+}

@@ -1,0 +1,55 @@
+package io.epochsync.core.store;
+
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.protocol.ByteWriter;
+import java.util.function.Consumer;
+
+/** The kinds of row in a partition's store. The order of the constants is part of the format. */
+public enum Table {
+  PARTITION,
+  TIMELINE,
+  OUTBOX,
+  OUTBOX_FRAGMENT,
+  INBOX,
+  PATIENT_DIRECTORY,
+  USER_DIRECTORY,
+  PURGE,
+  TEAM,
+  MEMBER,
+  REMOVAL,
+  FEED_TAIL,
+  BLOCK_HEADER,
+  BLOCK,
+  PATIENT_HEADER,
+  PATIENT_CONTENT;
+
+  /** Returns a writer that holds the prefix of this table's keys. */
+  public ByteWriter startKey() {
+    return new ByteWriter(32).writeEnum(this);
+  }
+
+  public byte[] getPrefix() {
+    return startKey().toByteArray();
+  }
+
+  public byte[] createKey(long id) {
+    return startKey().writeLong(id).toByteArray();
+  }
+
+  public byte[] createKey(long id, long position) {
+    return startKey().writeLong(id).writeLong(position).toByteArray();
+  }
+
+  public byte[] createKey(String id) {
+    return startKey().writeString(id).toByteArray();
+  }
+
+  public byte[] createKey(String id, long position) {
+    return startKey().writeString(id).writeLong(position).toByteArray();
+  }
+
+  /** Visits this table's rows in key order. */
+  public <T> void loadRows(Store store, RecordCodec<T> codec, Consumer<T> consumer) {
+    store.scanPrefix(getPrefix(), (key, value) -> consumer.accept(codec.decode(value)));
+  }
+}

@@ -1,0 +1,183 @@
+package io.epochsync.core.team;
+
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.Persistent;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
+import io.epochsync.protocol.Event;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A team's changes at dense offsets: sealed blocks and one open block, the tail. Offsets are
+ * assigned here, when a committed entry is applied. Owned by the state thread.
+ */
+public final class Feed extends Persistent {
+  private static final int MAX_BLOCK_CHANGES = 2048;
+  private static final int MAX_BLOCK_BYTES = 384 << 10;
+
+  /** Readers of the tail share a chunk once it has this many changes. */
+  private static final int MIN_CHUNK_CHANGES = 128;
+
+  private static final RecordCodec<TailRow> TAIL_CODEC = RecordCodec.of(TailRow.class);
+
+  private final String team;
+  private final AccessLog accessLog;
+  private final ChangeTracker changes;
+  private final BuildCache cache;
+  private final NavigableMap<Long, FeedBlock> sealedBlocks = new TreeMap<>();
+  private final Set<FeedBlock> blocksToWrite = new LinkedHashSet<>();
+  private final NavigableSet<Long> chunkEndOffsets = new TreeSet<>();
+  private FeedBlock tail;
+  private long horizon;
+
+  /**
+   * The changes from {@code startOffset}, which can precede the offset that the reader asked for,
+   * up to {@code endOffset}.
+   */
+  public record Segment(SharedBuild<byte[]> build, long startOffset, long endOffset, long estimatedBytes) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Rows are not compared.
+  private record TailRow(String team, long horizon, long startOffset, long cleanEpoch, byte[] rows) {}
+
+  Feed(String team, AccessLog accessLog, ChangeTracker changes, BuildCache cache) {
+    this.team = team;
+    this.accessLog = accessLog;
+    this.changes = changes;
+    this.cache = cache;
+    tail = FeedBlock.open(team, 0, 0, accessLog);
+  }
+
+  static void loadFeeds(Store store, Function<String, Feed> feeds) {
+    Table.BLOCK_HEADER.loadRows(store, FeedBlock.HEADER_CODEC, header -> {
+      Feed feed = feeds.apply(header.team());
+      feed.sealedBlocks.put(header.startOffset(), new FeedBlock(header, feed.accessLog));
+    });
+    Table.FEED_TAIL.loadRows(store, TAIL_CODEC, row -> {
+      Feed feed = feeds.apply(row.team);
+      feed.horizon = row.horizon;
+      feed.tail = FeedBlock.open(row.team, row.startOffset, row.cleanEpoch, feed.accessLog);
+      new ChangeRows(row.startOffset, row.rows, 0, row.rows.length).decode().forEach(feed.tail::append);
+    });
+  }
+
+  /** Returns the offset that the next change takes. */
+  public long getHeadOffset() { return tail.getEndOffset(); }
+
+  /** Returns the tombstone horizon: the offset below which changes are no longer served. */
+  public long getHorizon() { return horizon; }
+
+  /** Returns the builds of the sealed blocks, newest first. */
+  public List<SharedBuild<byte[]>> listSealedBlocks() { return List.copyOf(sealedBlocks.descendingMap().values()); }
+
+  /**
+   * Returns the next segment at {@code offset}, which must be from the horizon to below the head.
+   *
+   * @param firstSkippableOffset the reader may receive, and skip, earlier changes from this offset
+   * @param maxBytes the segment is cut to about this size, but has at least one offset
+   */
+  public Segment selectSegment(long offset, long firstSkippableOffset, long maxBytes, SizeEstimator estimator) {
+    FeedBlock block = offset >= tail.getStartOffset() ? tail : Objects.requireNonNull(sealedBlocks.floorEntry(offset)).getValue();
+    long startOffset = block.getStartOffset();
+    long endOffset = block.getEndOffset();
+    boolean isShared = true;
+    if (block == tail) {
+      if (endOffset - (chunkEndOffsets.isEmpty() ? startOffset : chunkEndOffsets.last()) >= MIN_CHUNK_CHANGES && endOffset - offset >= MIN_CHUNK_CHANGES) {
+        chunkEndOffsets.add(endOffset);
+      }
+      isShared = chunkEndOffsets.higher(offset) != null;
+      startOffset = Objects.requireNonNullElse(chunkEndOffsets.floor(offset), startOffset);
+      endOffset = Objects.requireNonNullElse(chunkEndOffsets.higher(offset), endOffset);
+    }
+    long sharedBytes = estimateBytes(block, startOffset, endOffset, estimator);
+    // A few changes at the end of a block are cheaper to compress again than the block is to send.
+    boolean isWorthSharing = startOffset == offset || endOffset - offset >= MIN_CHUNK_CHANGES;
+    if (isShared && isWorthSharing && startOffset >= firstSkippableOffset && sharedBytes <= maxBytes) {
+      return new Segment(block == tail ? block.createSlice(startOffset, endOffset, true) : block, startOffset, endOffset, sharedBytes);
+    }
+    while (endOffset - offset > 1 && estimateBytes(block, offset, endOffset, estimator) > maxBytes) {
+      endOffset = offset + (endOffset - offset) * 3 / 4;
+    }
+    return new Segment(block.createSlice(offset, endOffset, true), offset, endOffset, estimateBytes(block, offset, endOffset, estimator));
+  }
+
+  /** Returns work for any thread that finds the offset after the changes before a time. */
+  public ToLongFunction<Store> createHorizonSearch(long beforeMillis) {
+    FeedBlock block = sealedBlocks.values().stream().filter(sealed -> sealed.getNewestCommitMillis() >= beforeMillis).findFirst().orElse(tail);
+    long endOffset = block.getEndOffset();
+    if (block.getNewestCommitMillis() < beforeMillis) {
+      return store -> endOffset;
+    }
+    Function<Store, @Nullable List<Event.Change>> reader = block.createReader(block.getStartOffset(), endOffset);
+    return store -> Objects.requireNonNullElse(reader.apply(store), List.<Event.Change>of()).stream()
+        .filter(change -> change.committedAtMillis() < beforeMillis).mapToLong(change -> change.offset() + 1).max().orElse(block.getStartOffset());
+  }
+
+  /** Moves the horizon forward to {@code offset} and drops the blocks below it. */
+  public void truncate(long offset) {
+    horizon = Math.max(horizon, offset);
+    changes.markDirty(this);
+    if (horizon == getHeadOffset()) {
+      sealTail();
+    }
+    while (!sealedBlocks.isEmpty() && sealedBlocks.firstEntry().getValue().getEndOffset() <= horizon) {
+      FeedBlock block = sealedBlocks.pollFirstEntry().getValue();
+      blocksToWrite.remove(block);
+      cache.discardValue(block);
+      block.captureDeletion(changes.getNextCheckpoint());
+    }
+  }
+
+  /** Makes the next checkpoint rewrite every block that may contain removed data. */
+  public void scheduleErasure() {
+    if (tail.hasRemovedData()) {
+      sealTail();
+    }
+    sealedBlocks.values().stream().filter(FeedBlock::hasRemovedData).forEach(blocksToWrite::add);
+    changes.markDirty(this);
+  }
+
+  void append(Event.Change change) {
+    changes.addBufferedBytes(tail.append(change));
+    changes.markDirty(this);
+    if (tail.getChangeCount() == MAX_BLOCK_CHANGES || tail.getRawBytes() >= MAX_BLOCK_BYTES) {
+      sealTail();
+    }
+  }
+
+  @Override
+  protected void captureRows(Checkpoint checkpoint) {
+    blocksToWrite.forEach(block -> block.captureRows(checkpoint, cache));
+    blocksToWrite.clear();
+    ChangeRows rows = tail.getRows(tail.getStartOffset(), tail.getEndOffset());
+    long currentHorizon = horizon;
+    long cleanEpoch = tail.getCleanEpoch();
+    checkpoint.addStep((store, batch) -> batch.put(Table.FEED_TAIL.createKey(team),
+        TAIL_CODEC.encode(new TailRow(team, currentHorizon, rows.firstOffset(), cleanEpoch, Arrays.copyOf(rows.bytes(), rows.end())))));
+  }
+
+  private void sealTail() {
+    if (tail.getChangeCount() > 0) {
+      sealedBlocks.put(tail.getStartOffset(), tail);
+      blocksToWrite.add(tail);
+      tail = FeedBlock.open(team, tail.getEndOffset(), accessLog.getLastEpoch(), accessLog);
+      chunkEndOffsets.clear();
+    }
+  }
+
+  private static long estimateBytes(FeedBlock block, long fromOffset, long toOffset, SizeEstimator estimator) {
+    return estimator.estimateBytes(block.estimateRawBytes(fromOffset, toOffset), toOffset - fromOffset);
+  }
+}

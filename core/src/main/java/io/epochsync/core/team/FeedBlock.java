@@ -1,0 +1,248 @@
+package io.epochsync.core.team;
+
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.ChangeBlock;
+import io.epochsync.protocol.Event;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A range of a team's feed. A block is open while changes are appended, sealed when it is full, and
+ * stored once a checkpoint has compressed it. Replicas need not agree on the boundaries. As a
+ * {@link SharedBuild}, it is stamped with the epoch up to which it is filtered.
+ */
+final class FeedBlock implements SharedBuild<byte[]> {
+  static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
+
+  private final String team;
+  private final AccessLog accessLog;
+  private final long startOffset;
+  private int changeCount;
+  private int rawBytes;
+  private long newestCommitMillis;
+
+  /** The epoch up to which the rows or the stored payload contain no removed data. */
+  private long cleanEpoch;
+
+  private long checkedEpoch;
+  private long lastOverlapEpoch;
+  private @Nullable ByteWriter rows;
+  private int[] rowStarts = new int[0];
+
+  /** The stored description of a block. */
+  record Header(
+      String team,
+      long startOffset,
+      int changeCount,
+      int rawBytes,
+      long newestCommitMillis,
+      long cleanEpoch) {}
+
+  FeedBlock(Header header, AccessLog accessLog) {
+    this.accessLog = accessLog;
+    team = header.team;
+    startOffset = header.startOffset;
+    changeCount = header.changeCount;
+    rawBytes = header.rawBytes;
+    newestCommitMillis = header.newestCommitMillis;
+    cleanEpoch = header.cleanEpoch;
+    checkedEpoch = cleanEpoch;
+  }
+
+  static FeedBlock open(String team, long startOffset, long cleanEpoch, AccessLog accessLog) {
+    FeedBlock block = new FeedBlock(new Header(team, startOffset, 0, 0, 0, cleanEpoch), accessLog);
+    block.rows = new ByteWriter(0);
+    return block;
+  }
+
+  long getStartOffset() {
+    return startOffset;
+  }
+
+  long getEndOffset() {
+    return startOffset + changeCount;
+  }
+
+  int getChangeCount() {
+    return changeCount;
+  }
+
+  int getRawBytes() {
+    return rawBytes;
+  }
+
+  long getNewestCommitMillis() {
+    return newestCommitMillis;
+  }
+
+  long getCleanEpoch() {
+    return cleanEpoch;
+  }
+
+  /** Returns whether the rows or the stored payload may contain removed data. */
+  boolean hasRemovedData() {
+    return getRequiredStamp() > cleanEpoch;
+  }
+
+  /** Appends {@code change} to an open block and returns the number of bytes that it takes. */
+  int append(Event.Change change) {
+    ByteWriter writer = Objects.requireNonNull(rows);
+    if (changeCount == rowStarts.length) {
+      rowStarts = Arrays.copyOf(rowStarts, Math.max(16, changeCount * 2));
+    }
+    int start = writer.size();
+    rowStarts[changeCount++] = start;
+    ChangeRows.writeChange(change, writer);
+    rawBytes = writer.size();
+    newestCommitMillis = Math.max(newestCommitMillis, change.committedAtMillis());
+    return rawBytes - start;
+  }
+
+  /** Returns the uncompressed size of a range: exact in memory, and the average once stored. */
+  long estimateRawBytes(long fromOffset, long toOffset) {
+    return rows == null
+        ? rawBytes * (toOffset - fromOffset) / changeCount
+        : getRowStart(toOffset) - getRowStart(fromOffset);
+  }
+
+  /** Returns the rows of a range of a block that is not stored yet. */
+  ChangeRows getRows(long fromOffset, long toOffset) {
+    return new ChangeRows(
+        fromOffset,
+        Objects.requireNonNull(rows).getArray(),
+        getRowStart(fromOffset),
+        getRowStart(toOffset));
+  }
+
+  /** Returns work for any thread that reads the visible changes of a range. */
+  Function<Store, @Nullable List<Event.Change>> createReader(long fromOffset, long toOffset) {
+    VisibilityFilter filter = accessLog.createFilter(cleanEpoch, fromOffset, toOffset);
+    if (rows != null) {
+      ChangeRows range = getRows(fromOffset, toOffset);
+      return store -> ChangeBlock.filterChanges(range.decode(), filter);
+    }
+    return store -> {
+      byte[] payload = store.get(createPayloadKey());
+      return payload == null
+          ? null
+          : ChangeBlock.filterChanges(
+              ChangeBlock.decode(payload, fromOffset).stream()
+                  .filter(change -> change.offset() < toOffset)
+                  .toList(),
+              filter);
+    };
+  }
+
+  /** Returns the build of a block that has only the changes of a range of this one. */
+  SharedBuild<byte[]> createSlice(long fromOffset, long toOffset, boolean isShortLived) {
+    return new Slice(this, fromOffset, toOffset, isShortLived);
+  }
+
+  @Override
+  public Object getKey() {
+    return this;
+  }
+
+  @Override
+  public long getRequiredStamp() {
+    if (checkedEpoch < accessLog.getLastEpoch()) {
+      lastOverlapEpoch =
+          Math.max(
+              lastOverlapEpoch,
+              accessLog.findLastOverlap(checkedEpoch, startOffset, getEndOffset()));
+      checkedEpoch = accessLog.getLastEpoch();
+    }
+    return lastOverlapEpoch;
+  }
+
+  @Override
+  public boolean isShortLived() {
+    return false;
+  }
+
+  @Override
+  public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
+    if (outdated != null) {
+      VisibilityFilter filter =
+          accessLog.createFilter(outdated.stamp(), startOffset, getEndOffset());
+      return new Job<>(accessLog.getLastEpoch(), store -> filter.filterBlock(outdated.value()));
+    }
+    if (rows != null) {
+      return createSlice(startOffset, getEndOffset(), false).createJob(null);
+    }
+    VisibilityFilter filter = accessLog.createFilter(cleanEpoch, startOffset, getEndOffset());
+    return new Job<>(
+        accessLog.getLastEpoch(),
+        store -> {
+          byte[] payload = store.get(createPayloadKey());
+          return payload == null ? null : filter.filterBlock(payload);
+        });
+  }
+
+  /** Adds this sealed block, without the data that has been removed, to {@code checkpoint}. */
+  void captureRows(Checkpoint checkpoint, BuildCache cache) {
+    Job<byte[]> job = createJob(cache.findValue(this));
+    Header header =
+        new Header(team, startOffset, changeCount, rawBytes, newestCommitMillis, job.stamp());
+    byte[][] payload = new byte[1][];
+    checkpoint.putRow(Table.BLOCK_HEADER.createKey(team, startOffset), HEADER_CODEC, header);
+    checkpoint.addStep(
+        (store, batch) -> {
+          payload[0] =
+              Objects.requireNonNull(job.work().apply(store), "the store lacks a feed block");
+          batch.put(createPayloadKey(), payload[0]);
+        });
+    checkpoint.addCompletion(
+        () -> {
+          cleanEpoch = job.stamp();
+          rows = null;
+          rowStarts = new int[0];
+          cache.offerValue(this, new Stamped<>(job.stamp(), payload[0]));
+        });
+  }
+
+  void captureDeletion(Checkpoint checkpoint) {
+    checkpoint.deleteRow(Table.BLOCK_HEADER.createKey(team, startOffset));
+    checkpoint.deleteRow(createPayloadKey());
+  }
+
+  private byte[] createPayloadKey() {
+    return Table.BLOCK.createKey(team, startOffset);
+  }
+
+  private int getRowStart(long offset) {
+    return offset == getEndOffset() ? rawBytes : rowStarts[(int) (offset - startOffset)];
+  }
+
+  private record Slice(FeedBlock block, long fromOffset, long toOffset, boolean isShortLived)
+      implements SharedBuild<byte[]> {
+    @Override
+    public Object getKey() {
+      return this;
+    }
+
+    @Override
+    public long getRequiredStamp() {
+      return block.getRequiredStamp();
+    }
+
+    @Override
+    public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
+      Function<Store, @Nullable List<Event.Change>> reader =
+          block.createReader(fromOffset, toOffset);
+      return new Job<>(
+          block.accessLog.getLastEpoch(),
+          store -> {
+            List<Event.Change> changes = reader.apply(store);
+            return changes == null ? null : ChangeBlock.encode(changes);
+          });
+    }
+  }
+}

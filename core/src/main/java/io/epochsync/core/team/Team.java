@@ -1,0 +1,252 @@
+package io.epochsync.core.team;
+
+import io.epochsync.core.model.Author;
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.patient.JournalEntry;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientStorage;
+import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.Persistent;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Operations;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A team's members, patient copies, feed and access log. Each admission and each removal takes the
+ * next access epoch. Owned by the state thread.
+ */
+public final class Team extends Persistent {
+  private static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
+  private static final RecordCodec<Member> MEMBER_CODEC = RecordCodec.of(Member.class);
+  private static final RecordCodec<Removal> REMOVAL_CODEC = RecordCodec.of(Removal.class);
+
+  /** Smaller teams gain too little from sharing states to replay changes for it. */
+  private static final int MIN_PATIENTS_TO_SHARE_SCANS = 256;
+
+  private static final int MAX_REPLAYED_CHANGES_PER_PATIENT = 4;
+
+  private final String name;
+  private final ChangeTracker changes;
+  private final AccessLog accessLog = new AccessLog();
+  private final Feed feed;
+  private final Map<String, Member> members = new HashMap<>();
+  private final Map<String, PatientCopy> copies = new HashMap<>();
+  private final NavigableMap<String, PatientCopy> copiesById = new TreeMap<>();
+  private final NavigableMap<Long, PatientCopy> copiesByAdmission = new TreeMap<>();
+  private long accessEpoch;
+  private long membershipEpoch;
+
+  /** The offset at which a recent resync started. It is local to this replica. */
+  private long recentScanOffset = -1;
+
+  private record Row(String name, long accessEpoch, long membershipEpoch) {}
+
+  public Team(String name, ChangeTracker changes, BuildCache cache) {
+    this.name = name;
+    this.changes = changes;
+    feed = new Feed(name, accessLog, changes, cache);
+  }
+
+  /** Loads the rows of every team into the object that {@code teams} returns for its name. */
+  public static void loadTeams(Store store, PatientStorage storage, Function<String, Team> teams) {
+    Table.TEAM.loadRows(
+        store,
+        ROW_CODEC,
+        row -> {
+          Team team = teams.apply(row.name);
+          team.accessEpoch = row.accessEpoch;
+          team.membershipEpoch = row.membershipEpoch;
+        });
+    Table.MEMBER.loadRows(
+        store,
+        MEMBER_CODEC,
+        member -> teams.apply(member.team()).members.put(member.user(), member));
+    Table.REMOVAL.loadRows(
+        store, REMOVAL_CODEC, removal -> teams.apply(removal.team()).accessLog.add(removal));
+    Table.PATIENT_HEADER.loadRows(
+        store,
+        PatientCopy.ROW_CODEC,
+        row -> teams.apply(row.admission().team()).addCopy(new PatientCopy(storage, row)));
+    Feed.loadFeeds(store, teamName -> teams.apply(teamName).feed);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public Feed getFeed() {
+    return feed;
+  }
+
+  public AccessLog getAccessLog() {
+    return accessLog;
+  }
+
+  public long getAccessEpoch() {
+    return accessEpoch;
+  }
+
+  /** Returns the epoch of the last grant. */
+  public long getMembershipEpoch() {
+    return membershipEpoch;
+  }
+
+  public @Nullable Member findMember(String user) {
+    return members.get(user);
+  }
+
+  /** Returns why {@code author} may not use the team, or null if they may. */
+  public Event.@Nullable RemoveReason findDenial(Author author) {
+    Member member = members.get(author.user());
+    if (member == null) {
+      return Event.RemoveReason.MEMBERSHIP_REVOKED;
+    }
+    return member.revokedDevices().contains(author.device())
+        ? Event.RemoveReason.DEVICE_REVOKED
+        : null;
+  }
+
+  public @Nullable PatientCopy findCopy(String patient) {
+    return copies.get(patient);
+  }
+
+  /** Returns the copies whose patient IDs follow {@code patient}, in ID order. */
+  public Collection<PatientCopy> getCopiesAfter(String patient) {
+    return copiesById.tailMap(patient, false).values();
+  }
+
+  /** Returns the copies that were admitted after {@code epoch}, in order of admission. */
+  public Collection<PatientCopy> getCopiesAdmittedAfter(long epoch) {
+    return copiesByAdmission.tailMap(epoch, false).values();
+  }
+
+  /**
+   * Returns the offset from which the feed continues after a resync of {@code member}. Resyncs that
+   * start close together use the same offset, so that they share the states of patients that change
+   * in between.
+   */
+  public long selectScanOffset(Member member) {
+    long head = feed.getHeadOffset();
+    if (copies.size() < MIN_PATIENTS_TO_SHARE_SCANS
+        || recentScanOffset < Math.max(member.joinOffset(), feed.getHorizon())
+        || head - recentScanOffset > (long) MAX_REPLAYED_CHANGES_PER_PATIENT * copies.size()) {
+      recentScanOffset = head;
+    }
+    return recentScanOffset;
+  }
+
+  public void grantMembership(String user, List<String> revokedDevices) {
+    putMember(new Member(name, user, ++membershipEpoch, feed.getHeadOffset(), revokedDevices));
+    changes.markDirty(this);
+  }
+
+  public void revokeMembership(String user) {
+    members.remove(user);
+    changes.getNextCheckpoint().deleteRow(createMemberKey(user));
+  }
+
+  public void setRevokedDevices(String user, List<String> revokedDevices) {
+    Member member = Objects.requireNonNull(members.get(user));
+    putMember(new Member(name, user, member.epoch(), member.joinOffset(), revokedDevices));
+  }
+
+  public PatientCopy admitPatient(
+      String patient, PatientStorage storage, long contentId, PatientCopy.Transfer transfer) {
+    PatientCopy copy =
+        new PatientCopy(
+            storage,
+            new PatientCopy.Admission(name, patient, ++accessEpoch, feed.getHeadOffset()),
+            contentId,
+            transfer);
+    addCopy(copy);
+    changes.markDirty(this);
+    return copy;
+  }
+
+  public Removal evictPatient(PatientCopy copy, boolean isPurge) {
+    copies.remove(copy.getPatient());
+    copiesById.remove(copy.getPatient());
+    copiesByAdmission.remove(copy.getAdmission().epoch());
+    copy.evict();
+    return logRemoval(copy, null, isPurge);
+  }
+
+  /** Erases {@code record}, which takes the next patient version as a change without operations. */
+  public Removal purgeRecord(PatientCopy copy, String record, String actor, long timeMillis) {
+    Removal removal = logRemoval(copy, record, true);
+    appendChange(
+        copy,
+        JournalEntry.of(
+            JournalEntry.Kind.RECORD_PURGED, record, copy.getVersion() + 1, Operations.EMPTY),
+        actor,
+        timeMillis);
+    return removal;
+  }
+
+  /** Appends {@code entry} to the journal of {@code copy}, and its change to the feed. */
+  public void appendChange(
+      PatientCopy copy, JournalEntry entry, String user, long committedAtMillis) {
+    long offset = feed.getHeadOffset();
+    copy.appendChange(entry, offset);
+    feed.append(
+        new Event.Change(
+            copy.getPatient(),
+            entry.version(),
+            user,
+            committedAtMillis,
+            entry.operations(),
+            offset));
+  }
+
+  @Override
+  protected void captureRows(Checkpoint checkpoint) {
+    checkpoint.putRow(
+        Table.TEAM.createKey(name), ROW_CODEC, new Row(name, accessEpoch, membershipEpoch));
+  }
+
+  private void addCopy(PatientCopy copy) {
+    if (copies.put(copy.getPatient(), copy) != null) {
+      throw new IllegalStateException("team " + name + " already has patient " + copy.getPatient());
+    }
+    copiesById.put(copy.getPatient(), copy);
+    copiesByAdmission.put(copy.getAdmission().epoch(), copy);
+  }
+
+  private Removal logRemoval(PatientCopy copy, @Nullable String record, boolean isPurge) {
+    Removal removal =
+        new Removal(
+            name,
+            ++accessEpoch,
+            copy.getPatient(),
+            record,
+            isPurge,
+            copy.getAdmission().offset(),
+            copy.getChangeEndOffset());
+    accessLog.add(removal);
+    changes
+        .getNextCheckpoint()
+        .putRow(Table.REMOVAL.createKey(name, accessEpoch), REMOVAL_CODEC, removal);
+    changes.markDirty(this);
+    return removal;
+  }
+
+  private void putMember(Member member) {
+    members.put(member.user(), member);
+    changes.getNextCheckpoint().putRow(createMemberKey(member.user()), MEMBER_CODEC, member);
+  }
+
+  private byte[] createMemberKey(String user) {
+    return Table.MEMBER.startKey().writeString(name).writeString(user).toByteArray();
+  }
+}

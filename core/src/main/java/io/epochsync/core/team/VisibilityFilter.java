@@ -1,0 +1,46 @@
+package io.epochsync.core.team;
+
+import io.epochsync.protocol.ChangeBlock;
+import io.epochsync.protocol.Event;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Drops the changes of evicted patients and the operations on purged records. Immutable. */
+final class VisibilityFilter implements ChangeBlock.Filter {
+  private final Map<String, Long> firstVisibleOffsets = new HashMap<>();
+  private final Map<String, Set<String>> purgedRecords = new HashMap<>();
+
+  VisibilityFilter(List<Removal> removals) {
+    for (Removal removal : removals) {
+      firstVisibleOffsets.merge(
+          removal.patient(), removal.record() == null ? removal.toOffset() : 0, Math::max);
+      if (removal.record() != null) {
+        purgedRecords
+            .computeIfAbsent(removal.patient(), patient -> new HashSet<>())
+            .add(removal.record());
+      }
+    }
+  }
+
+  @Override
+  public boolean affectsPatient(String patient) {
+    return firstVisibleOffsets.containsKey(patient);
+  }
+
+  @Override
+  public Event.@Nullable Change filterChange(Event.Change change) {
+    if (change.offset() < firstVisibleOffsets.getOrDefault(change.patient(), 0L)) {
+      return null;
+    }
+    return change.withOperations(
+        change.operations().excludeRecords(purgedRecords.getOrDefault(change.patient(), Set.of())));
+  }
+
+  byte[] filterBlock(byte[] payload) {
+    return firstVisibleOffsets.isEmpty() ? payload : ChangeBlock.filter(payload, this);
+  }
+}
