@@ -20,7 +20,7 @@ final class HashTable {
    */
   static int findEntry(long[] table, int width, long hash, long mask) {
     int capacity = (table.length - 1) / width;
-    int index = 1 + (int) ((hash >>> 32) * capacity >>> 32) * width;
+    int index = 1 + (int) (((hash >>> 32) * capacity) >>> 32) * width;
     while (table[index] != 0 && ((table[index] ^ hash) & mask) != 0) {
       index += width;
       if (index == table.length) {

@@ -47,10 +47,12 @@ public final class Feed extends Persistent {
    * The changes from {@code startOffset}, which can precede the offset that the reader asked for,
    * up to {@code endOffset}.
    */
-  public record Segment(SharedBuild<byte[]> build, long startOffset, long endOffset, long estimatedBytes) {}
+  public record Segment(
+      SharedBuild<byte[]> build, long startOffset, long endOffset, long estimatedBytes) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Rows are not compared.
-  private record TailRow(String team, long horizon, long startOffset, long cleanEpoch, byte[] rows) {}
+  private record TailRow(
+      String team, long horizon, long startOffset, long cleanEpoch, byte[] rows) {}
 
   Feed(String team, AccessLog accessLog, ChangeTracker changes, BuildCache cache) {
     this.team = team;
@@ -61,26 +63,40 @@ public final class Feed extends Persistent {
   }
 
   static void loadFeeds(Store store, Function<String, Feed> feeds) {
-    Table.BLOCK_HEADER.loadRows(store, FeedBlock.HEADER_CODEC, header -> {
-      Feed feed = feeds.apply(header.team());
-      feed.sealedBlocks.put(header.startOffset(), new FeedBlock(header, feed.accessLog));
-    });
-    Table.FEED_TAIL.loadRows(store, TAIL_CODEC, row -> {
-      Feed feed = feeds.apply(row.team);
-      feed.horizon = row.horizon;
-      feed.tail = FeedBlock.open(row.team, row.startOffset, row.cleanEpoch, feed.accessLog);
-      new ChangeRows(row.startOffset, row.rows, 0, row.rows.length).decode().forEach(feed.tail::append);
-    });
+    Table.BLOCK_HEADER.loadRows(
+        store,
+        FeedBlock.HEADER_CODEC,
+        header -> {
+          Feed feed = feeds.apply(header.team());
+          feed.sealedBlocks.put(header.startOffset(), new FeedBlock(header, feed.accessLog));
+        });
+    Table.FEED_TAIL.loadRows(
+        store,
+        TAIL_CODEC,
+        row -> {
+          Feed feed = feeds.apply(row.team);
+          feed.horizon = row.horizon;
+          feed.tail = FeedBlock.open(row.team, row.startOffset, row.cleanEpoch, feed.accessLog);
+          new ChangeRows(row.startOffset, row.rows, 0, row.rows.length)
+              .decode()
+              .forEach(feed.tail::append);
+        });
   }
 
   /** Returns the offset that the next change takes. */
-  public long getHeadOffset() { return tail.getEndOffset(); }
+  public long getHeadOffset() {
+    return tail.getEndOffset();
+  }
 
   /** Returns the tombstone horizon: the offset below which changes are no longer served. */
-  public long getHorizon() { return horizon; }
+  public long getHorizon() {
+    return horizon;
+  }
 
   /** Returns the builds of the sealed blocks, newest first. */
-  public List<SharedBuild<byte[]>> listSealedBlocks() { return List.copyOf(sealedBlocks.descendingMap().values()); }
+  public List<SharedBuild<byte[]>> listSealedBlocks() {
+    return List.copyOf(sealedBlocks.descendingMap().values());
+  }
 
   /**
    * Returns the next segment at {@code offset}, which must be from the horizon to below the head.
@@ -88,13 +104,19 @@ public final class Feed extends Persistent {
    * @param firstSkippableOffset the reader may receive, and skip, earlier changes from this offset
    * @param maxBytes the segment is cut to about this size, but has at least one offset
    */
-  public Segment selectSegment(long offset, long firstSkippableOffset, long maxBytes, SizeEstimator estimator) {
-    FeedBlock block = offset >= tail.getStartOffset() ? tail : Objects.requireNonNull(sealedBlocks.floorEntry(offset)).getValue();
+  public Segment selectSegment(
+      long offset, long firstSkippableOffset, long maxBytes, SizeEstimator estimator) {
+    FeedBlock block =
+        offset >= tail.getStartOffset()
+            ? tail
+            : Objects.requireNonNull(sealedBlocks.floorEntry(offset)).getValue();
     long startOffset = block.getStartOffset();
     long endOffset = block.getEndOffset();
     boolean isShared = true;
     if (block == tail) {
-      if (endOffset - (chunkEndOffsets.isEmpty() ? startOffset : chunkEndOffsets.last()) >= MIN_CHUNK_CHANGES && endOffset - offset >= MIN_CHUNK_CHANGES) {
+      if (endOffset - (chunkEndOffsets.isEmpty() ? startOffset : chunkEndOffsets.last())
+              >= MIN_CHUNK_CHANGES
+          && endOffset - offset >= MIN_CHUNK_CHANGES) {
         chunkEndOffsets.add(endOffset);
       }
       isShared = chunkEndOffsets.higher(offset) != null;
@@ -104,25 +126,46 @@ public final class Feed extends Persistent {
     long sharedBytes = estimateBytes(block, startOffset, endOffset, estimator);
     // A few changes at the end of a block are cheaper to compress again than the block is to send.
     boolean isWorthSharing = startOffset == offset || endOffset - offset >= MIN_CHUNK_CHANGES;
-    if (isShared && isWorthSharing && startOffset >= firstSkippableOffset && sharedBytes <= maxBytes) {
-      return new Segment(block == tail ? block.createSlice(startOffset, endOffset, true) : block, startOffset, endOffset, sharedBytes);
+    if (isShared
+        && isWorthSharing
+        && startOffset >= firstSkippableOffset
+        && sharedBytes <= maxBytes) {
+      return new Segment(
+          block == tail ? block.createSlice(startOffset, endOffset, true) : block,
+          startOffset,
+          endOffset,
+          sharedBytes);
     }
-    while (endOffset - offset > 1 && estimateBytes(block, offset, endOffset, estimator) > maxBytes) {
+    while (endOffset - offset > 1
+        && estimateBytes(block, offset, endOffset, estimator) > maxBytes) {
       endOffset = offset + (endOffset - offset) * 3 / 4;
     }
-    return new Segment(block.createSlice(offset, endOffset, true), offset, endOffset, estimateBytes(block, offset, endOffset, estimator));
+    return new Segment(
+        block.createSlice(offset, endOffset, true),
+        offset,
+        endOffset,
+        estimateBytes(block, offset, endOffset, estimator));
   }
 
   /** Returns work for any thread that finds the offset after the changes before a time. */
   public ToLongFunction<Store> createHorizonSearch(long beforeMillis) {
-    FeedBlock block = sealedBlocks.values().stream().filter(sealed -> sealed.getNewestCommitMillis() >= beforeMillis).findFirst().orElse(tail);
+    FeedBlock block =
+        sealedBlocks.values().stream()
+            .filter(sealedBlocks -> sealedBlocks.getNewestCommitMillis() >= beforeMillis)
+            .findFirst()
+            .orElse(tail);
     long endOffset = block.getEndOffset();
     if (block.getNewestCommitMillis() < beforeMillis) {
       return store -> endOffset;
     }
-    Function<Store, @Nullable List<Event.Change>> reader = block.createReader(block.getStartOffset(), endOffset);
-    return store -> Objects.requireNonNullElse(reader.apply(store), List.<Event.Change>of()).stream()
-        .filter(change -> change.committedAtMillis() < beforeMillis).mapToLong(change -> change.offset() + 1).max().orElse(block.getStartOffset());
+    Function<Store, @Nullable List<Event.Change>> reader =
+        block.createReader(block.getStartOffset(), endOffset);
+    return store ->
+        Objects.requireNonNullElse(reader.apply(store), List.<Event.Change>of()).stream()
+            .filter(change -> change.committedAtMillis() < beforeMillis)
+            .mapToLong(change -> change.offset() + 1)
+            .max()
+            .orElse(block.getStartOffset());
   }
 
   /** Moves the horizon forward to {@code offset} and drops the blocks below it. */
@@ -132,7 +175,8 @@ public final class Feed extends Persistent {
     if (horizon == getHeadOffset()) {
       sealTail();
     }
-    while (!sealedBlocks.isEmpty() && sealedBlocks.firstEntry().getValue().getEndOffset() <= horizon) {
+    while (!sealedBlocks.isEmpty()
+        && sealedBlocks.firstEntry().getValue().getEndOffset() <= horizon) {
       FeedBlock block = sealedBlocks.pollFirstEntry().getValue();
       blocksToWrite.remove(block);
       cache.discardValue(block);
@@ -164,8 +208,17 @@ public final class Feed extends Persistent {
     ChangeRows rows = tail.getRows(tail.getStartOffset(), tail.getEndOffset());
     long currentHorizon = horizon;
     long cleanEpoch = tail.getCleanEpoch();
-    checkpoint.addStep((store, batch) -> batch.put(Table.FEED_TAIL.createKey(team),
-        TAIL_CODEC.encode(new TailRow(team, currentHorizon, rows.firstOffset(), cleanEpoch, Arrays.copyOf(rows.bytes(), rows.end())))));
+    checkpoint.addStep(
+        (store, batch) ->
+            batch.put(
+                Table.FEED_TAIL.createKey(team),
+                TAIL_CODEC.encode(
+                    new TailRow(
+                        team,
+                        currentHorizon,
+                        rows.firstOffset(),
+                        cleanEpoch,
+                        Arrays.copyOf(rows.bytes(), rows.end())))));
   }
 
   private void sealTail() {
@@ -177,7 +230,9 @@ public final class Feed extends Persistent {
     }
   }
 
-  private static long estimateBytes(FeedBlock block, long fromOffset, long toOffset, SizeEstimator estimator) {
-    return estimator.estimateBytes(block.estimateRawBytes(fromOffset, toOffset), toOffset - fromOffset);
+  private static long estimateBytes(
+      FeedBlock block, long fromOffset, long toOffset, SizeEstimator estimator) {
+    return estimator.estimateBytes(
+        block.estimateRawBytes(fromOffset, toOffset), toOffset - fromOffset);
   }
 }
