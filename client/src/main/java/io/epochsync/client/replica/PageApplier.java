@@ -76,11 +76,16 @@ public final class PageApplier {
     }
     long storedVersion = store.getVersion(team, patient);
     if (change.version() > storedVersion + 1) {
-      return recordGap(team, patient, "change has version " + change.version() + ", expected " + (storedVersion + 1));
+      return recordGap(
+          team,
+          patient,
+          "change has version " + change.version() + ", expected " + (storedVersion + 1));
     }
     if (change.version() > storedVersion) {
       Operations operations = change.operations().excludeRecords(store.getPurgedRecords(patient));
-      store.applyChange(team, operations.equals(change.operations()) ? change : change.withOperations(operations));
+      store.applyChange(
+          team,
+          operations.equals(change.operations()) ? change : change.withOperations(operations));
     }
     return APPLIED;
   }
@@ -93,9 +98,11 @@ public final class PageApplier {
     if (state.first()) {
       store.beginState(team, patient, state.version());
     } else if (store.getPartialStateVersion(team, patient) != state.version()) {
-      return recordGap(team, patient, "state chunk of version " + state.version() + " has no first chunk");
+      return recordGap(
+          team, patient, "state chunk of version " + state.version() + " has no first chunk");
     }
-    store.appendState(team, patient, state.records().excludeRecords(store.getPurgedRecords(patient)));
+    store.appendState(
+        team, patient, state.records().excludeRecords(store.getPurgedRecords(patient)));
     if (state.last()) {
       store.completeState(team, patient, state.first() ? state.version() : state.throughVersion());
     }

@@ -23,9 +23,10 @@ public final class RecordSet {
         fieldsByRecord.remove(record);
         continue;
       }
-      Map<String, Field> fields = scanner.getKind() == Operation.Kind.CREATE
-          ? fieldsByRecord.computeIfAbsent(record, unused -> new LinkedHashMap<>())
-          : fieldsByRecord.get(record);
+      Map<String, Field> fields =
+          scanner.getKind() == Operation.Kind.CREATE
+              ? fieldsByRecord.computeIfAbsent(record, unused -> new LinkedHashMap<>())
+              : fieldsByRecord.get(record);
       while (fields != null && scanner.nextField()) {
         String name = scanner.getFieldName();
         if (scanner.isUnset()) {
@@ -37,26 +38,29 @@ public final class RecordSet {
     }
   }
 
-  public void removeRecord(String record) {
-    fieldsByRecord.remove(record);
-  }
-
   /** Returns one {@code CREATE} operation for each record. */
   public Operations toOperations() {
     List<Operation> operations = new ArrayList<>(fieldsByRecord.size());
-    fieldsByRecord.forEach((record, fields) ->
-        operations.add(new Operation(Operation.Kind.CREATE, record, new ArrayList<>(fields.values()), Collections.emptyList())));
+    fieldsByRecord.forEach(
+        (record, fields) ->
+            operations.add(
+                new Operation(
+                    Operation.Kind.CREATE,
+                    record,
+                    new ArrayList<>(fields.values()),
+                    Collections.emptyList())));
     return Operations.encode(operations);
   }
 
   /** Returns a snapshot of the JSON text of each value, sorted by record ID and field name. */
   public Map<String, Map<String, String>> toJsonValues() {
     Map<String, Map<String, String>> records = new TreeMap<>();
-    fieldsByRecord.forEach((record, fields) -> {
-      Map<String, String> values = new TreeMap<>();
-      fields.forEach((name, field) -> values.put(name, field.getJsonText()));
-      records.put(record, Collections.unmodifiableMap(values));
-    });
+    fieldsByRecord.forEach(
+        (record, fields) -> {
+          Map<String, String> values = new TreeMap<>();
+          fields.forEach((name, field) -> values.put(name, field.getJsonText()));
+          records.put(record, Collections.unmodifiableMap(values));
+        });
     return Collections.unmodifiableMap(records);
   }
 }

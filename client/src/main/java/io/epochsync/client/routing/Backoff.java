@@ -14,7 +14,11 @@ public final class Backoff {
 
     public Policy {
       if (initialDelayMillis < 1 || maxDelayMillis < initialDelayMillis) {
-        throw new IllegalArgumentException("initialDelayMillis " + initialDelayMillis + " must be from 1 to maxDelayMillis " + maxDelayMillis);
+        throw new IllegalArgumentException(
+            "initialDelayMillis "
+                + initialDelayMillis
+                + " must be from 1 to maxDelayMillis "
+                + maxDelayMillis);
       }
     }
   }
@@ -31,7 +35,10 @@ public final class Backoff {
    * at least half as wide as it, so that refused clients do not return together.
    */
   public long nextDelayMillis(long retryAfterMillis) {
-    double bound = Math.min(policy.maxDelayMillis(), Math.scalb((double) policy.initialDelayMillis(), failureCount));
+    double bound =
+        Math.min(
+            policy.maxDelayMillis(),
+            Math.scalb((double) policy.initialDelayMillis(), failureCount));
     failureCount = Math.min(failureCount + 1, Long.SIZE);
     double jitterWidth = Math.max(bound, retryAfterMillis) / 2;
     return retryAfterMillis + (long) Math.ceil(bound / 2 + jitterWidth * random.getAsDouble());

@@ -39,6 +39,10 @@ public final class Route {
     }
   }
 
+  public void returnToLeader() {
+    replicaIndex = 0;
+  }
+
   public void recordSuccess() {
     backoff.reset();
     wasRedirected = false;

@@ -40,7 +40,8 @@ public final class RequestEncoder {
   }
 
   public static byte[] encodePull(PullRequest request) {
-    ByteWriter output = new ByteWriter(256).writeRaw(toBytes("{\"maxBytes\":" + request.maxBytes()));
+    ByteWriter output =
+        new ByteWriter(256).writeRaw(toBytes("{\"maxBytes\":" + request.maxBytes()));
     String cursor = request.cursor();
     if (cursor != null) {
       writeString(cursor, output.writeRaw(toBytes(",\"cursor\":")));
@@ -75,7 +76,7 @@ public final class RequestEncoder {
     output.writeByte(']').writeByte('}');
   }
 
-  /** Appends one element of a push's {@code mutations}. */
+  /** Appends {@code mutation} as one element of a push. */
   public static void writeMutation(Mutation mutation, ByteWriter output) {
     writeString(mutation.key(), output.writeRaw(KEY));
     writeString(mutation.patient(), output.writeRaw(PATIENT));
@@ -103,11 +104,12 @@ public final class RequestEncoder {
       if (index > 0) {
         output.writeByte(',');
       }
-      output.writeRaw(switch (scanner.getKind()) {
-        case CREATE -> CREATE;
-        case UPDATE -> UPDATE;
-        case DELETE -> DELETE;
-      });
+      output.writeRaw(
+          switch (scanner.getKind()) {
+            case CREATE -> CREATE;
+            case UPDATE -> UPDATE;
+            case DELETE -> DELETE;
+          });
       writeString(bytes, scanner.getRecordStart(), scanner.getRecordLength(), output);
       if (scanner.getKind() != Operation.Kind.DELETE) {
         writeFields(scanner, bytes, output);
@@ -130,7 +132,11 @@ public final class RequestEncoder {
       isFirst = false;
       writeString(bytes, scanner.getNameStart(), scanner.getNameLength(), output);
       if (scanner.isString()) {
-        output.writeByte(':').writeByte('"').writeRaw(bytes, scanner.getValueStart(), scanner.getValueLength()).writeByte('"');
+        output
+            .writeByte(':')
+            .writeByte('"')
+            .writeRaw(bytes, scanner.getValueStart(), scanner.getValueLength())
+            .writeByte('"');
       } else if (!isInUnset) {
         output.writeByte(':').writeRaw(bytes, scanner.getValueStart(), scanner.getValueLength());
       }
@@ -151,7 +157,9 @@ public final class RequestEncoder {
     }
     output.writeByte('"');
     if (needsEscaping) {
-      output.writeRaw(JsonStringEncoder.getInstance().quoteAsUTF8(new String(utf8, start, length, StandardCharsets.UTF_8)));
+      output.writeRaw(
+          JsonStringEncoder.getInstance()
+              .quoteAsUTF8(new String(utf8, start, length, StandardCharsets.UTF_8)));
     } else {
       output.writeRaw(utf8, start, length);
     }

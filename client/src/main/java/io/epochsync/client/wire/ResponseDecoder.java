@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResponseDecoder {
   private static final JsonFactory JSON = new JsonFactory();
-  private static final Map<String, MutationResult.Status> STATUSES = indexByWireName(MutationResult.Status.values());
-  private static final Map<String, MutationResult.Reason> REASONS = indexByWireName(MutationResult.Reason.values());
+  private static final Map<String, MutationResult.Status> STATUSES =
+      indexByWireName(MutationResult.Status.values());
+  private static final Map<String, MutationResult.Reason> REASONS =
+      indexByWireName(MutationResult.Reason.values());
 
   private interface ElementReader<T> {
     T read(JsonParser parser) throws IOException;
@@ -34,7 +36,8 @@ public final class ResponseDecoder {
   public static List<MutationResult> decodePushResults(byte[] body, int mutationCount) {
     List<MutationResult> results = readArrayMember(body, "results", ResponseDecoder::readResult);
     if (results.size() != mutationCount) {
-      throw new MalformedDataException("response has " + results.size() + " results, expected " + mutationCount);
+      throw new MalformedDataException(
+          "response has " + results.size() + " results, expected " + mutationCount);
     }
     return results;
   }
@@ -50,7 +53,10 @@ public final class ResponseDecoder {
    * @param retryAfter the {@code Retry-After} header in seconds
    */
   public static Problem decodeProblem(int status, @Nullable String retryAfter, byte[] body) {
-    long retryAfterMillis = retryAfter != null && retryAfter.matches("[0-9]{1,6}") ? Long.parseLong(retryAfter) * 1000 : 0;
+    long retryAfterMillis =
+        retryAfter != null && retryAfter.matches("[0-9]{1,6}")
+            ? Long.parseLong(retryAfter) * 1000
+            : 0;
     String code = "";
     String detail = "the response has no detail";
     List<String> replicas = Collections.emptyList();
@@ -71,7 +77,8 @@ public final class ResponseDecoder {
     return new Problem(status, code, detail, replicas, retryAfterMillis);
   }
 
-  private static <T> List<T> readArrayMember(byte[] body, String memberName, ElementReader<T> elementReader) {
+  private static <T> List<T> readArrayMember(
+      byte[] body, String memberName, ElementReader<T> elementReader) {
     List<T> elements = null;
     try (JsonParser parser = JSON.createParser(body)) {
       parser.nextToken();
@@ -84,7 +91,8 @@ public final class ResponseDecoder {
         }
       }
     } catch (IOException e) {
-      throw new MalformedDataException("response of " + body.length + " bytes is not valid JSON", e);
+      throw new MalformedDataException(
+          "response of " + body.length + " bytes is not valid JSON", e);
     }
     return requireMember(elements, memberName);
   }
@@ -111,7 +119,8 @@ public final class ResponseDecoder {
     if (status != MutationResult.Status.APPLIED) {
       requireMember(reason, "reason");
     }
-    return new MutationResult(requireMember(status, "status"), reason, version, duplicate, conflicts, detail);
+    return new MutationResult(
+        requireMember(status, "status"), reason, version, duplicate, conflicts, detail);
   }
 
   private static MutationResult.Conflict readConflict(JsonParser parser) throws IOException {
@@ -125,7 +134,8 @@ public final class ResponseDecoder {
         default -> parser.skipChildren();
       }
     }
-    return new MutationResult.Conflict(requireMember(record, "record"), requireMember(field, "field"));
+    return new MutationResult.Conflict(
+        requireMember(record, "record"), requireMember(field, "field"));
   }
 
   private static TeamRoute readTeam(JsonParser parser) throws IOException {
@@ -151,7 +161,8 @@ public final class ResponseDecoder {
     return name;
   }
 
-  private static <T> List<T> readArray(JsonParser parser, ElementReader<T> elementReader) throws IOException {
+  private static <T> List<T> readArray(JsonParser parser, ElementReader<T> elementReader)
+      throws IOException {
     requireToken(parser, JsonToken.START_ARRAY);
     List<T> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -167,13 +178,15 @@ public final class ResponseDecoder {
 
   private static void requireToken(JsonParser parser, JsonToken expected) {
     if (parser.currentToken() != expected) {
-      throw new MalformedDataException("response has token " + parser.currentToken() + ", expected " + expected);
+      throw new MalformedDataException(
+          "response has token " + parser.currentToken() + ", expected " + expected);
     }
   }
 
   private static <T> T requireMember(@Nullable T value, String name) {
     if (value == null) {
-      throw new MalformedDataException("response member \"" + name + "\" is missing or has an unknown value");
+      throw new MalformedDataException(
+          "response member \"" + name + "\" is missing or has an unknown value");
     }
     return value;
   }

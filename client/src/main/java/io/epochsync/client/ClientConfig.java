@@ -1,0 +1,108 @@
+package io.epochsync.client;
+
+import io.epochsync.client.routing.Backoff;
+import io.epochsync.protocol.Limits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The settings of a client.
+ *
+ * @param baseUrls nodes of the cluster; the client learns of the others from them
+ * @param tokenSupplier gives a current token; it is called before each request and may block
+ * @param maxOfflineDuration how long a team's patients stay visible without a sync
+ * @param requestTimeout how long a request may receive nothing before it is repeated elsewhere
+ * @param teamRefreshInterval how often a following client looks for new teams and leaders
+ * @param maxPageBytes the target size of a page, which is one transaction
+ */
+public record ClientConfig(
+    List<String> baseUrls,
+    Supplier<String> tokenSupplier,
+    Duration maxOfflineDuration,
+    Duration requestTimeout,
+    Duration teamRefreshInterval,
+    int maxPageBytes,
+    Backoff.Policy backoff) {
+  public ClientConfig {
+    if (baseUrls.isEmpty()) {
+      throw new IllegalArgumentException("baseUrls must contain at least one URL");
+    }
+    baseUrls = Collections.unmodifiableList(new ArrayList<>(baseUrls));
+    requirePositive("maxOfflineDuration", maxOfflineDuration);
+    requirePositive("requestTimeout", requestTimeout);
+    requirePositive("teamRefreshInterval", teamRefreshInterval);
+    if (maxPageBytes < Limits.MIN_PAGE_BYTES || maxPageBytes > Limits.MAX_PAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "maxPageBytes is "
+              + maxPageBytes
+              + ", expected "
+              + Limits.MIN_PAGE_BYTES
+              + " to "
+              + Limits.MAX_PAGE_BYTES);
+    }
+  }
+
+  /** Returns the default settings. */
+  public static ClientConfig of(List<String> baseUrls, Supplier<String> tokenSupplier) {
+    return new ClientConfig(
+        baseUrls,
+        tokenSupplier,
+        Duration.ofDays(7),
+        Duration.ofSeconds(20),
+        Duration.ofSeconds(60),
+        Limits.DEFAULT_PAGE_BYTES,
+        Backoff.Policy.DEFAULT);
+  }
+
+  public ClientConfig withMaxOfflineDuration(Duration value) {
+    return new ClientConfig(
+        baseUrls, tokenSupplier, value, requestTimeout, teamRefreshInterval, maxPageBytes, backoff);
+  }
+
+  public ClientConfig withRequestTimeout(Duration value) {
+    return new ClientConfig(
+        baseUrls,
+        tokenSupplier,
+        maxOfflineDuration,
+        value,
+        teamRefreshInterval,
+        maxPageBytes,
+        backoff);
+  }
+
+  public ClientConfig withTeamRefreshInterval(Duration value) {
+    return new ClientConfig(
+        baseUrls, tokenSupplier, maxOfflineDuration, requestTimeout, value, maxPageBytes, backoff);
+  }
+
+  public ClientConfig withMaxPageBytes(int value) {
+    return new ClientConfig(
+        baseUrls,
+        tokenSupplier,
+        maxOfflineDuration,
+        requestTimeout,
+        teamRefreshInterval,
+        value,
+        backoff);
+  }
+
+  public ClientConfig withBackoff(Backoff.Policy value) {
+    return new ClientConfig(
+        baseUrls,
+        tokenSupplier,
+        maxOfflineDuration,
+        requestTimeout,
+        teamRefreshInterval,
+        maxPageBytes,
+        value);
+  }
+
+  static void requirePositive(String name, Duration value) {
+    if (value.toMillis() < 1) {
+      throw new IllegalArgumentException(name + " is " + value + ", expected at least 1 ms");
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.epochsync.client;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Identifiers;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Operation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An atomic change to one patient that an application wants to make. The constructor rejects what
+ * the server would reject as invalid, so that the application learns of it while it is offline.
+ *
+ * @param holdsOnConflict whether the server holds the write instead of overwriting a field that
+ *     another device changed in the meantime
+ * @param newPatientTeam the team in which to create the patient if it does not exist
+ */
+public record Edit(
+    String patient,
+    List<Operation> operations,
+    boolean holdsOnConflict,
+    @Nullable String newPatientTeam) {
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(Limits.MAX_VALUE_DEPTH)
+                  .maxNumberLength(Limits.MAX_MUTATION_BYTES)
+                  .maxNameLength(Limits.MAX_MUTATION_BYTES)
+                  .build())
+          .build();
+
+  public Edit {
+    requireIdentifier("patient", patient);
+    if (newPatientTeam != null) {
+      requireIdentifier("newPatientTeam", newPatientTeam);
+    }
+    if (operations.isEmpty()) {
+      throw new IllegalArgumentException("operations must contain at least one operation");
+    }
+    operations = Collections.unmodifiableList(new ArrayList<>(operations));
+    operations.forEach(Edit::validateOperation);
+  }
+
+  public static Edit of(String patient, Operation... operations) {
+    return new Edit(patient, Arrays.asList(operations), false, null);
+  }
+
+  /** Returns a field whose value is the JSON string for {@code text}. */
+  public static Field createTextField(String name, String text) {
+    return Field.of(
+        name, '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"');
+  }
+
+  public Edit holdOnConflict() {
+    return new Edit(patient, operations, true, newPatientTeam);
+  }
+
+  public Edit createPatientIn(String team) {
+    return new Edit(patient, operations, holdsOnConflict, team);
+  }
+
+  private static void validateOperation(Operation operation) {
+    requireIdentifier("record", operation.record());
+    if (operation.kind() == Operation.Kind.DELETE
+        && !(operation.set().isEmpty() && operation.unset().isEmpty())) {
+      throw new IllegalArgumentException(
+          "the delete of record " + operation.record() + " must not set or unset fields");
+    }
+    operation.unset().forEach(name -> requireFieldName(operation.record(), name));
+    for (Field field : operation.set()) {
+      requireFieldName(operation.record(), field.name());
+      if (!isJsonValue(field.json())) {
+        throw new IllegalArgumentException(
+            "field \""
+                + field.name()
+                + "\" of record "
+                + operation.record()
+                + " must be one JSON value in UTF-8, nested at most "
+                + Limits.MAX_VALUE_DEPTH
+                + " deep, without surrounding whitespace");
+      }
+    }
+  }
+
+  private static boolean isJsonValue(byte[] json) {
+    try {
+      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(json)).toString();
+      try (JsonParser parser = JSON.createParser(text)) {
+        return text.equals(text.trim())
+            && parser.nextToken() != null
+            && parser.skipChildren().nextToken() == null;
+      }
+    } catch (IOException e) {
+      // The parser's message quotes the value, so it must not become the cause of an exception.
+      return false;
+    }
+  }
+
+  private static void requireFieldName(String record, String name) {
+    int byteCount = name.getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount == 0 || byteCount > Limits.MAX_FIELD_NAME_BYTES) {
+      throw new IllegalArgumentException(
+          "a field name of record "
+              + record
+              + " has "
+              + byteCount
+              + " bytes, expected 1 to "
+              + Limits.MAX_FIELD_NAME_BYTES);
+    }
+  }
+
+  private static void requireIdentifier(String parameter, String value) {
+    if (!Identifiers.isValid(value)) {
+      throw new IllegalArgumentException(
+          parameter + " \"" + value + "\" does not match " + Identifiers.PATTERN);
+    }
+  }
+}

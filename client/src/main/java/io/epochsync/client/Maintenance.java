@@ -1,0 +1,81 @@
+package io.epochsync.client;
+
+import io.epochsync.client.runtime.Cancellable;
+import io.epochsync.client.store.StorageException;
+import io.epochsync.client.wire.Problem;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The timers that also run offline: erasure of removed data, and notice of expired teams. */
+final class Maintenance {
+  /** Erasure rewrites the database, so the removals within this delay share one. */
+  private static final long ERASURE_DELAY_MILLIS = 2000;
+
+  private static final long EXPIRY_CHECK_INTERVAL_MILLIS = 60_000;
+
+  private final SyncContext context;
+  private final PatientReader patientReader;
+  private Set<String> visibleTeams = new HashSet<>();
+  private @Nullable Cancellable erasureTimer;
+  private @Nullable Cancellable expiryTimer;
+
+  Maintenance(SyncContext context, PatientReader patientReader) {
+    this.context = context;
+    this.patientReader = patientReader;
+    runPeriodicChecks();
+  }
+
+  /** Makes sure that an erasure which the storage has recorded is completed soon. */
+  void scheduleErasure() {
+    if (erasureTimer == null) {
+      erasureTimer =
+          context.startTimer(
+              ERASURE_DELAY_MILLIS,
+              () -> {
+                erasureTimer = null;
+                runAndReport(context.storage::completeErasure);
+              });
+    }
+  }
+
+  void close() {
+    if (erasureTimer != null) {
+      erasureTimer.cancel();
+    }
+    if (expiryTimer != null) {
+      expiryTimer.cancel();
+    }
+  }
+
+  private void runPeriodicChecks() {
+    // This completes an erasure that a crash interrupted or that failed.
+    scheduleErasure();
+    runAndReport(this::notifyOfExpiredTeams);
+    long intervalMillis =
+        Math.min(
+            EXPIRY_CHECK_INTERVAL_MILLIS, context.config.maxOfflineDuration().toMillis() / 2 + 1);
+    expiryTimer = context.startTimer(intervalMillis, this::runPeriodicChecks);
+  }
+
+  private void notifyOfExpiredTeams() {
+    Set<String> stillVisibleTeams = new HashSet<>(patientReader.listTeams());
+    Set<String> patients = new LinkedHashSet<>();
+    for (String team : context.store.listTeams()) {
+      if (visibleTeams.contains(team) && !stillVisibleTeams.contains(team)) {
+        patients.addAll(context.store.listPatients(team));
+      }
+    }
+    visibleTeams = stillVisibleTeams;
+    context.notifyPatientsChanged(patients);
+  }
+
+  private void runAndReport(Runnable task) {
+    try {
+      task.run();
+    } catch (StorageException e) {
+      context.notifyListeners(listener -> listener.onProblem(Problem.ofStorageFailure(e)));
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.epochsync.client;
+
+import io.epochsync.client.replica.RecordSet;
+import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.PatientCopy;
+import io.epochsync.protocol.MutationResult;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what the application sees. The stored copies hold only the server's data; local edits are
+ * applied to them on each read, which is what rebases an edit on incoming changes.
+ */
+final class PatientReader {
+  private final SyncContext context;
+
+  PatientReader(SyncContext context) {
+    this.context = context;
+  }
+
+  /** Returns whether the team synced within {@code maxOfflineDuration} of the wall-clock time. */
+  boolean isTeamVisible(String team) {
+    long lastSyncMillis = context.store.getLastSyncMillis(team);
+    // The absolute value keeps a clock that was set far back from extending the duration.
+    return lastSyncMillis != 0
+        && Math.abs(context.runtime.scheduler().getWallClockMillis() - lastSyncMillis)
+            <= context.config.maxOfflineDuration().toMillis();
+  }
+
+  List<String> listTeams() {
+    List<String> teams = context.store.listTeams();
+    teams.removeIf(team -> !isTeamVisible(team));
+    return teams;
+  }
+
+  List<String> listPatients(String team) {
+    if (!isTeamVisible(team)) {
+      return Collections.emptyList();
+    }
+    Set<String> patients = new TreeSet<>(context.store.listPatients(team));
+    for (LocalWrite write : context.store.getWrites().listWrites()) {
+      if (team.equals(getNewPatientTeam(write))) {
+        patients.add(write.mutation().patient());
+      }
+    }
+    return new ArrayList<>(patients);
+  }
+
+  /** Returns the visible copy with the highest version, or null. */
+  @Nullable PatientCopy findNewestCopy(String patient) {
+    PatientCopy newest = null;
+    for (PatientCopy copy : context.store.getCopies(patient)) {
+      if (isTeamVisible(copy.getTeam())
+          && (newest == null || copy.getVersion() > newest.getVersion())) {
+        newest = copy;
+      }
+    }
+    return newest;
+  }
+
+  @Nullable PatientView readPatient(String patient) {
+    List<LocalWrite> writes = context.store.getWrites().listWrites(patient);
+    Set<String> teams = new TreeSet<>();
+    context.store.getCopies(patient).forEach(copy -> teams.add(copy.getTeam()));
+    for (LocalWrite write : writes) {
+      String newPatientTeam = getNewPatientTeam(write);
+      if (newPatientTeam != null) {
+        teams.add(newPatientTeam);
+      }
+    }
+    teams.removeIf(team -> !isTeamVisible(team));
+    if (teams.isEmpty()) {
+      return null;
+    }
+    PatientCopy copy = findNewestCopy(patient);
+    long version = copy == null ? 0 : copy.getVersion();
+    RecordSet records = copy == null ? new RecordSet() : context.store.readRecords(copy);
+    int queuedWriteCount = 0;
+    for (LocalWrite write : writes) {
+      MutationResult result = write.result();
+      queuedWriteCount += result == null ? 1 : 0;
+      if (result == null || result.version() > version) {
+        records.apply(write.mutation().operations());
+      }
+    }
+    return new PatientView(
+        patient,
+        Collections.unmodifiableList(new ArrayList<>(teams)),
+        version,
+        copy == null || copy.isExact(),
+        queuedWriteCount,
+        records.toJsonValues());
+  }
+
+  /** Returns the team of a patient that exists, so far, only as {@code write}. */
+  private @Nullable String getNewPatientTeam(LocalWrite write) {
+    boolean isInEffect = write.isQueued() || write.hasStatus(MutationResult.Status.APPLIED);
+    return write.mutation().createPatient()
+            && isInEffect
+            && context.store.getCopies(write.mutation().patient()).isEmpty()
+        ? write.mutation().team()
+        : null;
+  }
+}

@@ -1,0 +1,273 @@
+package io.epochsync.client;
+
+import io.epochsync.client.routing.Route;
+import io.epochsync.client.runtime.Cancellable;
+import io.epochsync.client.runtime.Transport;
+import io.epochsync.client.store.StorageException;
+import io.epochsync.client.wire.PageReader;
+import io.epochsync.client.wire.Problem;
+import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.MalformedDataException;
+import io.epochsync.protocol.Page;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sequence of requests of which at most one is open, with routing, timeouts and retries.
+ *
+ * <p>The loop is idle, has an open request, or waits for a retry delay. {@link #poll} leaves the
+ * idle state; the end of a request, of a delay, or {@link #cancel} returns to it. The response to a
+ * request that is no longer the open one is ignored. All methods run under the client's lock, but
+ * pages are decoded on the transport's thread before it takes the lock.
+ */
+abstract class RequestLoop {
+  /** Receives what concerns the client as a whole. */
+  interface Observer {
+    /** A loop changed its state, so others may have work to do. */
+    void advance();
+
+    /** Reports a failure, which is permanent if repeating the request is not expected to help. */
+    void reportProblem(RequestLoop source, Problem problem, boolean isPermanent);
+  }
+
+  static final String JSON_MEDIA_TYPE = "application/json";
+
+  /** The slowest upload, 64 kbit/s, that does not cause a timeout. */
+  private static final int MIN_UPLOAD_BYTES_PER_MILLI = 8;
+
+  /** How long a loop stays on another replica after a failure of the listed leader. */
+  private static final long FAILOVER_MILLIS = 5 * 60_000;
+
+  final SyncContext context;
+  final Route route;
+
+  /** The generation in which the latest request was sent. */
+  long requestGeneration;
+
+  /** The generation of the latest request that succeeded or failed permanently. */
+  long settledGeneration;
+
+  private final Observer observer;
+  private @Nullable Exchange exchange;
+  private @Nullable Cancellable timer;
+  private long lastFailureMillis;
+
+  RequestLoop(SyncContext context, Observer observer, List<String> baseUrls) {
+    this.context = context;
+    this.observer = observer;
+    this.route = context.createRoute(baseUrls);
+  }
+
+  /** Calls {@link #send} if there is something to request. */
+  abstract void sendIfNeeded();
+
+  /** Handles the end of a response with status 200. {@code body} is empty for a page stream. */
+  abstract void handleSuccess(String baseUrl, byte[] body);
+
+  void handlePage(Page page) {
+    throw new IllegalStateException("received a page, but the request did not accept pages");
+  }
+
+  /** Handles a response with another status. The default is to retry. */
+  void handleRefusal(String baseUrl, Problem problem) {
+    retryLater(baseUrl, problem, !problem.isTransient());
+  }
+
+  /** Handles a request that received nothing for too long. The default is to retry. */
+  void handleTimeout(String baseUrl, long timeoutMillis) {
+    retryLater(
+        baseUrl,
+        Problem.withoutResponse(
+            "request to " + baseUrl + " received nothing for " + timeoutMillis + " ms"),
+        false);
+  }
+
+  /** Returns how long the open request may receive nothing. */
+  long getTimeoutMillis() {
+    return context.config.requestTimeout().toMillis();
+  }
+
+  void poll() {
+    if (exchange == null && timer == null) {
+      sendIfNeeded();
+    }
+  }
+
+  final void updateReplicas(List<String> replicas) {
+    route.updateReplicas(replicas);
+    if (context.runtime.scheduler().getMonotonicMillis() - lastFailureMillis >= FAILOVER_MILLIS) {
+      route.returnToLeader();
+    }
+  }
+
+  final void cancel() {
+    if (exchange != null && exchange.request != null) {
+      exchange.request.cancel();
+    }
+    exchange = null;
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  final void send(String path, String accept, byte @Nullable [] body) {
+    requestGeneration = context.generation;
+    Exchange started =
+        new Exchange(
+            route.getBaseUrl(),
+            accept.equals(Frame.MEDIA_TYPE),
+            body == null ? 0 : body.length / MIN_UPLOAD_BYTES_PER_MILLI);
+    exchange = started;
+    started.request =
+        context
+            .runtime
+            .transport()
+            .send(
+                new Transport.Request(
+                    started.baseUrl, path, accept, body, context.config.tokenSupplier()),
+                started);
+    started.checkTimeout();
+  }
+
+  final void retryLater(String baseUrl, Problem problem, boolean isPermanent) {
+    if (isPermanent) {
+      settledGeneration = requestGeneration;
+    }
+    lastFailureMillis = context.runtime.scheduler().getMonotonicMillis();
+    pause(route.recordFailure(baseUrl, problem));
+    observer.reportProblem(this, problem, isPermanent);
+  }
+
+  /** Ends the open request, if any, and sends no other for {@code delayMillis}. */
+  final void pause(long delayMillis) {
+    cancel();
+    timer =
+        context.startTimer(
+            delayMillis,
+            () -> {
+              timer = null;
+              observer.advance();
+            });
+  }
+
+  private final class Exchange implements Transport.ResponseHandler {
+    private final String baseUrl;
+    private final boolean acceptsPages;
+    private final long uploadMillis;
+    private final PageReader pageReader = new PageReader();
+    private final ByteWriter body = new ByteWriter();
+    private @Nullable Cancellable request;
+    private int status;
+    private @Nullable String retryAfter;
+    private boolean isMalformed;
+    private volatile long lastActivityMillis = context.runtime.scheduler().getMonotonicMillis();
+
+    Exchange(String baseUrl, boolean acceptsPages, long uploadMillis) {
+      this.baseUrl = baseUrl;
+      this.acceptsPages = acceptsPages;
+      this.uploadMillis = uploadMillis;
+    }
+
+    @Override
+    public void onHeaders(int newStatus, @Nullable String newRetryAfter) {
+      status = newStatus;
+      retryAfter = newRetryAfter;
+      recordActivity();
+    }
+
+    @Override
+    public void onData(ByteBuffer data) {
+      recordActivity();
+      try {
+        if (!isMalformed) {
+          consume(data);
+        }
+      } catch (MalformedDataException e) {
+        isMalformed = true;
+        runIfOpen(() -> failAsMalformed(e));
+      }
+    }
+
+    @Override
+    public void onEnd() {
+      runIfOpen(
+          () -> {
+            request = null;
+            cancel();
+            if (status == 200) {
+              handleSuccess(baseUrl, body.toByteArray());
+            } else {
+              handleRefusal(
+                  baseUrl, ResponseDecoder.decodeProblem(status, retryAfter, body.toByteArray()));
+            }
+          });
+    }
+
+    @Override
+    public void onFailure(String detail) {
+      runIfOpen(() -> retryLater(baseUrl, Problem.withoutResponse(detail), false));
+    }
+
+    private void consume(ByteBuffer data) {
+      if (status == 200 && acceptsPages) {
+        while (data.hasRemaining()) {
+          Page page = pageReader.readPage(data);
+          if (page != null) {
+            runIfOpen(() -> handlePage(page));
+          }
+        }
+      } else if (data.remaining() > Limits.MAX_FRAME_BYTES - body.size()) {
+        throw new MalformedDataException(
+            "response body exceeds " + Limits.MAX_FRAME_BYTES + " bytes");
+      } else {
+        byte[] bytes = new byte[data.remaining()];
+        data.get(bytes);
+        body.writeRaw(bytes);
+      }
+    }
+
+    private void runIfOpen(Runnable action) {
+      synchronized (context) {
+        if (exchange != this) {
+          return;
+        }
+        try {
+          action.run();
+        } catch (MalformedDataException e) {
+          failAsMalformed(e);
+        } catch (StorageException e) {
+          retryLater(baseUrl, Problem.ofStorageFailure(e), true);
+        }
+        recordActivity();
+        observer.advance();
+      }
+    }
+
+    private void failAsMalformed(MalformedDataException cause) {
+      retryLater(
+          baseUrl,
+          Problem.withoutResponse("malformed response from " + baseUrl + ": " + cause.getMessage()),
+          false);
+    }
+
+    private void recordActivity() {
+      lastActivityMillis = context.runtime.scheduler().getMonotonicMillis();
+    }
+
+    private void checkTimeout() {
+      long timeoutMillis = getTimeoutMillis() + uploadMillis;
+      long remainingMillis =
+          lastActivityMillis + timeoutMillis - context.runtime.scheduler().getMonotonicMillis();
+      if (remainingMillis > 0) {
+        timer = context.startTimer(remainingMillis, this::checkTimeout);
+      } else {
+        runIfOpen(() -> handleTimeout(baseUrl, timeoutMillis));
+      }
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.epochsync.client;
+
+import io.epochsync.client.runtime.BaseUrls;
+import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.Storage;
+import io.epochsync.client.store.StorageException;
+import io.epochsync.protocol.MutationResult;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The client of one user on one device. Reads and writes are local and work offline; the network is
+ * used only during {@link #sync} and between {@link #startFollowing} and {@link #stopFollowing}.
+ *
+ * <p>Thread-safe. Every method can throw {@link StorageException}, and waits while a page is being
+ * stored, so call none of them on a user interface thread.
+ */
+public final class SyncClient implements AutoCloseable {
+  private final SyncContext context;
+  private final PatientReader patientReader;
+  private final WriteQueue writeQueue;
+  private final SyncEngine engine;
+
+  private SyncClient(SyncContext context) {
+    this.context = context;
+    patientReader = new PatientReader(context);
+    writeQueue = new WriteQueue(context, patientReader);
+    engine = new SyncEngine(context, writeQueue, patientReader);
+  }
+
+  /** Opens a client that trusts the platform's certificate authorities. It owns {@code storage}. */
+  public static SyncClient open(ClientConfig config, Storage storage) {
+    config.baseUrls().forEach(BaseUrls::requireSecure);
+    return open(config, storage, ClientRuntime.createDefault(null));
+  }
+
+  /** Opens a client that trusts only the authorities in {@code trustStore}. */
+  public static SyncClient open(ClientConfig config, Storage storage, KeyStore trustStore) {
+    config.baseUrls().forEach(BaseUrls::requireSecure);
+    return open(config, storage, ClientRuntime.createDefault(trustStore));
+  }
+
+  /** Opens a client on another transport, scheduler or source of randomness. */
+  public static SyncClient open(ClientConfig config, Storage storage, ClientRuntime runtime) {
+    SyncContext context = new SyncContext(config, storage, runtime);
+    synchronized (context) {
+      return new SyncClient(context);
+    }
+  }
+
+  public void addListener(SyncListener listener) {
+    context.listeners.add(listener);
+  }
+
+  public void removeListener(SyncListener listener) {
+    context.listeners.remove(listener);
+  }
+
+  /**
+   * Pushes the writes that are queued now and pulls every team, retrying transient failures.
+   *
+   * @return a future that completes when those writes are answered, the client has everything that
+   *     was acknowledged before this call, and removed data is erased; or fails with {@link
+   *     SyncException} after {@code timeout} or a refusal such as 401
+   */
+  public CompletableFuture<Void> sync(Duration timeout) {
+    ClientConfig.requirePositive("timeout", timeout);
+    return callLocked(() -> engine.startSync(timeout.toMillis()));
+  }
+
+  /** Syncs continuously: pushes each write at once and keeps a stream open for each team. */
+  public void startFollowing() {
+    runLocked(() -> engine.setFollowing(true));
+  }
+
+  public void stopFollowing() {
+    runLocked(() -> engine.setFollowing(false));
+  }
+
+  /**
+   * Queues {@code edit} durably and makes it visible. An edit of a patient that this device has
+   * lost is queued too, and the server holds it for review.
+   *
+   * @return the write's idempotency key
+   */
+  public String write(Edit edit) {
+    return callLocked(
+        () -> {
+          LocalWrite write = writeQueue.enqueue(edit);
+          engine.addUpload(write);
+          engine.advance();
+          return write.mutation().key();
+        });
+  }
+
+  /** Returns the teams that have synced within {@code maxOfflineDuration}, in ascending order. */
+  public List<String> listTeams() {
+    return callLocked(patientReader::listTeams);
+  }
+
+  /** Returns the IDs of the team's patients in ascending order. */
+  public List<String> listPatients(String team) {
+    return callLocked(() -> patientReader.listPatients(team));
+  }
+
+  /** Returns the patient if one of the visible teams has it. */
+  public Optional<PatientView> getPatient(String patient) {
+    return callLocked(() -> Optional.ofNullable(patientReader.readPatient(patient)));
+  }
+
+  /** Returns the queued, held and rejected writes in the order in which they were made. */
+  public List<LocalWrite> listWrites() {
+    return callLocked(
+        () -> {
+          List<LocalWrite> writes = context.store.getWrites().listWrites();
+          writes.removeIf(write -> write.hasStatus(MutationResult.Status.APPLIED));
+          return writes;
+        });
+  }
+
+  /** Asks for the outcome of the held writes with the next sync, instead of once an hour. */
+  public void recheckHeldWrites() {
+    runLocked(
+        () -> {
+          engine.recheckHeldWrites();
+          engine.advance();
+        });
+  }
+
+  /** Deletes a held or rejected write from this device, and returns whether there was one. */
+  public boolean dismissWrite(String key) {
+    return callLocked(
+        () -> {
+          boolean wasDismissed = writeQueue.dismissWrite(key);
+          engine.advance();
+          return wasDismissed;
+        });
+  }
+
+  /** Stops all requests, completes a pending erasure, and closes the storage and the runtime. */
+  @Override
+  public void close() {
+    synchronized (context) {
+      if (context.isClosed) {
+        return;
+      }
+      context.isClosed = true;
+      engine.close();
+      context.runtime.transport().close();
+      context.runtime.scheduler().close();
+      try (Storage storage = context.storage) {
+        storage.completeErasure();
+      }
+    }
+  }
+
+  private void runLocked(Runnable action) {
+    callLocked(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  private <T> T callLocked(Supplier<T> action) {
+    synchronized (context) {
+      if (context.isClosed) {
+        throw new IllegalStateException("the client is closed");
+      }
+      return action.get();
+    }
+  }
+}

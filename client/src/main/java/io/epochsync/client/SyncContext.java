@@ -1,0 +1,93 @@
+package io.epochsync.client;
+
+import io.epochsync.client.routing.Backoff;
+import io.epochsync.client.routing.Route;
+import io.epochsync.client.runtime.Cancellable;
+import io.epochsync.client.store.LocalStore;
+import io.epochsync.client.store.Storage;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/**
+ * What the parts of one client share. Its monitor is the client's only lock: calls of the
+ * application, timers and responses each hold it while they use any part. Listeners run without it.
+ */
+final class SyncContext {
+  final ClientConfig config;
+  final ClientRuntime runtime;
+  final Storage storage;
+  final LocalStore store;
+  final List<SyncListener> listeners = new CopyOnWriteArrayList<>();
+
+  /**
+   * A logical clock. Each request is stamped with the generation in which it was sent, so a
+   * response includes everything that happened before that generation began.
+   */
+  long generation;
+
+  boolean isFollowing;
+  boolean isClosed;
+
+  SyncContext(ClientConfig config, Storage storage, ClientRuntime runtime) {
+    this.config = config;
+    this.runtime = runtime;
+    this.storage = storage;
+    this.store = new LocalStore(storage);
+  }
+
+  Route createRoute(List<String> baseUrls) {
+    return new Route(baseUrls, new Backoff(config.backoff(), runtime.random()::nextDouble));
+  }
+
+  /**
+   * Runs {@code task} under the lock after a delay, unless it is cancelled or the client closed.
+   */
+  Cancellable startTimer(long delayMillis, Runnable task) {
+    Timer timer = new Timer(task);
+    Cancellable scheduled = runtime.scheduler().schedule(delayMillis, timer);
+    return () -> {
+      timer.isCancelled = true;
+      scheduled.cancel();
+    };
+  }
+
+  /** Runs application code later, without the lock. */
+  void runCallback(Runnable callback) {
+    runtime.scheduler().schedule(0, callback);
+  }
+
+  void notifyListeners(Consumer<SyncListener> notification) {
+    for (SyncListener listener : listeners) {
+      runCallback(() -> notification.accept(listener));
+    }
+  }
+
+  void notifyPatientsChanged(Set<String> patients) {
+    if (!patients.isEmpty()) {
+      Set<String> unmodifiable = Collections.unmodifiableSet(patients);
+      notifyListeners(listener -> listener.onPatientsChanged(unmodifiable));
+    }
+  }
+
+  /** Checks for cancellation under the lock, because the scheduler may already have started it. */
+  private final class Timer implements Runnable {
+    private final Runnable task;
+    private boolean isCancelled;
+
+    Timer(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      synchronized (SyncContext.this) {
+        if (!isCancelled && !isClosed) {
+          task.run();
+        }
+      }
+    }
+  }
+}

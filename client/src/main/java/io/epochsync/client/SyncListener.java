@@ -1,0 +1,35 @@
+package io.epochsync.client;
+
+import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.wire.Problem;
+import io.epochsync.protocol.Event;
+import java.util.Set;
+
+/**
+ * Receives what a client has done, after it is durable. Calls come in order from the scheduler's
+ * thread. They may call the client, but must not wait for the result of {@link SyncClient#sync}.
+ */
+public interface SyncListener {
+  /** The views of these patients may have changed, appeared or disappeared. */
+  default void onPatientsChanged(Set<String> patients) {}
+
+  /**
+   * A page was applied.
+   *
+   * @param eventCount the events applied since the team was last current
+   * @param isCurrent whether the server had nothing more to send
+   */
+  default void onProgress(String team, long eventCount, boolean isCurrent) {}
+
+  /** A removal or a resync was applied. The event names its reason. */
+  default void onNotice(String team, Event notice) {}
+
+  /** A write was applied, held or rejected. */
+  default void onWriteResolved(LocalWrite write) {}
+
+  /** A page did not continue the stored data. The client downloads the team again. */
+  default void onGap(String team, String patient, String detail) {}
+
+  /** A request or the storage failed. The client retries for as long as it is syncing. */
+  default void onProblem(Problem problem) {}
+}

@@ -1,0 +1,121 @@
+package io.epochsync.client.runtime;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.X509TrustManager;
+import okhttp3.Call;
+import okhttp3.MediaType;
+import okhttp3.OkHttpClient;
+import okhttp3.RequestBody;
+import okhttp3.Response;
+import org.jspecify.annotations.Nullable;
+
+/** A transport on OkHttp with one daemon thread for each open request. Thread-safe. */
+public final class HttpTransport implements Transport {
+  private static final MediaType JSON = MediaType.get("application/json");
+  private static final int READ_BUFFER_BYTES = 16 << 10;
+  private static final int CONNECT_TIMEOUT_SECONDS = 5;
+
+  private final OkHttpClient httpClient;
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(new DaemonThreadFactory("epochsync-http"));
+
+  /** Creates a transport that trusts {@code trustStore}, or the platform's authorities if null. */
+  public HttpTransport(@Nullable KeyStore trustStore) {
+    OkHttpClient.Builder builder =
+        new OkHttpClient.Builder()
+            .followRedirects(false)
+            .connectTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .readTimeout(0, TimeUnit.SECONDS)
+            .writeTimeout(0, TimeUnit.SECONDS);
+    if (trustStore != null) {
+      try {
+        X509TrustManager trustManager = TrustStores.createTrustManager(trustStore);
+        builder.sslSocketFactory(
+            TrustStores.createSslContext(trustManager).getSocketFactory(), trustManager);
+      } catch (GeneralSecurityException e) {
+        throw new IllegalArgumentException("trustStore is not usable: " + e.getMessage(), e);
+      }
+    }
+    httpClient = builder.build();
+  }
+
+  @Override
+  public Cancellable send(Request request, ResponseHandler handler) {
+    Exchange exchange = new Exchange(request, handler);
+    executor.execute(exchange);
+    return exchange;
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+    httpClient.connectionPool().evictAll();
+  }
+
+  private final class Exchange implements Runnable, Cancellable {
+    private final Request request;
+    private final ResponseHandler handler;
+    private volatile @Nullable Call call;
+    private volatile boolean isCancelled;
+
+    Exchange(Request request, ResponseHandler handler) {
+      this.request = request;
+      this.handler = handler;
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+      Call startedCall = call;
+      if (startedCall != null) {
+        startedCall.cancel();
+      }
+    }
+
+    @Override
+    public void run() {
+      Call newCall;
+      try {
+        newCall = httpClient.newCall(buildRequest());
+      } catch (RuntimeException e) {
+        // The application's token supplier can throw anything.
+        handler.onFailure("cannot build the request to " + request.baseUrl() + ": " + e);
+        return;
+      }
+      call = newCall;
+      if (isCancelled) {
+        return;
+      }
+      try (Response response = newCall.execute()) {
+        handler.onHeaders(response.code(), response.header("Retry-After"));
+        InputStream body = Objects.requireNonNull(response.body()).byteStream();
+        byte[] buffer = new byte[READ_BUFFER_BYTES];
+        for (int length = body.read(buffer); length >= 0; length = body.read(buffer)) {
+          handler.onData(ByteBuffer.wrap(buffer, 0, length));
+        }
+      } catch (IOException e) {
+        handler.onFailure("request to " + request.baseUrl() + " failed: " + e);
+        return;
+      }
+      handler.onEnd();
+    }
+
+    private okhttp3.Request buildRequest() {
+      okhttp3.Request.Builder builder =
+          new okhttp3.Request.Builder()
+              .url(BaseUrls.requireSecure(request.baseUrl()) + request.path())
+              .header("Authorization", "Bearer " + request.tokenSupplier().get())
+              .header("Accept", request.accept());
+      byte[] body = request.body();
+      return (body == null ? builder : builder.post(RequestBody.create(body, JSON))).build();
+    }
+  }
+}

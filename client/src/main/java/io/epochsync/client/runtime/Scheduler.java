@@ -1,0 +1,19 @@
+package io.epochsync.client.runtime;
+
+/** The clocks and timers of a client. */
+public interface Scheduler extends AutoCloseable {
+  /** Returns the wall-clock time since the Unix epoch, which can jump. */
+  long getWallClockMillis();
+
+  /** Returns the time since an arbitrary origin, which never decreases. */
+  long getMonotonicMillis();
+
+  /**
+   * Runs {@code task} later, never inside this call. Tasks run one at a time, and those with a
+   * delay of 0 in the order in which they were scheduled.
+   */
+  Cancellable schedule(long delayMillis, Runnable task);
+
+  @Override
+  default void close() {}
+}

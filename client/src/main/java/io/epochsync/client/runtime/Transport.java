@@ -1,0 +1,46 @@
+package io.epochsync.client.runtime;
+
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends HTTP requests for a client. It applies no timeout and no retry; the client does. */
+public interface Transport extends AutoCloseable {
+  /**
+   * A GET if {@code body} is null, otherwise a POST of JSON.
+   *
+   * @param tokenSupplier gives the bearer token; it can block, so {@link #send} must not wait for
+   *     it
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Requests are not compared.
+  record Request(
+      String baseUrl,
+      String path,
+      String accept,
+      byte @Nullable [] body,
+      Supplier<String> tokenSupplier) {}
+
+  /**
+   * Receives {@link #onHeaders}, any number of {@link #onData} and {@link #onEnd}; or {@link
+   * #onFailure} at any point. Calls come from one thread at a time and never from inside {@link
+   * #send}. They return when the data is stored, which is the client's backpressure.
+   */
+  interface ResponseHandler {
+    void onHeaders(int status, @Nullable String retryAfter);
+
+    /** Consumes all of {@code data}, which the transport can reuse afterwards. */
+    void onData(ByteBuffer data);
+
+    void onEnd();
+
+    void onFailure(String detail);
+  }
+
+  /**
+   * Starts {@code request} without blocking. The client ignores calls that follow a cancellation.
+   */
+  Cancellable send(Request request, ResponseHandler handler);
+
+  @Override
+  default void close() {}
+}

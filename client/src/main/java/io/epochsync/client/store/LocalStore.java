@@ -1,0 +1,304 @@
+package io.epochsync.client.store;
+
+import io.epochsync.client.replica.RecordSet;
+import io.epochsync.client.replica.ReplicaStore;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a client stores: teams, patient copies, purged IDs and local writes.
+ *
+ * <p>All rows except record data are cached, so checking a change's version reads no storage. State
+ * changes only inside {@link #runTransaction}. If a transaction fails, the cache is loaded again
+ * before its next use. Not thread-safe.
+ */
+public final class LocalStore implements ReplicaStore {
+  private static final class Team {
+    final Map<String, PatientCopy> copies = new HashMap<>();
+    final Map<String, PatientCopy> partialStates = new HashMap<>();
+    @Nullable String cursor;
+    long lastSyncMillis;
+  }
+
+  private static final class Cache {
+    final Map<String, Team> teams = new TreeMap<>();
+    final Set<String> purgedPatients = new HashSet<>();
+    final Map<String, Set<String>> purgedRecords = new HashMap<>();
+    final Set<PatientCopy> dirtyCopies = new LinkedHashSet<>();
+    final WriteTable writes;
+    long nextCopyId = 1;
+
+    Cache(Storage storage) {
+      writes = new WriteTable(storage);
+    }
+
+    Team getOrCreateTeam(String team) {
+      return teams.computeIfAbsent(team, unused -> new Team());
+    }
+
+    boolean addPurge(Storage.PurgeRow row) {
+      return row.record().isEmpty()
+          ? purgedPatients.add(row.patient())
+          : purgedRecords
+              .computeIfAbsent(row.patient(), unused -> new HashSet<>())
+              .add(row.record());
+    }
+  }
+
+  private final Storage storage;
+  private @Nullable Cache cache;
+
+  public LocalStore(Storage storage) {
+    this.storage = storage;
+  }
+
+  /** Runs {@code action} atomically and returns its result once it is durable. */
+  public <T> T runTransaction(Supplier<T> action) {
+    Set<PatientCopy> dirtyCopies = getCache().dirtyCopies;
+    storage.begin();
+    boolean isCommitted = false;
+    try {
+      T result = action.get();
+      dirtyCopies.forEach(copy -> copy.flush(storage));
+      dirtyCopies.clear();
+      storage.commit();
+      isCommitted = true;
+      return result;
+    } finally {
+      if (!isCommitted) {
+        cache = null;
+        storage.rollback();
+      }
+    }
+  }
+
+  /** Returns the local writes. The table is valid until a transaction fails. */
+  public WriteTable getWrites() {
+    return getCache().writes;
+  }
+
+  /** Returns the stored teams in ascending order. */
+  public List<String> listTeams() {
+    return new ArrayList<>(getCache().teams.keySet());
+  }
+
+  public long getLastSyncMillis(String team) {
+    Team entry = getCache().teams.get(team);
+    return entry == null ? 0 : entry.lastSyncMillis;
+  }
+
+  public void setLastSyncMillis(String team, long lastSyncMillis) {
+    Team entry = getCache().getOrCreateTeam(team);
+    entry.lastSyncMillis = lastSyncMillis;
+    storage.putTeam(new Storage.TeamRow(team, entry.cursor, lastSyncMillis));
+  }
+
+  public List<String> listPatients(String team) {
+    Team entry = getCache().teams.get(team);
+    return entry == null ? Collections.emptyList() : new ArrayList<>(entry.copies.keySet());
+  }
+
+  /** Returns the patient's complete copies in ascending order of team. */
+  public List<PatientCopy> getCopies(String patient) {
+    List<PatientCopy> copies = new ArrayList<>(1);
+    for (Team team : getCache().teams.values()) {
+      PatientCopy copy = team.copies.get(patient);
+      if (copy != null) {
+        copies.add(copy);
+      }
+    }
+    return copies;
+  }
+
+  public RecordSet readRecords(PatientCopy copy) {
+    return copy.readRecords(storage);
+  }
+
+  @Override
+  public @Nullable String getCursor(String team) {
+    Team entry = getCache().teams.get(team);
+    return entry == null ? null : entry.cursor;
+  }
+
+  @Override
+  public void setCursor(String team, @Nullable String cursor) {
+    Team entry = getCache().getOrCreateTeam(team);
+    entry.cursor = cursor;
+    storage.putTeam(new Storage.TeamRow(team, cursor, entry.lastSyncMillis));
+  }
+
+  @Override
+  public void removeTeam(String team) {
+    removeAllPatients(team);
+    getCache().teams.remove(team);
+    storage.deleteTeam(team);
+  }
+
+  @Override
+  public void removeAllPatients(String team) {
+    deleteCopies(getCache().getOrCreateTeam(team).copies);
+    removePartialStates(team);
+  }
+
+  @Override
+  public void removePartialStates(String team) {
+    deleteCopies(getCache().getOrCreateTeam(team).partialStates);
+  }
+
+  @Override
+  public void removePatient(String team, String patient) {
+    Team entry = getCache().getOrCreateTeam(team);
+    deleteCopy(entry.copies.remove(patient));
+    deleteCopy(entry.partialStates.remove(patient));
+  }
+
+  @Override
+  public void purgePatient(String patient) {
+    if (addPurge(new Storage.PurgeRow(patient, ""))) {
+      listTeams().forEach(team -> removePatient(team, patient));
+    }
+  }
+
+  @Override
+  public void purgeRecord(String patient, String record) {
+    if (addPurge(new Storage.PurgeRow(patient, record))) {
+      for (Team team : getCache().teams.values()) {
+        markForRecordPurge(team.copies.get(patient), record);
+        markForRecordPurge(team.partialStates.get(patient), record);
+      }
+    }
+  }
+
+  @Override
+  public boolean isPatientPurged(String patient) {
+    return getCache().purgedPatients.contains(patient);
+  }
+
+  @Override
+  public Set<String> getPurgedRecords(String patient) {
+    return getCache().purgedRecords.getOrDefault(patient, Collections.emptySet());
+  }
+
+  @Override
+  public long getVersion(String team, String patient) {
+    PatientCopy copy = getCache().getOrCreateTeam(team).copies.get(patient);
+    return copy == null ? 0 : copy.version;
+  }
+
+  @Override
+  public void applyChange(String team, Event.Change change) {
+    PatientCopy copy =
+        getCache()
+            .getOrCreateTeam(team)
+            .copies
+            .computeIfAbsent(change.patient(), patient -> createCopy(team, patient, false));
+    copy.version = change.version();
+    copy.append(change.operations());
+    getCache().dirtyCopies.add(copy);
+  }
+
+  @Override
+  public long getPartialStateVersion(String team, String patient) {
+    PatientCopy state = getCache().getOrCreateTeam(team).partialStates.get(patient);
+    return state == null ? NO_PARTIAL_STATE : state.version;
+  }
+
+  @Override
+  public void beginState(String team, String patient, long version) {
+    PatientCopy state = createCopy(team, patient, true);
+    state.version = version;
+    deleteCopy(getCache().getOrCreateTeam(team).partialStates.put(patient, state));
+    getCache().dirtyCopies.add(state);
+  }
+
+  @Override
+  public void appendState(String team, String patient, Operations records) {
+    PatientCopy state =
+        Objects.requireNonNull(getCache().getOrCreateTeam(team).partialStates.get(patient));
+    state.append(records);
+    getCache().dirtyCopies.add(state);
+  }
+
+  @Override
+  public void completeState(String team, String patient, long throughVersion) {
+    Team entry = getCache().getOrCreateTeam(team);
+    PatientCopy state = Objects.requireNonNull(entry.partialStates.remove(patient));
+    state.isPartial = false;
+    state.throughVersion = throughVersion;
+    deleteCopy(entry.copies.put(patient, state));
+    getCache().dirtyCopies.add(state);
+  }
+
+  private boolean addPurge(Storage.PurgeRow row) {
+    boolean isNew = getCache().addPurge(row);
+    if (isNew) {
+      storage.putPurge(row);
+      // Even without a copy, free pages can hold the data of a deleted record or an uploaded write.
+      storage.requestErasure();
+    }
+    return isNew;
+  }
+
+  private void markForRecordPurge(@Nullable PatientCopy copy, String record) {
+    if (copy != null) {
+      copy.purgeRecord(record);
+      getCache().dirtyCopies.add(copy);
+    }
+  }
+
+  private PatientCopy createCopy(String team, String patient, boolean isPartial) {
+    return new PatientCopy(
+        new Storage.CopyRow(getCache().nextCopyId++, team, patient, isPartial, 0, 0, 0, 0));
+  }
+
+  private void deleteCopies(Map<String, PatientCopy> copies) {
+    copies.values().forEach(this::deleteCopy);
+    copies.clear();
+  }
+
+  private void deleteCopy(@Nullable PatientCopy copy) {
+    if (copy != null) {
+      getCache().dirtyCopies.remove(copy);
+      storage.deleteSegments(copy.id);
+      storage.deleteCopy(copy.id);
+      storage.requestErasure();
+    }
+  }
+
+  private Cache getCache() {
+    if (cache == null) {
+      cache = loadCache();
+    }
+    return cache;
+  }
+
+  private Cache loadCache() {
+    Storage.Contents contents = storage.load();
+    Cache loaded = new Cache(storage);
+    for (Storage.TeamRow row : contents.teams()) {
+      Team team = loaded.getOrCreateTeam(row.team());
+      team.cursor = row.cursor();
+      team.lastSyncMillis = row.lastSyncMillis();
+    }
+    for (Storage.CopyRow row : contents.copies()) {
+      Team team = loaded.getOrCreateTeam(row.team());
+      (row.isPartial() ? team.partialStates : team.copies).put(row.patient(), new PatientCopy(row));
+      loaded.nextCopyId = Math.max(loaded.nextCopyId, row.id() + 1);
+    }
+    contents.purges().forEach(loaded::addPurge);
+    contents.writes().forEach(loaded.writes::addToIndexes);
+    return loaded;
+  }
+}

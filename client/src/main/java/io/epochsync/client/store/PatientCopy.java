@@ -1,0 +1,120 @@
+package io.epochsync.client.store;
+
+import io.epochsync.client.replica.RecordSet;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One team's copy of a patient. Its records are the result of applying its stored segments, each a
+ * sequence of encoded operation lists, in order.
+ *
+ * <p>A transaction appends at most one segment to a copy. The segments are compacted into one when
+ * those appended since the last compaction outgrow it, so a change costs amortized constant time
+ * and a read takes time proportional to the patient's size. See journal/client-store.md.
+ */
+public final class PatientCopy {
+  /** What a segment is charged in addition to its bytes, which bounds the number of small ones. */
+  private static final int SEGMENT_OVERHEAD_BYTES = 256;
+
+  private static final int MIN_COMPACTION_BYTES = 16 << 10;
+
+  final long id;
+  final String team;
+  final String patient;
+  boolean isPartial;
+  long version;
+  long throughVersion;
+  private long baseBytes;
+  private long deltaBytes;
+  private @Nullable ByteWriter unwrittenSegment;
+  private boolean holdsPurgedData;
+
+  PatientCopy(Storage.CopyRow row) {
+    id = row.id();
+    team = row.team();
+    patient = row.patient();
+    isPartial = row.isPartial();
+    version = row.version();
+    throughVersion = row.throughVersion();
+    baseBytes = row.baseBytes();
+    deltaBytes = row.deltaBytes();
+  }
+
+  public String getTeam() {
+    return team;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns false while a state that was split over pages still lacks some later changes. */
+  public boolean isExact() {
+    return version >= throughVersion;
+  }
+
+  void append(Operations operations) {
+    if (unwrittenSegment == null) {
+      unwrittenSegment = new ByteWriter(Math.max(256, operations.getByteCount() + 10));
+    }
+    operations.write(unwrittenSegment);
+  }
+
+  /** Deletes the record, and makes {@link #flush} rewrite the segments that contain it. */
+  void purgeRecord(String record) {
+    append(Operations.of(Operation.delete(record)));
+    holdsPurgedData = true;
+  }
+
+  RecordSet readRecords(Storage storage) {
+    RecordSet records = new RecordSet();
+    for (byte[] segment : storage.readSegments(id)) {
+      applySegment(new ByteReader(segment), records);
+    }
+    if (unwrittenSegment != null) {
+      applySegment(
+          new ByteReader(unwrittenSegment.getArray(), 0, unwrittenSegment.size()), records);
+    }
+    return records;
+  }
+
+  private void compactSegments(Storage storage) {
+    RecordSet records = readRecords(storage);
+    storage.deleteSegments(id);
+    unwrittenSegment = null;
+    holdsPurgedData = false;
+    baseBytes = 0;
+    deltaBytes = 0;
+    append(records.toOperations());
+  }
+
+  /** Writes the row and the operations that were appended in this transaction. */
+  void flush(Storage storage) {
+    long newDeltaBytes = deltaBytes + (unwrittenSegment == null ? 0 : unwrittenSegment.size());
+    if (holdsPurgedData
+        || (baseBytes > 0 && newDeltaBytes > Math.max(baseBytes, MIN_COMPACTION_BYTES))) {
+      compactSegments(storage);
+    }
+    if (unwrittenSegment != null) {
+      storage.appendSegment(id, unwrittenSegment.toByteArray());
+      if (baseBytes == 0 || isPartial) {
+        baseBytes += unwrittenSegment.size();
+      } else {
+        deltaBytes += unwrittenSegment.size() + SEGMENT_OVERHEAD_BYTES;
+      }
+      unwrittenSegment = null;
+    }
+    storage.putCopy(
+        new Storage.CopyRow(
+            id, team, patient, isPartial, version, throughVersion, baseBytes, deltaBytes));
+  }
+
+  private static void applySegment(ByteReader segment, RecordSet records) {
+    while (segment.hasRemaining()) {
+      records.apply(Operations.read(segment));
+    }
+  }
+}

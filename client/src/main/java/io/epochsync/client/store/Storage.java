@@ -1,0 +1,81 @@
+package io.epochsync.client.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The adapter to a platform's database. It stores rows and knows no protocol rule. One thread at a
+ * time calls it, and any method can throw {@link StorageException}. Rows change only between {@link
+ * #begin} and {@link #commit}.
+ */
+public interface Storage extends AutoCloseable {
+  /**
+   * A team that the client holds.
+   *
+   * @param lastSyncMillis the wall-clock time at which all of the team's removals were last applied
+   */
+  record TeamRow(String team, @Nullable String cursor, long lastSyncMillis) {}
+
+  /**
+   * One team's copy of a patient, or a partly received state. Its records are its segments.
+   *
+   * @param baseBytes the size of the segments after the last state or compaction
+   * @param deltaBytes the size of the segments appended since then
+   */
+  record CopyRow(
+      long id,
+      String team,
+      String patient,
+      boolean isPartial,
+      long version,
+      long throughVersion,
+      long baseBytes,
+      long deltaBytes) {}
+
+  /** A purged record, or a purged patient if {@code record} is empty. */
+  record PurgeRow(String patient, String record) {}
+
+  /** Every row except the segments. */
+  record Contents(
+      List<TeamRow> teams, List<CopyRow> copies, List<PurgeRow> purges, List<LocalWrite> writes) {}
+
+  Contents load();
+
+  void begin();
+
+  /** Returns when the transaction is durable. */
+  void commit();
+
+  void rollback();
+
+  void putTeam(TeamRow row);
+
+  void deleteTeam(String team);
+
+  void putCopy(CopyRow row);
+
+  /** Deletes the copy's row but not its segments. */
+  void deleteCopy(long copyId);
+
+  void appendSegment(long copyId, byte[] segment);
+
+  /** Returns the copy's segments in the order in which they were appended. */
+  List<byte[]> readSegments(long copyId);
+
+  void deleteSegments(long copyId);
+
+  void putPurge(PurgeRow row);
+
+  void putWrite(LocalWrite write);
+
+  void deleteWrite(long sequence);
+
+  /** Records, as part of the transaction, that deleted data must be erased from the files. */
+  void requestErasure();
+
+  /** If erasure was requested, removes all deleted data from the files. Not in a transaction. */
+  void completeErasure();
+
+  @Override
+  void close();
+}
