@@ -1,0 +1,232 @@
+package io.epochsync.consensus.simulated;
+
+import io.epochsync.consensus.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The threads of one simulated process. Loop tasks run in submission order and take no time. A
+ * background job runs at one random instant and its continuation at a later one. Jobs of the two
+ * log threads keep their order; all other jobs overtake each other.
+ */
+public final class SimulatedEventLoop implements EventLoop {
+  private static final double SLOW_JOB_PROBABILITY = 0.03;
+  private static final int SLOW_JOB_FACTOR = 30;
+
+  private final Scheduler scheduler;
+  private final SimulatedClock clock;
+  private final Consumer<Throwable> haltHandler;
+  private final SplittableRandom timingRandom;
+  private final SplittableRandom processRandom;
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Map<Priority, JobQueue> jobQueues = new EnumMap<>(Priority.class);
+  private boolean isBatchScheduled;
+  private boolean isPaused;
+  private boolean isTerminated;
+
+  SimulatedEventLoop(Scheduler scheduler, SimulatedClock clock, Consumer<Throwable> haltHandler) {
+    this.scheduler = scheduler;
+    this.clock = clock;
+    this.haltHandler = haltHandler;
+    timingRandom = scheduler.createRandom();
+    processRandom = scheduler.createRandom();
+    for (Priority priority : Priority.values()) {
+      jobQueues.put(
+          priority, new JobQueue(priority == Priority.LOG_WRITE || priority == Priority.LOG_READ));
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!isTerminated) {
+      tasks.add(task);
+      scheduleBatch();
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    ScheduledTask timer = new ScheduledTask(clock.getMonotonicMillis() + delayMillis, task);
+    timer.scheduleWakeup();
+    return timer;
+  }
+
+  @Override
+  public <T> void runInBackground(Priority priority, Supplier<T> job, Consumer<T> continuation) {
+    jobQueues
+        .get(priority)
+        .submitJob(
+            () -> {
+              T result = job.get();
+              return () -> continuation.accept(result);
+            });
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return clock.getMonotonicMillis();
+  }
+
+  @Override
+  public long getWallMillis() {
+    return clock.getWallMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return processRandom;
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    if (!isTerminated) {
+      terminate();
+      haltHandler.accept(cause);
+    }
+  }
+
+  /** Stops all threads, as SIGSTOP does. Frames and timers queue up. */
+  public void pause() {
+    isPaused = true;
+  }
+
+  public void resume() {
+    isPaused = false;
+    scheduleBatch();
+    jobQueues.values().forEach(JobQueue::scheduleDueSteps);
+  }
+
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  public boolean isTerminated() {
+    return isTerminated;
+  }
+
+  /** Sets the usual upper bound of a job's duration. With {@code LOG_WRITE} it slows the disk. */
+  public void setJobDurationMicros(Priority priority, long durationMicros) {
+    jobQueues.get(priority).durationMicros = durationMicros;
+  }
+
+  /** Stops or restarts the threads of {@code priority}, so that a test can force a race. */
+  public void setJobsSuspended(Priority priority, boolean isSuspended) {
+    jobQueues.get(priority).isSuspended = isSuspended;
+    jobQueues.get(priority).scheduleDueSteps();
+  }
+
+  void terminate() {
+    isTerminated = true;
+    tasks.clear();
+  }
+
+  private void scheduleBatch() {
+    if (!isBatchScheduled && !isPaused && !tasks.isEmpty()) {
+      isBatchScheduled = true;
+      scheduler.scheduleMicros(timingRandom.nextLong(1, 40), this::runBatch);
+    }
+  }
+
+  private void runBatch() {
+    for (int count = tasks.size(); count > 0 && !isPaused && !isTerminated; count--) {
+      runOrHalt(tasks.remove());
+    }
+    isBatchScheduled = false;
+    scheduleBatch();
+  }
+
+  private void runOrHalt(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      halt(failure);
+    }
+  }
+
+  private final class ScheduledTask implements Timer {
+    private final long deadlineMillis;
+    private Runnable task;
+
+    ScheduledTask(long deadlineMillis, Runnable task) {
+      this.deadlineMillis = deadlineMillis;
+      this.task = task;
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+
+    void scheduleWakeup() {
+      scheduler.scheduleMicros(
+          clock.convertToTrueMicros(deadlineMillis - clock.getMonotonicMillis()),
+          () -> {
+            if (task != null) {
+              execute(this::runIfDue);
+            }
+          });
+    }
+
+    private void runIfDue() {
+      if (clock.getMonotonicMillis() < deadlineMillis) {
+        // The clock's rate fell after the wakeup was scheduled.
+        scheduleWakeup();
+      } else if (task != null) {
+        task.run();
+      }
+    }
+  }
+
+  private final class JobQueue {
+    private final boolean isSingleThread;
+    private final Queue<Runnable> dueSteps = new ArrayDeque<>();
+    private long durationMicros = 1000;
+    private long lastEndMicros;
+    private boolean isSuspended;
+
+    JobQueue(boolean isSingleThread) {
+      this.isSingleThread = isSingleThread;
+    }
+
+    void submitJob(Supplier<Runnable> job) {
+      long nowMicros = scheduler.getTimeMicros();
+      long waitMicros = isSingleThread ? Math.max(0, lastEndMicros - nowMicros) : 0;
+      long runDelayMicros = waitMicros + drawStepMicros();
+      long endDelayMicros = runDelayMicros + drawStepMicros();
+      lastEndMicros = nowMicros + endDelayMicros;
+      Runnable[] continuation = new Runnable[1];
+      scheduleStep(runDelayMicros, () -> continuation[0] = job.get());
+      scheduleStep(endDelayMicros, () -> execute(continuation[0]));
+    }
+
+    void scheduleDueSteps() {
+      scheduler.scheduleMicros(timingRandom.nextLong(1, 40), this::runDueSteps);
+    }
+
+    private long drawStepMicros() {
+      int factor = timingRandom.nextDouble() < SLOW_JOB_PROBABILITY ? SLOW_JOB_FACTOR : 1;
+      return 1 + timingRandom.nextLong(1 + factor * durationMicros / 2);
+    }
+
+    private void scheduleStep(long delayMicros, Runnable step) {
+      scheduler.scheduleMicros(
+          delayMicros,
+          () -> {
+            dueSteps.add(step);
+            runDueSteps();
+          });
+    }
+
+    private void runDueSteps() {
+      while (!dueSteps.isEmpty() && !isSuspended && !isPaused && !isTerminated) {
+        runOrHalt(dueSteps.remove());
+      }
+    }
+  }
+}
