@@ -89,7 +89,15 @@ public final class FrameCodec {
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readVarint(),
-        Operations.read(new ByteReader(Compression.readSection(reader, Limits.MAX_FRAME_BYTES))));
+        readRecords(reader));
+  }
+
+  /** Validates the encoding, because a client stores it and decodes it only when it is read. */
+  private static Operations readRecords(ByteReader reader) {
+    Operations records =
+        Operations.read(new ByteReader(Compression.readSection(reader, Limits.MAX_FRAME_BYTES)));
+    records.scan().skipAll();
+    return records;
   }
 
   private static void writeNotice(Event event, ByteWriter writer) {

@@ -1,0 +1,49 @@
+package io.epochsync.client;
+
+import io.epochsync.client.runtime.Cancellable;
+import io.epochsync.client.runtime.Scheduler;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** A scheduler whose time advances only in {@link #advance}, on the caller's thread. */
+final class ManualScheduler implements Scheduler {
+  private record Task(long dueMillis, long sequence, Runnable action) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::dueMillis).thenComparingLong(Task::sequence));
+  private long nowMillis;
+  private long wallClockOffsetMillis = 1_800_000_000_000L;
+  private long nextSequence;
+
+  @Override
+  public long getWallClockMillis() {
+    return nowMillis + wallClockOffsetMillis;
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public Cancellable schedule(long delayMillis, Runnable action) {
+    Task task = new Task(nowMillis + delayMillis, nextSequence++, action);
+    tasks.add(task);
+    return () -> tasks.remove(task);
+  }
+
+  void advance(long millis) {
+    long endMillis = nowMillis + millis;
+    while (!tasks.isEmpty() && tasks.peek().dueMillis() <= endMillis) {
+      Task task = tasks.remove();
+      nowMillis = task.dueMillis();
+      task.action().run();
+    }
+    nowMillis = endMillis;
+  }
+
+  void shiftWallClock(long millis) {
+    wallClockOffsetMillis += millis;
+  }
+}

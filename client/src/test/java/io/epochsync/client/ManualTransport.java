@@ -1,0 +1,76 @@
+package io.epochsync.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.client.runtime.Cancellable;
+import io.epochsync.client.runtime.Transport;
+import io.epochsync.protocol.Page;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A transport whose requests stay open until the test answers them. */
+final class ManualTransport implements Transport {
+  /** One request and the means to answer it. */
+  final class Exchange {
+    final Request request;
+    final ResponseHandler handler;
+
+    private Exchange(Request request, ResponseHandler handler) {
+      this.request = request;
+      this.handler = handler;
+    }
+
+    String getBody() {
+      return request.body() == null ? "" : new String(request.body(), StandardCharsets.UTF_8);
+    }
+
+    /** Answers with {@code json}, in which single quotes stand for double quotes. */
+    void respond(int status, String json) {
+      respond(status, null, json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    }
+
+    void respond(Page page) {
+      respond(200, null, Pages.encode(page));
+    }
+
+    void respond(int status, String retryAfter, byte[] body) {
+      openExchanges.remove(this);
+      handler.onHeaders(status, retryAfter);
+      handler.onData(ByteBuffer.wrap(body));
+      handler.onEnd();
+    }
+
+    /** Sends {@code page} and leaves the response open. */
+    void streamPage(Page page) {
+      handler.onHeaders(200, null);
+      handler.onData(ByteBuffer.wrap(Pages.encode(page)));
+    }
+
+    void resetConnection() {
+      openExchanges.remove(this);
+      handler.onFailure("connection reset");
+    }
+  }
+
+  private final List<Exchange> openExchanges = new ArrayList<>();
+
+  @Override
+  public Cancellable send(Request request, ResponseHandler handler) {
+    Exchange exchange = new Exchange(request, handler);
+    openExchanges.add(exchange);
+    return () -> openExchanges.remove(exchange);
+  }
+
+  List<Exchange> listOpen(String pathSuffix) {
+    return openExchanges.stream()
+        .filter(exchange -> exchange.request.path().endsWith(pathSuffix))
+        .toList();
+  }
+
+  Exchange getOpen(String pathSuffix) {
+    assertThat(listOpen(pathSuffix)).as("open requests to %s", pathSuffix).hasSize(1);
+    return listOpen(pathSuffix).get(0);
+  }
+}

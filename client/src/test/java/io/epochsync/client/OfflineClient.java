@@ -1,0 +1,42 @@
+package io.epochsync.client;
+
+import io.epochsync.client.replica.PageOutcome;
+import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.Storage;
+import io.epochsync.protocol.Page;
+import java.util.List;
+import java.util.Random;
+
+/** The parts of a client below its request loops, for tests that supply pages and results. */
+final class OfflineClient implements AutoCloseable {
+  final SyncContext context;
+  final PatientReader reader;
+  final WriteQueue queue;
+  final PageProcessor processor;
+
+  OfflineClient(Storage storage, ManualScheduler scheduler) {
+    context =
+        new SyncContext(
+            ClientConfig.of(List.of("node-a"), () -> "token"),
+            storage,
+            new ClientRuntime(
+                new ManualTransport(), scheduler, new Random(scheduler.getMonotonicMillis())));
+    reader = new PatientReader(context);
+    queue = new WriteQueue(context, reader);
+    processor = new PageProcessor(context, queue, reader);
+  }
+
+  PageOutcome applyPage(String team, Page page) {
+    return processor.processPage(team, context.store.getCursor(team), page);
+  }
+
+  List<LocalWrite> listWrites() {
+    return context.store.getWrites().listWrites();
+  }
+
+  /** Closes the storage without completing a pending erasure. */
+  @Override
+  public void close() {
+    context.storage.close();
+  }
+}

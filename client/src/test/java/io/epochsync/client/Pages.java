@@ -1,0 +1,67 @@
+package io.epochsync.client;
+
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.ChangeBlock;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameCodec;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import io.epochsync.protocol.Page;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds pages and encodes them as a server does. */
+final class Pages {
+  static final Event INITIAL_SYNC =
+      new Event.Resync(Event.ResyncReason.INITIAL_SYNC, null, "no cursor");
+
+  private Pages() {}
+
+  static Page createPage(String cursor, Event... events) {
+    return new Page(List.of(events), cursor, false);
+  }
+
+  static Event.State createState(String patient, long version, Operation... records) {
+    return new Event.State(patient, version, true, true, version, Operations.of(records));
+  }
+
+  static Event.Change createChange(String patient, long version, Operation... operations) {
+    return new Event.Change(patient, version, "nurse-2", 0, Operations.of(operations), version);
+  }
+
+  /** Encodes {@code page}, with one block for each sequence of changes whose offsets ascend. */
+  static byte[] encode(Page page) {
+    ByteWriter output = new ByteWriter();
+    List<Event.Change> block = new ArrayList<>();
+    for (Event event : page.events()) {
+      if (event instanceof Event.Change change) {
+        if (!block.isEmpty() && block.get(block.size() - 1).offset() >= change.offset()) {
+          flushBlock(block, output);
+        }
+        block.add(change);
+      } else {
+        flushBlock(block, output);
+        writeFrame(
+            event instanceof Event.State state
+                ? FrameCodec.encodeState(state)
+                : FrameCodec.encodeNotices(List.of(event)),
+            output);
+      }
+    }
+    flushBlock(block, output);
+    writeFrame(FrameCodec.encodePageEnd(page.cursor(), page.hasMore()), output);
+    return output.toByteArray();
+  }
+
+  private static void flushBlock(List<Event.Change> block, ByteWriter output) {
+    if (!block.isEmpty()) {
+      writeFrame(new Frame(Frame.Type.CHANGES, 0, ChangeBlock.encode(block)), output);
+      block.clear();
+    }
+  }
+
+  private static void writeFrame(Frame frame, ByteWriter output) {
+    output.writeRaw(frame.encodeHeader()).writeRaw(frame.payload());
+  }
+}
