@@ -8,7 +8,11 @@ import org.jspecify.annotations.Nullable;
  * is thread-safe and can block. Damaged data causes a {@link CorruptStoreException}.
  */
 public interface Store {
-  /** A consistent copy of all rows. */
+  /**
+   * A consistent copy of all rows. It keeps overwritten rows in memory, so close it promptly.
+   * {@link #readChunk} throws {@link IllegalStateException} once those pass 256 MiB, or an import
+   * commits.
+   */
   interface Export extends AutoCloseable {
     /** Returns the next rows in about 1 MiB, or an empty array after the last row. */
     byte[] readChunk();
@@ -33,8 +37,8 @@ public interface Store {
   void scanPrefix(byte[] prefix, BiConsumer<byte[], byte[]> visitor);
 
   /**
-   * Applies {@code batch} atomically. A power loss before the next {@link #sync} drops a suffix of
-   * the sequence of batches.
+   * Applies {@code batch} atomically. A crash before the next {@link #sync} drops a suffix of the
+   * sequence of batches.
    */
   void write(RowBatch batch);
 

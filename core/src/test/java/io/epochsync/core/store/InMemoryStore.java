@@ -75,11 +75,17 @@ public final class InMemoryStore implements Store {
   @Override
   public synchronized Export openExport() {
     checkOpen();
+    var exportedRows = rows;
     var remainingRows = new TreeMap<>(rows).entrySet().iterator();
     return new Export() {
       @Override
       public byte[] readChunk() {
-        checkOpen();
+        synchronized (InMemoryStore.this) {
+          checkOpen();
+          if (rows != exportedRows) {
+            throw new IllegalStateException("the export has ended: an import replaced the rows");
+          }
+        }
         RowChunk chunk = new RowChunk();
         while (remainingRows.hasNext() && !chunk.isFull()) {
           var row = remainingRows.next();

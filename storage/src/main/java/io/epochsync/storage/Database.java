@@ -1,0 +1,339 @@
+package io.epochsync.storage;
+
+import io.epochsync.core.store.CorruptStoreException;
+import io.epochsync.core.store.RowBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One RocksDB without a write-ahead log: its native handles, flushes and errors. Thread-safe.
+ *
+ * <p>It has one column family, so a crash keeps a prefix of the batches. No snapshot or iterator
+ * outlives a call, so nothing can keep an old value on the disk for long. Every native call holds
+ * the read lock, so {@link #close} never frees a handle that is in use.
+ */
+final class Database implements AutoCloseable {
+  /** Adds writes to a batch. */
+  interface BatchBuilder {
+    void addWrites(WriteBatch batch) throws RocksDBException;
+  }
+
+  /** Returns whether the scan continues. */
+  interface RowVisitor {
+    boolean visitRow(byte[] key, byte[] value);
+  }
+
+  private interface NativeCall<T> {
+    T call() throws RocksDBException;
+  }
+
+  private interface NativeAction {
+    void run() throws RocksDBException;
+  }
+
+  private static final Logger logger = LoggerFactory.getLogger(Database.class);
+  private static final long RETRY_INTERVAL_MILLIS = 100;
+
+  private final Path directory;
+  private final Tuning tuning;
+  private final RocksDB rocks;
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final ReadOptions readOptions = createReadOptions();
+  private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
+  private final AtomicLong batchCount = new AtomicLong();
+  private final Object flushLock = new Object();
+  private volatile long flushedBatchCount;
+  private volatile boolean closed;
+
+  private Database(Path directory, Tuning tuning, RocksDB rocks) {
+    this.directory = directory;
+    this.tuning = tuning;
+    this.rocks = rocks;
+  }
+
+  static Database open(Path directory) {
+    NativeLibrary.load();
+    try {
+      Files.createDirectories(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot create the store directory " + directory, e);
+    }
+    if (Files.notExists(directory.resolve("CURRENT")) && !listTableFiles(directory).isEmpty()) {
+      throw new CorruptStoreException(directory + " has table files but no CURRENT file", null);
+    }
+    Tuning tuning = new Tuning();
+    try {
+      return new Database(
+          directory, tuning, RocksDB.open(tuning.getOptions(), directory.toString()));
+    } catch (RocksDBException e) {
+      tuning.close();
+      throw translateError(directory, e);
+    }
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    return callOnce(() -> rocks.get(readOptions, key));
+  }
+
+  /**
+   * Visits the rows from {@code startKey} to before {@code endKey} as of one instant, without the
+   * first {@code strippedLength} bytes of each key. Returns false, having visited nothing, if
+   * {@code precondition} is false after that instant.
+   */
+  boolean scan(
+      byte[] startKey,
+      byte[] endKey,
+      int strippedLength,
+      BooleanSupplier precondition,
+      RowVisitor visitor) {
+    return callOnce(
+        () -> {
+          try (Slice upperBound = new Slice(endKey);
+              ReadOptions options = createReadOptions().setIterateUpperBound(upperBound);
+              RocksIterator iterator = rocks.newIterator(options)) {
+            if (!precondition.getAsBoolean()) {
+              return false;
+            }
+            for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
+              byte[] key = iterator.key();
+              if (!visitor.visitRow(
+                  Arrays.copyOfRange(key, strippedLength, key.length), iterator.value())) {
+                break;
+              }
+            }
+            iterator.status();
+            return true;
+          }
+        });
+  }
+
+  /** Applies a batch atomically and returns its number for {@link #flush}. */
+  long write(BatchBuilder builder) {
+    try (WriteBatch batch = new WriteBatch()) {
+      runUntilSpaceIsAvailable(
+          () -> {
+            batch.clear();
+            builder.addWrites(batch);
+            rocks.write(writeOptions, batch);
+          });
+    }
+    return batchCount.incrementAndGet();
+  }
+
+  /** Applies {@code rows} with {@code prefix} before each key, and returns the batch's number. */
+  long writeRows(byte[] prefix, RowBatch rows) {
+    return write(
+        batch -> {
+          for (RowBatch.Write write : rows.getWrites()) {
+            byte[] key = Keys.concatenate(prefix, write.key());
+            byte[] value = write.value();
+            if (value == null) {
+              batch.delete(key);
+            } else {
+              batch.put(key, value);
+            }
+          }
+        });
+  }
+
+  void deletePrefix(byte[] prefix) {
+    write(batch -> batch.deleteRange(prefix, Keys.computePrefixEnd(prefix)));
+  }
+
+  /** Makes the batches up to {@code batchNumber} durable. Waiting callers share the next flush. */
+  void flush(long batchNumber) {
+    if (flushedBatchCount >= batchNumber) {
+      return;
+    }
+    synchronized (flushLock) {
+      if (flushedBatchCount < batchNumber) {
+        long includedBatchCount = batchCount.get();
+        try (FlushOptions options = new FlushOptions()) {
+          options.setWaitForFlush(true).setAllowWriteStall(true);
+          runUntilSpaceIsAvailable(() -> rocks.flush(options));
+        }
+        flushedBatchCount = includedBatchCount;
+      }
+    }
+  }
+
+  /** Removes from all files the deleted and overwritten values of the keys with {@code prefix}. */
+  void erasePrefix(byte[] prefix) {
+    flush(batchCount.get());
+    try (CompactRangeOptions options = new CompactRangeOptions()) {
+      options.setBottommostLevelCompaction(
+          CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+      options.setExclusiveManualCompaction(false).setAllowWriteStall(true);
+      runUntilSpaceIsAvailable(
+          () -> rocks.compactRange(null, prefix, Keys.computePrefixEnd(prefix), options));
+    }
+    awaitObsoleteFileDeletion();
+  }
+
+  /**
+   * A replaced file exists until the reads and compactions that began before its replacement end. A
+   * file that is not live is either such a file or an unfinished output, which becomes live.
+   */
+  private void awaitObsoleteFileDeletion() {
+    Set<String> pendingFiles = listTableFiles(directory);
+    while (true) {
+      for (var liveFile : callOnce(rocks::getLiveFilesMetaData)) {
+        pendingFiles.remove(Path.of(liveFile.fileName()).toFile().getName());
+      }
+      pendingFiles.retainAll(listTableFiles(directory));
+      if (pendingFiles.isEmpty()) {
+        break;
+      }
+      sleepBeforeRetry();
+    }
+    try (var channel = FileChannel.open(directory)) {
+      channel.force(true); // Otherwise a power loss could undo the deletions.
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot sync the store directory " + directory, e);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    rocks.cancelAllBackgroundWork(false); // Ends the calls that wait for a flush or a compaction.
+    handleLock.writeLock().lock();
+    try {
+      rocks.close();
+      readOptions.close();
+      writeOptions.close();
+      tuning.close();
+    } finally {
+      handleLock.writeLock().unlock();
+    }
+  }
+
+  private <T> T callOnce(NativeCall<T> call) {
+    try {
+      return callWithHandles(call);
+    } catch (RocksDBException e) {
+      throw translateError(directory, e);
+    }
+  }
+
+  /** After a full disk, RocksDB keeps its memtables and resumes by itself when there is space. */
+  private void runUntilSpaceIsAvailable(NativeAction action) {
+    for (boolean isRetry = false; ; isRetry = true) {
+      try {
+        callWithHandles(
+            () -> {
+              action.run();
+              return true;
+            });
+        if (isRetry) {
+          logger.info("Writing to {} has resumed", directory);
+        }
+        return;
+      } catch (RocksDBException e) {
+        if (!isCausedByFullDisk(e)) {
+          throw translateError(directory, e);
+        }
+        if (!isRetry) {
+          logger.error("Writing to {} waits for free disk space: {}", directory, e.getMessage());
+        }
+        sleepBeforeRetry();
+      }
+    }
+  }
+
+  private <T> T callWithHandles(NativeCall<T> call) throws RocksDBException {
+    handleLock.readLock().lock();
+    try {
+      checkOpen();
+      return call.call();
+    } catch (RocksDBException e) {
+      checkOpen();
+      throw e;
+    } finally {
+      handleLock.readLock().unlock();
+    }
+  }
+
+  boolean isOpen() {
+    return !closed;
+  }
+
+  void checkOpen() {
+    if (closed) {
+      throw new IllegalStateException("the store in " + directory + " is closed");
+    }
+  }
+
+  private static boolean isCausedByFullDisk(RocksDBException error) {
+    Status status = error.getStatus();
+    if (status == null) {
+      return false;
+    }
+    // Incomplete and TryAgain occur while RocksDB resumes. The Java API has no code for a
+    // compaction that is refused for lack of space.
+    return status.getSubCode() == Status.SubCode.NoSpace
+        || status.getCode() == Status.Code.Incomplete
+        || status.getCode() == Status.Code.TryAgain
+        || String.valueOf(error.getMessage()).contains("Compaction too large");
+  }
+
+  private static RuntimeException translateError(Path directory, RocksDBException error) {
+    Status status = error.getStatus();
+    if (status != null && status.getCode() == Status.Code.Corruption) {
+      return new CorruptStoreException(
+          "the store in " + directory + " is corrupt: " + error.getMessage(), error);
+    }
+    return new UncheckedIOException(
+        "the store in " + directory + " failed: " + error.getMessage(), new IOException(error));
+  }
+
+  /** The callers cache decoded rows and the kernel caches files, so blocks are not cached again. */
+  private static ReadOptions createReadOptions() {
+    return new ReadOptions().setVerifyChecksums(true).setFillCache(false);
+  }
+
+  private static Set<String> listTableFiles(Path directory) {
+    Set<String> fileNames = new HashSet<>();
+    try (var files = Files.newDirectoryStream(directory, "*.sst")) {
+      files.forEach(file -> fileNames.add(file.toFile().getName()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot list the store directory " + directory, e);
+    }
+    return fileNames;
+  }
+
+  private void sleepBeforeRetry() {
+    try {
+      Thread.sleep(RETRY_INTERVAL_MILLIS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while waiting for the store in " + directory, e);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.epochsync.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+
+/** Loads RocksDB. Its default loader would leave 15 MB in the temporary directory per crash. */
+final class NativeLibrary {
+  private static boolean loaded;
+
+  private NativeLibrary() {}
+
+  static synchronized void load() {
+    if (loaded) {
+      return;
+    }
+    try {
+      Path directory = Files.createTempDirectory("epochsync-rocksdb");
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+      RocksDB.loadLibrary();
+      try (var files = Files.newDirectoryStream(directory)) {
+        for (Path file : files) {
+          Files.delete(file);
+        }
+      }
+      Files.delete(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot extract the RocksDB library to java.io.tmpdir", e);
+    }
+    loaded = true;
+  }
+}

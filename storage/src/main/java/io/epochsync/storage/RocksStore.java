@@ -1,0 +1,205 @@
+package io.epochsync.storage;
+
+import io.epochsync.core.store.RowBatch;
+import io.epochsync.core.store.RowChunk;
+import io.epochsync.core.store.Store;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one group. They are those of its current generation; an import fills another
+ * generation and then makes it the current one.
+ *
+ * <p>Writers hold {@code writeLock}. Readers take no lock: {@code prefix} changes before a
+ * generation's rows are deleted, so a read is valid if {@code prefix} is the same after it.
+ */
+final class RocksStore implements Store {
+  private final Database database;
+  private final int groupId;
+  private final Object writeLock = new Object();
+  private final List<RowExport> openExports = new ArrayList<>();
+  private int lastAllocatedGeneration;
+  private volatile long lastBatchNumber;
+
+  /** The prefix of the current generation's keys, or null once the store is destroyed. */
+  private volatile byte @Nullable [] prefix;
+
+  RocksStore(Database database, int groupId) {
+    this.database = database;
+    this.groupId = groupId;
+    this.lastAllocatedGeneration = readGeneration(database, groupId);
+    this.prefix = Keys.encodeRowPrefix(groupId, lastAllocatedGeneration);
+  }
+
+  static int readGeneration(Database database, int groupId) {
+    byte[] value = database.get(Keys.encodeGroupKey(Keys.GENERATION_TABLE, groupId));
+    return value == null ? 0 : ByteBuffer.wrap(value).getInt();
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    while (true) {
+      byte[] readPrefix = getPrefix();
+      byte[] value = database.get(Keys.concatenate(readPrefix, key));
+      if (readPrefix == prefix) {
+        return value;
+      }
+    }
+  }
+
+  @Override
+  public void scanPrefix(byte[] keyPrefix, BiConsumer<byte[], byte[]> visitor) {
+    boolean isComplete;
+    do {
+      byte[] readPrefix = getPrefix();
+      byte[] startKey = Keys.concatenate(readPrefix, keyPrefix);
+      isComplete =
+          database.scan(
+              startKey,
+              Keys.computePrefixEnd(startKey),
+              readPrefix.length,
+              () -> readPrefix == prefix,
+              (key, value) -> {
+                visitor.accept(key, value);
+                return true;
+              });
+    } while (!isComplete);
+  }
+
+  @Override
+  public void write(RowBatch batch) {
+    synchronized (writeLock) {
+      byte[] writePrefix = getPrefix();
+      openExports.forEach(export -> export.saveRows(batch));
+      lastBatchNumber = database.writeRows(writePrefix, batch);
+    }
+  }
+
+  @Override
+  public void sync() {
+    getPrefix();
+    database.flush(lastBatchNumber);
+  }
+
+  @Override
+  public void eraseDeletedRows() {
+    getPrefix();
+    database.erasePrefix(Keys.encodeGroupKey(Keys.ROW_TABLE, groupId));
+  }
+
+  @Override
+  public Export openExport() {
+    RowExport export;
+    synchronized (writeLock) {
+      export = new RowExport(database, getPrefix());
+      openExports.add(export);
+    }
+    return new Export() {
+      @Override
+      public byte[] readChunk() {
+        synchronized (writeLock) {
+          getPrefix();
+          return export.readChunk();
+        }
+      }
+
+      @Override
+      public void close() {
+        synchronized (writeLock) {
+          export.fail("it is closed");
+          openExports.remove(export);
+        }
+      }
+    };
+  }
+
+  @Override
+  public Import beginImport() {
+    synchronized (writeLock) {
+      getPrefix();
+      return new GenerationImport(++lastAllocatedGeneration);
+    }
+  }
+
+  /** Deletes the rows of all generations, and records that they are still to be erased. */
+  void destroy() {
+    synchronized (writeLock) {
+      prefix = null;
+      byte[] groupPrefix = Keys.encodeGroupKey(Keys.ROW_TABLE, groupId);
+      database.write(
+          batch -> {
+            batch.deleteRange(groupPrefix, Keys.computePrefixEnd(groupPrefix));
+            batch.delete(Keys.encodeGroupKey(Keys.GENERATION_TABLE, groupId));
+            batch.put(Keys.encodeGroupKey(Keys.PENDING_ERASURE_TABLE, groupId), new byte[0]);
+          });
+    }
+  }
+
+  /** Returns the current prefix, or throws if the store is closed or destroyed. */
+  private byte[] getPrefix() {
+    database.checkOpen();
+    byte[] currentPrefix = prefix;
+    if (currentPrefix == null) {
+      throw new IllegalStateException("the store of group " + groupId + " is destroyed");
+    }
+    return currentPrefix;
+  }
+
+  private final class GenerationImport implements Import {
+    private final int generation;
+    private final byte[] importPrefix;
+    private boolean finished;
+
+    GenerationImport(int generation) {
+      this.generation = generation;
+      this.importPrefix = Keys.encodeRowPrefix(groupId, generation);
+    }
+
+    @Override
+    public void writeChunk(byte[] chunk) {
+      RowBatch batch = new RowBatch();
+      RowChunk.visitRows(chunk, batch::put);
+      synchronized (writeLock) {
+        checkUnfinished();
+        database.writeRows(importPrefix, batch);
+      }
+    }
+
+    @Override
+    public void commit() {
+      synchronized (writeLock) {
+        checkUnfinished();
+        finished = true;
+        byte[] replacedPrefix = getPrefix();
+        byte[] generationKey = Keys.encodeGroupKey(Keys.GENERATION_TABLE, groupId);
+        byte[] generationValue = ByteBuffer.allocate(Integer.BYTES).putInt(generation).array();
+        long batchNumber = database.write(batch -> batch.put(generationKey, generationValue));
+        prefix = importPrefix;
+        openExports.forEach(export -> export.fail("an import replaced the rows"));
+        database.deletePrefix(replacedPrefix);
+        database.flush(batchNumber);
+      }
+    }
+
+    @Override
+    public void abort() {
+      synchronized (writeLock) {
+        // After a destroy, a new store of this group can use the same generation.
+        if (!finished && prefix != null && database.isOpen()) {
+          database.deletePrefix(importPrefix);
+        }
+        finished = true;
+      }
+    }
+
+    private void checkUnfinished() {
+      getPrefix();
+      if (finished) {
+        throw new IllegalStateException("the import is already committed or aborted");
+      }
+    }
+  }
+}

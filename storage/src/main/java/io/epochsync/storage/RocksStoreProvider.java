@@ -1,0 +1,108 @@
+package io.epochsync.storage;
+
+import io.epochsync.core.store.CorruptStoreException;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.StoreProvider;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The stores of one node, in one RocksDB. Thread-safe.
+ *
+ * <p>While the disk is full, writes and syncs block and reads work. Any other I/O error is an
+ * {@link UncheckedIOException}, after which the node must stop. A process crash loses unsynced
+ * batches just as a power loss does.
+ */
+public final class RocksStoreProvider implements StoreProvider {
+  private final Database database;
+  private final Map<Integer, RocksStore> stores = new HashMap<>();
+
+  /** Held from a destroy to the removal of its marker, which a second destroy must not lose. */
+  private final Object destroyLock = new Object();
+
+  private RocksStoreProvider(Database database) {
+    this.database = database;
+  }
+
+  /**
+   * Opens or creates the database in {@code directory}, and finishes interrupted work.
+   *
+   * @throws CorruptStoreException if a file is damaged or missing
+   */
+  public static RocksStoreProvider open(Path directory) {
+    RocksStoreProvider provider = new RocksStoreProvider(Database.open(directory));
+    try {
+      provider.deleteUnusedGenerations();
+      provider.finishInterruptedDestroys();
+    } catch (RuntimeException e) {
+      provider.close();
+      throw e;
+    }
+    return provider;
+  }
+
+  @Override
+  public Store openStore(int groupId) {
+    synchronized (stores) {
+      database.checkOpen();
+      return stores.computeIfAbsent(groupId, _ -> new RocksStore(database, groupId));
+    }
+  }
+
+  @Override
+  public void destroyStore(int groupId) {
+    synchronized (destroyLock) {
+      synchronized (stores) {
+        RocksStore store = stores.remove(groupId);
+        (store == null ? new RocksStore(database, groupId) : store).destroy();
+      }
+      eraseDestroyedRows(groupId);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  private void eraseDestroyedRows(int groupId) {
+    database.erasePrefix(Keys.encodeGroupKey(Keys.ROW_TABLE, groupId));
+    database.write(batch -> batch.delete(Keys.encodeGroupKey(Keys.PENDING_ERASURE_TABLE, groupId)));
+  }
+
+  private void finishInterruptedDestroys() {
+    for (byte[] key : readKeys(new byte[] {Keys.PENDING_ERASURE_TABLE}, Integer.MAX_VALUE)) {
+      eraseDestroyedRows(Keys.decodeGroupId(key));
+    }
+  }
+
+  /** Deletes what an interrupted import left, with one seek per generation that has rows. */
+  private void deleteUnusedGenerations() {
+    List<byte[]> keys = readKeys(new byte[] {Keys.ROW_TABLE}, 1);
+    while (!keys.isEmpty()) {
+      int groupId = Keys.decodeGroupId(keys.getFirst());
+      int generation = Keys.decodeGeneration(keys.getFirst());
+      byte[] prefix = Keys.encodeRowPrefix(groupId, generation);
+      if (generation != RocksStore.readGeneration(database, groupId)) {
+        database.deletePrefix(prefix);
+      }
+      keys = readKeys(Keys.computePrefixEnd(prefix), 1);
+    }
+  }
+
+  /** Returns up to {@code maxCount} keys from {@code startKey} to the end of its table. */
+  private List<byte[]> readKeys(byte[] startKey, int maxCount) {
+    List<byte[]> keys = new ArrayList<>();
+    database.scan(
+        startKey,
+        Keys.computePrefixEnd(new byte[] {startKey[0]}),
+        0,
+        () -> true,
+        (key, _) -> keys.add(key) && keys.size() < maxCount);
+    return keys;
+  }
+}

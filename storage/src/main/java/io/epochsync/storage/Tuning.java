@@ -1,0 +1,60 @@
+package io.epochsync.storage;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.Priority;
+
+/**
+ * The RocksDB options; journal/storage-engine.md has the measurements behind them. Memory is at
+ * most three memtables, the block cache, and indexes of about 0.3% of the data.
+ */
+final class Tuning implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+
+  private final Cache blockCache = new LRUCache(32 * MIB);
+  private final Options options = new Options();
+
+  Tuning() {
+    options.setCreateIfMissing(true);
+    options.setAvoidFlushDuringShutdown(true);
+    options.setAllowFAllocate(false);
+    options.setInfoLogLevel(InfoLogLevel.WARN_LEVEL).setMaxLogFileSize(MIB).setKeepLogFileNum(2);
+    options.setStatsDumpPeriodSec(0).setStatsPersistPeriodSec(0);
+
+    // One flush thread and one compaction thread. Only the flush delays a caller.
+    options.setMaxBackgroundJobs(2).setMaxFileOpeningThreads(2);
+    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+    // Steady writeback, so that an fsync of the Raft log does not wait behind a whole table file.
+    options.setBytesPerSync(MIB);
+
+    // Large values arrive compressed. Blob files mix groups, so erasing one would rewrite them all.
+    options.setCompressionType(CompressionType.NO_COMPRESSION);
+    options.setWriteBufferSize(64 * MIB).setMaxWriteBufferNumber(3);
+    options.setTargetFileSizeBase(32 * MIB);
+    options.setMaxBytesForLevelBase(512 * MIB);
+    options.setMaxCompactionBytes(1024 * MIB);
+    options.setLevel0FileNumCompactionTrigger(8);
+    options.setLevel0SlowdownWritesTrigger(48).setLevel0StopWritesTrigger(64);
+    options.setTableFormatConfig(
+        new BlockBasedTableConfig()
+            .setBlockCache(blockCache)
+            .setBlockSize(16 * 1024)
+            .setIndexType(IndexType.kBinarySearchWithFirstKey));
+  }
+
+  Options getOptions() {
+    return options;
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    blockCache.close();
+  }
+}
