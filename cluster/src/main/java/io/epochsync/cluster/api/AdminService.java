@@ -6,6 +6,7 @@ import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +64,14 @@ public interface AdminService {
       long heldAtMillis) {}
 
   /** Part of a list. {@code next} is the {@code after} of the next part, or null at the end. */
-  record Listing<T>(List<T> items, @Nullable String next) {}
+  record Listing<T>(List<T> items, @Nullable String next) {
+    /** Returns the first {@code limit} of {@code sorted}, which has more if the list goes on. */
+    public static <T> Listing<T> cut(List<T> sorted, int limit, Function<T, String> position) {
+      return sorted.size() <= limit
+          ? new Listing<>(sorted, null)
+          : new Listing<>(sorted.subList(0, limit), position.apply(sorted.get(limit - 1)));
+    }
+  }
 
   CompletableFuture<Void> createTeam(String team);
 

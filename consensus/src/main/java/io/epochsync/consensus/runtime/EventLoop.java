@@ -34,6 +34,14 @@ public interface EventLoop {
   /** Queues {@code task}, and never runs it inline. Any thread may call this method. */
   void execute(Runnable task);
 
+  /**
+   * Queues a short {@code task} that sends what other tasks have buffered. It runs when the queue
+   * is empty or the current time slice ends, ahead of any backlog. Call it on the loop.
+   */
+  default void executeAfterBatch(Runnable task) {
+    execute(task);
+  }
+
   /** Runs {@code task} after {@code delayMillis} on the monotonic clock. Call it on the loop. */
   Timer schedule(long delayMillis, Runnable task);
 

@@ -8,8 +8,8 @@ public sealed interface WriteOutcome {
   /** The home has decided. */
   record Decided(MutationResult result) implements WriteOutcome {}
 
-  /** The author is a member, but the team is a mirror of {@code home}. */
-  record Forward(TeamRef home) implements WriteOutcome {}
+  /** The author is a member of the team, but that is a {@code mirror} of {@code home}. */
+  record Forward(String mirror, TeamRef home) implements WriteOutcome {}
 
   /** The team cannot decide now. The directories must route the mutation again. */
   record Reroute() implements WriteOutcome {}

@@ -79,7 +79,7 @@ final class MutationApplier {
       if (copy != null
           && copy.getRole() == PatientCopy.Role.MIRROR
           && push.authority() instanceof Authority.AsMember) {
-        outcomes.add(new WriteOutcome.Forward(copy.getAssignment().home()));
+        outcomes.add(new WriteOutcome.Forward(team.getName(), copy.getAssignment().home()));
       } else if (copy != null && isAuthorityCurrent(push.authority(), copy) && prepareWrite(copy)) {
         outcomes.add(new WriteOutcome.Decided(applyMutation(context, copy, mutation)));
       } else {

@@ -1,0 +1,97 @@
+package io.epochsync.cluster.data;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Starts tasks in arrival order while the weight of the running ones is below a window, so that
+ * bulk work waits here and not ahead of urgent work. A task that is slow, for example because its
+ * partition has no quorum, stops counting after a timeout. Owned by the event loop.
+ */
+final class AdmissionQueue {
+  private static final long MAX_HOLD_MILLIS = 500;
+
+  private final EventLoop loop;
+  private final String name;
+  private final long window;
+  private final long maxQueuedWeight;
+  private final Deque<Runnable> queue = new ArrayDeque<>();
+  private long runningWeight;
+  private long queuedWeight;
+  private boolean isPaused;
+  private boolean isDrainScheduled;
+
+  AdmissionQueue(EventLoop loop, String name, long window, long maxQueuedWeight) {
+    this.loop = loop;
+    this.name = name;
+    this.window = window;
+    this.maxQueuedWeight = maxQueuedWeight;
+  }
+
+  /** Returns whether a new task would have to wait. */
+  boolean isBusy() {
+    return isPaused || runningWeight >= window || !queue.isEmpty();
+  }
+
+  void setPaused(boolean paused) {
+    isPaused = paused;
+    scheduleDrain();
+  }
+
+  /** Returns the result of {@code task}, or fails with {@code OVERLOADED} if the queue is full. */
+  <T> CompletableFuture<T> submit(long weight, Supplier<CompletableFuture<T>> task) {
+    if (!isBusy()) {
+      return start(weight, task);
+    }
+    if (queuedWeight > maxQueuedWeight) {
+      return failedFuture(
+          new ApiException(ErrorCode.OVERLOADED, "the node's queue of " + name + " is full"));
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    queuedWeight += weight;
+    queue.add(
+        () -> {
+          queuedWeight -= weight;
+          Futures.forwardResult(loop, start(weight, task), result);
+        });
+    return result;
+  }
+
+  private <T> CompletableFuture<T> start(long weight, Supplier<CompletableFuture<T>> task) {
+    long[] heldWeight = {weight};
+    Runnable release =
+        () -> {
+          runningWeight -= heldWeight[0];
+          heldWeight[0] = 0;
+          scheduleDrain();
+        };
+    runningWeight += weight;
+    EventLoop.Timer timer = loop.schedule(MAX_HOLD_MILLIS, release);
+    return task.get()
+        .whenComplete(
+            (_, _) -> {
+              timer.cancel();
+              release.run();
+            });
+  }
+
+  private void scheduleDrain() {
+    if (!isDrainScheduled && !queue.isEmpty()) {
+      isDrainScheduled = true;
+      loop.execute(
+          () -> {
+            isDrainScheduled = false;
+            while (!isPaused && runningWeight < window && !queue.isEmpty()) {
+              queue.remove().run();
+            }
+          });
+    }
+  }
+}

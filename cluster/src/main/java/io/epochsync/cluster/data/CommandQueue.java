@@ -1,0 +1,121 @@
+package io.epochsync.cluster.data;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.directory.AccessOperation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches a leader's commands into log entries. Bulk commands first pass the node's admission
+ * queue, so that live writes overtake them. Owned by the event loop.
+ */
+final class CommandQueue {
+  private static final int MAX_ENTRY_BYTES = 256 << 10;
+  private static final int MAX_UNCOMMITTED_ENTRIES = 2;
+  private static final int MAX_LIVE_MUTATIONS = 8;
+
+  private final DataContext context;
+  private final PartitionReplica replica;
+  private final Deque<Pending> queue = new ArrayDeque<>();
+  private int uncommittedEntries;
+  private boolean isFlushScheduled;
+  private @Nullable UnavailableException closure;
+
+  @SuppressWarnings("ArrayRecordComponent") // Commands are not compared.
+  private record Pending(byte[] command, CompletableFuture<CommandResult> result) {}
+
+  CommandQueue(DataContext context, PartitionReplica replica) {
+    this.context = context;
+    this.replica = replica;
+  }
+
+  /** Returns whether a push of {@code mutationCount} mutations yields to smaller ones. */
+  static boolean isBulkPush(int mutationCount) {
+    return mutationCount > MAX_LIVE_MUTATIONS;
+  }
+
+  CompletableFuture<CommandResult> commit(Command command) {
+    byte[] encoded = Command.CODEC.encode(command);
+    replica.addLoad(1 + encoded.length / 1024);
+    boolean isBulk =
+        (command instanceof Command.Push push && isBulkPush(push.mutations().size()))
+            || (command instanceof Command.Submit submit
+                && submit.request().operation() instanceof AccessOperation.CreatePatient);
+    return isBulk
+        ? context.bulkWrites.submit(encoded.length, () -> enqueue(encoded))
+        : enqueue(encoded);
+  }
+
+  void close(UnavailableException failure) {
+    closure = failure;
+    while (!queue.isEmpty()) {
+      queue.remove().result.completeExceptionally(failure);
+    }
+  }
+
+  private CompletableFuture<CommandResult> enqueue(byte[] command) {
+    if (closure != null) {
+      return failedFuture(closure);
+    }
+    Pending pending = new Pending(command, new CompletableFuture<>());
+    queue.add(pending);
+    scheduleFlush();
+    return pending.result;
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled && canPropose()) {
+      isFlushScheduled = true;
+      context.loop.executeAfterBatch(
+          () -> {
+            isFlushScheduled = false;
+            while (canPropose()) {
+              proposeEntry();
+            }
+          });
+    }
+  }
+
+  private boolean canPropose() {
+    return !queue.isEmpty() && uncommittedEntries < MAX_UNCOMMITTED_ENTRIES;
+  }
+
+  private void proposeEntry() {
+    List<byte[]> commands = new ArrayList<>();
+    List<CompletableFuture<CommandResult>> futures = new ArrayList<>();
+    for (int byteCount = 0; byteCount < MAX_ENTRY_BYTES && !queue.isEmpty(); ) {
+      Pending pending = queue.remove();
+      commands.add(pending.command);
+      futures.add(pending.result);
+      byteCount += pending.command.length;
+    }
+    uncommittedEntries++;
+    Futures.onComplete(
+        context.loop,
+        replica.getGroup().propose(LogEntry.encode(context.loop.getWallMillis(), commands)),
+        results -> {
+          finishEntry();
+          for (int index = 0; index < futures.size(); index++) {
+            futures.get(index).complete((CommandResult) ((List<?>) results).get(index));
+          }
+        },
+        failure -> {
+          finishEntry();
+          futures.forEach(future -> future.completeExceptionally(failure));
+        });
+  }
+
+  private void finishEntry() {
+    uncommittedEntries--;
+    scheduleFlush();
+  }
+}

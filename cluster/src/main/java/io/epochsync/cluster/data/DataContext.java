@@ -1,0 +1,77 @@
+package io.epochsync.cluster.data;
+
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.cursor.CursorCodec;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.Lists;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** What all partitions and requests of one node share. Owned by the event loop. */
+final class DataContext {
+  /** About 10 ms of apply time, which is how long bulk writes can delay a live one. */
+  private static final int BULK_WRITE_WINDOW_BYTES = 192 << 10;
+
+  private static final int MAX_BUILDING_PAGES = 16;
+  private static final int MAX_WAITING_PAGES = 200_000;
+
+  final EventLoop loop;
+  final PeerRpc rpc;
+  final ClusterView view;
+  final DataPlaneConfig config;
+  final Hashes hashes;
+  final CursorCodec cursors;
+  final PartitionRouter router;
+  final Directories directories;
+  final SharedBuilds builds;
+  final PageMemory pageMemory;
+  final AdmissionQueue bulkWrites;
+  final AdmissionQueue changePages;
+  final AdmissionQueue resyncPages;
+  final NavigableMap<Integer, PartitionReplica> replicas = new TreeMap<>();
+
+  /** The pulls on this node that wait for news. */
+  int waitingPullCount;
+
+  DataContext(EventLoop loop, PeerRpc rpc, ClusterView view, DataPlaneConfig config) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.view = view;
+    this.config = config;
+    hashes = new Hashes(view.getClusterId());
+    cursors = new CursorCodec(view.getClusterId(), view::getCursorKeys);
+    router = new PartitionRouter(loop, rpc, view, config, replicas);
+    directories =
+        new Directories(
+            loop, router, hashes, view.getPartitionCount(), config.requestTimeoutMillis());
+    builds = new SharedBuilds(config.cacheBytes());
+    pageMemory = new PageMemory(config.pageBytes());
+    bulkWrites = new AdmissionQueue(loop, "writes", BULK_WRITE_WINDOW_BYTES, config.pushBytes());
+    changePages = new AdmissionQueue(loop, "pages", MAX_BUILDING_PAGES, MAX_WAITING_PAGES);
+    resyncPages = new AdmissionQueue(loop, "resync pages", MAX_BUILDING_PAGES, MAX_WAITING_PAGES);
+  }
+
+  /** Returns the base URLs of the replicas of {@code partition}, leader first. */
+  List<String> getReplicaUrls(int partition) {
+    return router.listNodes(partition).stream().map(view::getClientUrl).toList();
+  }
+
+  /** Returns this node's replica of {@code partition}, or throws the redirection to the others. */
+  PartitionReplica getReadableReplica(int partition) {
+    PartitionReplica replica = replicas.get(partition);
+    if (replica != null && replica.isServing()) {
+      return replica;
+    }
+    List<String> others =
+        Lists.subtract(getReplicaUrls(partition), List.of(view.getClientUrl(view.getLocalNode())));
+    throw new ApiException(
+        others.isEmpty() ? ErrorCode.UNAVAILABLE : ErrorCode.WRONG_NODE,
+        "node " + view.getLocalNode() + " does not serve partition " + partition,
+        others);
+  }
+}

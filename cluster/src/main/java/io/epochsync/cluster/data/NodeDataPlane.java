@@ -1,0 +1,73 @@
+package io.epochsync.cluster.data;
+
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.store.Store;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Assembles the data plane of one node. Create it on the event loop. */
+public final class NodeDataPlane implements DataPlane {
+  private static final List<PartitionCall<?, ?>> CALLS =
+      List.of(
+          Leadership.EXECUTE,
+          AccessDriver.RUN_OPERATION,
+          LeaseGrantor.REQUEST_LEASE,
+          LeaseGrantor.AWAIT_FENCE,
+          Directories.READ_PATIENTS,
+          Directories.READ_USER,
+          HeldWrites.LIST,
+          Retention.TRUNCATE,
+          Purges.READ);
+
+  private final DataContext context;
+  private final SyncService syncService;
+  private final AdminService adminService;
+
+  public NodeDataPlane(EventLoop loop, PeerRpc rpc, ClusterView view, DataPlaneConfig config) {
+    context = new DataContext(loop, rpc, view, config);
+    syncService = new NodeSyncService(context);
+    adminService = new NodeAdminService(context);
+    CALLS.forEach(context.router::register);
+    GateRequest.registerHandler(context);
+    new CheckpointScheduler(context).schedule();
+    new IndexKeeper(context).schedule();
+    Retention.schedule(context);
+  }
+
+  @Override
+  public CompletableFuture<Replica> openReplica(
+      int partition, Store store, Consumer<RuntimeException> corruptionHandler) {
+    CompletableFuture<Replica> opened = new CompletableFuture<>();
+    PartitionReplica replica =
+        new PartitionReplica(
+            context,
+            partition,
+            new StoreJobs(
+                context.loop,
+                store,
+                corruption -> {
+                  if (!opened.completeExceptionally(corruption)) {
+                    corruptionHandler.accept(corruption);
+                  }
+                }));
+    Futures.forwardResult(
+        context.loop, replica.getStateMachine().loadState().thenApply(_ -> replica), opened);
+    return opened;
+  }
+
+  @Override
+  public SyncService getSyncService() {
+    return syncService;
+  }
+
+  @Override
+  public AdminService getAdminService() {
+    return adminService;
+  }
+}
