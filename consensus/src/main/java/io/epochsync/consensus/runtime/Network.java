@@ -45,6 +45,11 @@ public interface Network {
    */
   void send(int node, byte[] frame, int length);
 
+  /** Like {@link #send}, on a path where {@code frame} does not delay that method's frames. */
+  default void sendBulk(int node, byte[] frame, int length) {
+    send(node, frame, length);
+  }
+
   /** Sets the handler of requests from nodes that may not have an identity yet. */
   void setDiscoveryHandler(DiscoveryHandler handler);
 

@@ -1,0 +1,192 @@
+package io.epochsync.consensus.netty;
+
+import io.epochsync.consensus.runtime.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The production {@link EventLoop}. The state thread also owns the peer sockets, so a message needs
+ * no hand-off between threads. One iteration reads the sockets, runs timers and urgent
+ * continuations, runs queued tasks for one time slice, and flushes. A backlog of tasks therefore
+ * delays neither heartbeats nor commits.
+ */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
+  private final RandomGenerator random = new SecureRandom();
+  private final AtomicBoolean isStopped = new AtomicBoolean();
+  private final Consumer<Throwable> haltHandler;
+  private final WorkerPools workers;
+  private final Thread thread;
+  private final ManualIoEventLoop ioLoop;
+
+  /**
+   * Starts the state thread.
+   *
+   * @param workerCount the number of threads for CPU-heavy background jobs
+   * @param haltHandler called once, on any thread, when the node halts; it should end the process
+   */
+  public NettyEventLoop(int workerCount, Consumer<Throwable> haltHandler) {
+    this.haltHandler = haltHandler;
+    this.workers = new WorkerPools(workerCount);
+    this.thread = new DefaultThreadFactory("state").newThread(this::runIterations);
+    this.ioLoop =
+        new ManualIoEventLoop(
+            thread, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+          @Override
+          protected boolean canBlock() {
+            return tasks.isEmpty() && urgentTasks.isEmpty();
+          }
+        };
+    thread.start();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    enqueue(tasks, task);
+  }
+
+  @Override
+  public void executeAfterBatch(Runnable task) {
+    afterBatchTasks.add(task);
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    Future<?> future = ioLoop.schedule(() -> runOrHalt(task), delayMillis, TimeUnit.MILLISECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public <T> void runInBackground(Priority priority, Supplier<T> job, Consumer<T> continuation) {
+    Queue<Runnable> queue =
+        switch (priority) {
+          case URGENT, LOG_WRITE, LOG_READ -> urgentTasks;
+          case READ, BULK_READ, MAINTENANCE -> tasks;
+        };
+    workers.execute(
+        priority,
+        () ->
+            runOrHalt(
+                () -> {
+                  T result = job.get();
+                  enqueue(queue, () -> continuation.accept(result));
+                }));
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  @Override
+  public long getWallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    if (stop()) {
+      haltHandler.accept(cause);
+    }
+  }
+
+  /** Drops the queued tasks, closes all sockets and waits for running jobs. */
+  @Override
+  public void close() {
+    stop();
+    try {
+      if (Thread.currentThread() != thread) {
+        thread.join(CLOSE_TIMEOUT);
+      }
+      workers.close(CLOSE_TIMEOUT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  IoEventLoop getIoLoop() {
+    return ioLoop;
+  }
+
+  /** Runs {@code task} unless the node has stopped, and halts the node if it throws. */
+  void runOrHalt(Runnable task) {
+    try {
+      if (!isStopped.get()) {
+        task.run();
+      }
+    } catch (Throwable e) {
+      halt(e);
+    }
+  }
+
+  private boolean stop() {
+    boolean isFirstCall = isStopped.compareAndSet(false, true);
+    if (isFirstCall) {
+      tasks.add(() -> {});
+      ioLoop.wakeup();
+    }
+    return isFirstCall;
+  }
+
+  private void enqueue(Queue<Runnable> queue, Runnable task) {
+    if (!isStopped.get()) {
+      queue.add(task);
+      ioLoop.wakeup();
+    }
+  }
+
+  private void runIterations() {
+    Runnable iteration = this::runIteration;
+    while (!isStopped.get()) {
+      runOrHalt(iteration);
+    }
+    ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    while (!ioLoop.isTerminated()) {
+      ioLoop.runNow();
+    }
+  }
+
+  private void runIteration() {
+    ioLoop.run(0, SLICE_NANOS);
+    runSlice(urgentTasks);
+    runSlice(tasks);
+    while (!afterBatchTasks.isEmpty()) {
+      runOrHalt(afterBatchTasks.remove());
+    }
+  }
+
+  private void runSlice(Queue<Runnable> queue) {
+    if (queue.isEmpty()) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    do {
+      runOrHalt(queue.remove());
+    } while (!queue.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
+  }
+}

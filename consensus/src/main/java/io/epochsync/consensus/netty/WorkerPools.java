@@ -1,0 +1,69 @@
+package io.epochsync.consensus.netty;
+
+import io.epochsync.consensus.runtime.EventLoop.Priority;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** The background threads of a {@link NettyEventLoop}. Only the state thread submits jobs. */
+final class WorkerPools {
+  private static final int MAINTENANCE_THREADS = 4;
+
+  private final ExecutorService workers;
+  private final ExecutorService maintenance = createPool("maintenance", MAINTENANCE_THREADS);
+  private final ExecutorService logWriter = createPool("log-write", 1);
+  private final ExecutorService logReader = createPool("log-read", 1);
+  private long nextSequence;
+
+  private record RankedJob(Priority priority, long sequence, Runnable job)
+      implements Runnable, Comparable<RankedJob> {
+    @Override
+    public void run() {
+      job.run();
+    }
+
+    @Override
+    public int compareTo(RankedJob other) {
+      return priority != other.priority
+          ? priority.compareTo(other.priority)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
+
+  WorkerPools(int workerCount) {
+    workers =
+        new ThreadPoolExecutor(
+            workerCount,
+            workerCount,
+            0,
+            TimeUnit.SECONDS,
+            new PriorityBlockingQueue<>(),
+            new DefaultThreadFactory("worker", true));
+  }
+
+  void execute(Priority priority, Runnable job) {
+    switch (priority) {
+      case URGENT, READ, BULK_READ -> workers.execute(new RankedJob(priority, nextSequence++, job));
+      case MAINTENANCE -> maintenance.execute(job);
+      case LOG_WRITE -> logWriter.execute(job);
+      case LOG_READ -> logReader.execute(job);
+    }
+  }
+
+  /** Waits for running jobs without interrupting them, because that would close their files. */
+  void close(Duration timeout) throws InterruptedException {
+    for (ExecutorService pool : List.of(workers, maintenance, logWriter, logReader)) {
+      pool.shutdown();
+      pool.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private static ExecutorService createPool(String name, int threadCount) {
+    return Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true));
+  }
+}

@@ -1,0 +1,189 @@
+package io.epochsync.consensus.peer;
+
+import io.epochsync.consensus.log.Configuration;
+import io.epochsync.consensus.log.Encoding;
+import io.epochsync.consensus.log.Entry;
+import io.epochsync.consensus.log.LogPosition;
+import io.epochsync.consensus.log.MalformedRecordException;
+import io.epochsync.consensus.peer.PeerMessage.GroupMessage;
+import io.epochsync.consensus.peer.PeerMessage.RpcRequest;
+import io.epochsync.consensus.peer.PeerMessage.RpcResponse;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The wire format of {@link PeerMessage}: a type byte and fixed-width, big-endian fields. */
+final class MessageCodec {
+  /** The ordinals are part of the wire format. */
+  private enum Type {
+    RPC_REQUEST,
+    RPC_RESPONSE,
+    GROUP_MESSAGE
+  }
+
+  /** The ordinals are part of the wire format. */
+  private enum BodyType {
+    APPEND,
+    APPEND_ACCEPTED,
+    APPEND_REJECTED,
+    HEARTBEAT,
+    HEARTBEAT_RESPONSE,
+    VOTE_REQUEST,
+    VOTE_RESPONSE,
+    START_ELECTION,
+    PROBE,
+    PROBE_RESPONSE
+  }
+
+  private static final Type[] TYPES = Type.values();
+  private static final BodyType[] BODY_TYPES = BodyType.values();
+
+  private MessageCodec() {}
+
+  static void write(ByteBuf output, PeerMessage message) {
+    switch (message) {
+      case RpcRequest request -> {
+        writeType(output, Type.RPC_REQUEST).writeLong(request.callId()).writeInt(request.type());
+        Encoding.writeBytes(output, request.payload());
+      }
+      case RpcResponse response -> {
+        writeType(output, Type.RPC_RESPONSE)
+            .writeLong(response.callId())
+            .writeBoolean(response.isFailure());
+        Encoding.writeBytes(output, response.payload());
+      }
+      case GroupMessage envelope -> {
+        writeType(output, Type.GROUP_MESSAGE)
+            .writeShort(envelope.group())
+            .writeLong(envelope.senderGeneration())
+            .writeLong(envelope.targetGeneration())
+            .writeInt(envelope.term());
+        writeBody(output, envelope.body());
+      }
+    }
+  }
+
+  /**
+   * Returns the messages of {@code frame}.
+   *
+   * @throws MalformedRecordException if any of them is invalid
+   */
+  static List<PeerMessage> readFrame(byte[] frame) {
+    return Encoding.decode(
+        frame,
+        input -> {
+          List<PeerMessage> messages = new ArrayList<>();
+          while (input.isReadable()) {
+            messages.add(readMessage(input));
+          }
+          return messages;
+        });
+  }
+
+  private static PeerMessage readMessage(ByteBuf input) {
+    return switch (Encoding.readEnum(input, TYPES)) {
+      case RPC_REQUEST ->
+          new RpcRequest(input.readLong(), input.readInt(), Encoding.readBytes(input));
+      case RPC_RESPONSE ->
+          new RpcResponse(input.readLong(), input.readBoolean(), Encoding.readBytes(input));
+      case GROUP_MESSAGE ->
+          new GroupMessage(
+              input.readUnsignedShort(),
+              input.readLong(),
+              input.readLong(),
+              input.readInt(),
+              readBody(input));
+    };
+  }
+
+  private static ByteBuf writeType(ByteBuf output, Enum<?> type) {
+    return output.writeByte(type.ordinal());
+  }
+
+  private static void writeBody(ByteBuf output, RaftMessage body) {
+    switch (body) {
+      case RaftMessage.Append append -> {
+        append.previous().write(writeType(output, BodyType.APPEND));
+        output
+            .writeLong(append.commitIndex())
+            .writeInt(append.attempt())
+            .writeInt(append.entries().size());
+        append.entries().forEach(entry -> entry.write(output));
+      }
+      case RaftMessage.AppendAccepted accepted ->
+          writeType(output, BodyType.APPEND_ACCEPTED).writeLong(accepted.matchIndex());
+      case RaftMessage.AppendRejected rejected ->
+          writeType(output, BodyType.APPEND_REJECTED)
+              .writeInt(rejected.attempt())
+              .writeLong(rejected.suggestedNextIndex());
+      case RaftMessage.Heartbeat heartbeat -> {
+        heartbeat.committed().write(writeType(output, BodyType.HEARTBEAT));
+        output.writeLong(heartbeat.sequence());
+      }
+      case RaftMessage.HeartbeatResponse response ->
+          writeType(output, BodyType.HEARTBEAT_RESPONSE)
+              .writeLong(response.sequence())
+              .writeLong(response.lastIndex())
+              .writeBoolean(response.isDiskFull());
+      case RaftMessage.VoteRequest request -> {
+        writeType(output, BodyType.VOTE_REQUEST)
+            .writeBoolean(request.isPreVote())
+            .writeBoolean(request.isSticky());
+        request.last().write(output);
+      }
+      case RaftMessage.VoteResponse response ->
+          writeType(output, BodyType.VOTE_RESPONSE)
+              .writeBoolean(response.isPreVote())
+              .writeBoolean(response.isGranted());
+      case RaftMessage.StartElection request ->
+          request.last().write(writeType(output, BodyType.START_ELECTION));
+      case RaftMessage.Probe probe -> writeType(output, BodyType.PROBE).writeLong(probe.roundId());
+      case RaftMessage.ProbeResponse response -> {
+        writeType(output, BodyType.PROBE_RESPONSE).writeLong(response.roundId());
+        response.last().write(writeType(output, response.standing()));
+        output.writeLong(response.commitIndex());
+        Encoding.writeMembers(output, response.initialVoters());
+        response.committedConfiguration().write(output);
+        response.configuration().write(output);
+      }
+    }
+  }
+
+  private static RaftMessage readBody(ByteBuf input) {
+    return switch (Encoding.readEnum(input, BODY_TYPES)) {
+      case APPEND ->
+          new RaftMessage.Append(
+              LogPosition.read(input), input.readLong(), input.readInt(), readEntries(input));
+      case APPEND_ACCEPTED -> new RaftMessage.AppendAccepted(input.readLong());
+      case APPEND_REJECTED -> new RaftMessage.AppendRejected(input.readInt(), input.readLong());
+      case HEARTBEAT -> new RaftMessage.Heartbeat(LogPosition.read(input), input.readLong());
+      case HEARTBEAT_RESPONSE ->
+          new RaftMessage.HeartbeatResponse(
+              input.readLong(), input.readLong(), input.readBoolean());
+      case VOTE_REQUEST ->
+          new RaftMessage.VoteRequest(
+              input.readBoolean(), input.readBoolean(), LogPosition.read(input));
+      case VOTE_RESPONSE -> new RaftMessage.VoteResponse(input.readBoolean(), input.readBoolean());
+      case START_ELECTION -> new RaftMessage.StartElection(LogPosition.read(input));
+      case PROBE -> new RaftMessage.Probe(input.readLong());
+      case PROBE_RESPONSE ->
+          new RaftMessage.ProbeResponse(
+              input.readLong(),
+              Encoding.readEnum(input, RaftMessage.Standing.values()),
+              LogPosition.read(input),
+              input.readLong(),
+              Encoding.readMembers(input),
+              Configuration.read(input),
+              Configuration.read(input));
+    };
+  }
+
+  private static List<Entry> readEntries(ByteBuf input) {
+    int count = Encoding.readCount(input, Entry.HEADER_BYTES);
+    List<Entry> entries = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      entries.add(Entry.read(input));
+    }
+    return entries;
+  }
+}

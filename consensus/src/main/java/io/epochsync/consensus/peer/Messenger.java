@@ -1,0 +1,297 @@
+package io.epochsync.consensus.peer;
+
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.log.Encoding;
+import io.epochsync.consensus.log.MalformedRecordException;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Network;
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Packs the messages of one loop iteration into one frame per peer, and implements {@link PeerRpc}
+ * on those frames. Owned by the event loop.
+ */
+public final class Messenger implements PeerRpc, Network.Receiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Messenger.class);
+  private static final int FRAME_BYTES = 256 << 10;
+  private static final int MAX_RPC_BYTES = Network.MAX_FRAME_BYTES - 2 * FRAME_BYTES;
+  private static final int MAX_SPARE_BUFFERS = 8;
+  private static final long MAX_DEFERRAL_MILLIS = 5;
+
+  private final EventLoop loop;
+  private final Network network;
+  private final int localNode;
+  private final Listener listener;
+  private final Map<Integer, Handler> handlers = new HashMap<>();
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final NavigableMap<Integer, Frame> openFrames = new TreeMap<>();
+  private final Deque<Frame> dueFrames = new ArrayDeque<>();
+  private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
+  private final Runnable flushTask = this::flush;
+  private long nextCallId;
+  private boolean isFlushScheduled;
+  private boolean isDeferredFlushScheduled;
+
+  /** The Raft side of a node. */
+  public interface Listener {
+    void onMessage(int sourceNode, PeerMessage.GroupMessage message);
+
+    /** Reports that the process of {@code node} is not running. */
+    void onNodeDown(int node);
+
+    /** Gives a last chance to add messages to the frames that are about to be sent. */
+    void beforeFlush();
+  }
+
+  private record Call(int node, CompletableFuture<byte[]> future, EventLoop.Timer timer) {}
+
+  private static final class Frame {
+    final int node;
+    final ByteBuf buffer;
+    boolean isDue;
+
+    Frame(int node, ByteBuf buffer) {
+      this.node = node;
+      this.buffer = buffer;
+    }
+  }
+
+  public Messenger(EventLoop loop, Network network, int localNode, Listener listener) {
+    this.loop = loop;
+    this.network = network;
+    this.localNode = localNode;
+    this.listener = listener;
+    // A response to a call of this node's previous process must not match a new call.
+    this.nextCallId = loop.getRandom().nextLong();
+  }
+
+  /** Sends {@code message} at the end of this loop iteration. */
+  public void send(int node, PeerMessage message) {
+    if (node == localNode) {
+      loop.execute(() -> dispatch(localNode, message));
+    } else {
+      markDue(addToFrame(node, message));
+    }
+  }
+
+  /** Sends {@code message} with the next frame to {@code node}, or alone after a short delay. */
+  public void sendDeferred(int node, PeerMessage message) {
+    if (!addToFrame(node, message).isDue && !isDeferredFlushScheduled) {
+      isDeferredFlushScheduled = true;
+      loop.schedule(
+          MAX_DEFERRAL_MILLIS,
+          () -> {
+            isDeferredFlushScheduled = false;
+            openFrames.values().forEach(this::markDue);
+          });
+    }
+  }
+
+  /** Ensures that {@link Listener#beforeFlush} runs at the end of this loop iteration. */
+  public void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      loop.executeAfterBatch(flushTask);
+    }
+  }
+
+  @Override
+  public void registerHandler(int type, Handler handler) {
+    if (handlers.putIfAbsent(type, handler) != null) {
+      throw new IllegalStateException("request type " + type + " already has a handler");
+    }
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(int node, int type, byte[] request, long timeoutMillis) {
+    return startCall(node, type, request, timeoutMillis, message -> send(node, message));
+  }
+
+  /** Like {@link #call}, for a large request to another node that must not delay other messages. */
+  public CompletableFuture<byte[]> callBulk(
+      int node, int type, byte[] request, long timeoutMillis) {
+    return startCall(
+        node,
+        type,
+        request,
+        timeoutMillis,
+        message -> {
+          ByteBuf frame = Encoding.allocate(request.length + 32);
+          MessageCodec.write(frame, message);
+          network.sendBulk(node, frame.array(), frame.writerIndex());
+        });
+  }
+
+  private CompletableFuture<byte[]> startCall(
+      int node, int type, byte[] request, long timeoutMillis, Consumer<PeerMessage> sender) {
+    if (request.length > MAX_RPC_BYTES) {
+      return CompletableFuture.failedFuture(new UnavailableException(describeOversize(request)));
+    }
+    long callId = nextCallId++;
+    CompletableFuture<byte[]> future = new CompletableFuture<>();
+    EventLoop.Timer timer =
+        loop.schedule(
+            timeoutMillis,
+            () ->
+                failCall(
+                    callId, "node " + node + " did not respond within " + timeoutMillis + " ms"));
+    calls.put(callId, new Call(node, future, timer));
+    sender.accept(new PeerMessage.RpcRequest(callId, type, request));
+    return future;
+  }
+
+  @Override
+  public void onFrame(int sourceNode, byte[] frame) {
+    List<PeerMessage> messages;
+    try {
+      messages = MessageCodec.readFrame(frame);
+    } catch (MalformedRecordException e) {
+      LOGGER.error("Dropped a malformed frame from node {}: {}", sourceNode, e.getMessage());
+      return;
+    }
+    for (PeerMessage message : messages) {
+      dispatch(sourceNode, message);
+    }
+  }
+
+  @Override
+  public void onConnectionFailure(int node, boolean isRefused) {
+    List<Long> callIds =
+        calls.entrySet().stream()
+            .filter(entry -> entry.getValue().node() == node)
+            .map(Map.Entry::getKey)
+            .toList();
+    callIds.forEach(callId -> failCall(callId, "the connection to node " + node + " failed"));
+    if (isRefused) {
+      listener.onNodeDown(node);
+    }
+  }
+
+  private Frame addToFrame(int node, PeerMessage message) {
+    Frame frame = openFrames.get(node);
+    if (frame == null) {
+      frame =
+          new Frame(node, spareBuffers.isEmpty() ? Encoding.allocate(1_024) : spareBuffers.pop());
+      openFrames.put(node, frame);
+    }
+    MessageCodec.write(frame.buffer, message);
+    if (frame.buffer.writerIndex() >= FRAME_BYTES) {
+      sendFrame(frame);
+    }
+    return frame;
+  }
+
+  private void markDue(Frame frame) {
+    if (!frame.isDue) {
+      frame.isDue = true;
+      dueFrames.add(frame);
+      scheduleFlush();
+    }
+  }
+
+  private void flush() {
+    listener.beforeFlush();
+    isFlushScheduled = false;
+    while (!dueFrames.isEmpty()) {
+      Frame frame = dueFrames.remove();
+      openFrames.remove(frame.node);
+      sendFrame(frame);
+      if (spareBuffers.size() < MAX_SPARE_BUFFERS && frame.buffer.capacity() <= 8 * FRAME_BYTES) {
+        spareBuffers.push(frame.buffer);
+      }
+    }
+  }
+
+  private void sendFrame(Frame frame) {
+    if (frame.buffer.isReadable()) {
+      network.send(frame.node, frame.buffer.array(), frame.buffer.writerIndex());
+      frame.buffer.clear();
+    }
+  }
+
+  private void dispatch(int sourceNode, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.GroupMessage envelope -> listener.onMessage(sourceNode, envelope);
+      case PeerMessage.RpcRequest request -> serveRequest(sourceNode, request);
+      case PeerMessage.RpcResponse response -> {
+        if (response.isFailure()) {
+          failCall(response.callId(), new String(response.payload(), StandardCharsets.UTF_8));
+        } else {
+          finishCall(response.callId(), future -> future.complete(response.payload()));
+        }
+      }
+    }
+  }
+
+  private void serveRequest(int sourceNode, PeerMessage.RpcRequest request) {
+    invokeHandler(sourceNode, request)
+        .whenComplete(
+            (payload, failure) -> {
+              if (failure == null && payload.length <= MAX_RPC_BYTES) {
+                send(sourceNode, new PeerMessage.RpcResponse(request.callId(), false, payload));
+                return;
+              }
+              String description =
+                  failure == null
+                      ? describeOversize(payload)
+                      : describeFailure(request.type(), failure);
+              send(
+                  sourceNode,
+                  new PeerMessage.RpcResponse(
+                      request.callId(), true, description.getBytes(StandardCharsets.UTF_8)));
+            });
+  }
+
+  private CompletableFuture<byte[]> invokeHandler(int sourceNode, PeerMessage.RpcRequest request) {
+    Handler handler = handlers.get(request.type());
+    try {
+      if (handler == null) {
+        throw new UnavailableException(
+            "node " + localNode + " has no handler for request type " + request.type());
+      }
+      return handler.handleRequest(sourceNode, request.payload());
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static String describeFailure(int type, Throwable failure) {
+    Throwable cause = Failures.unwrap(failure);
+    if (!(cause instanceof UnavailableException)) {
+      LOGGER.warn("The handler of request type {} failed.", type, cause);
+    }
+    return String.valueOf(cause.getMessage());
+  }
+
+  private static String describeOversize(byte[] payload) {
+    return "a message of " + payload.length + " bytes exceeds the limit of " + MAX_RPC_BYTES;
+  }
+
+  private void failCall(long callId, String description) {
+    finishCall(
+        callId, future -> future.completeExceptionally(new UnavailableException(description)));
+  }
+
+  private void finishCall(long callId, Consumer<CompletableFuture<byte[]>> completion) {
+    Call call = calls.remove(callId);
+    if (call != null) {
+      call.timer().cancel();
+      completion.accept(call.future());
+    }
+  }
+}

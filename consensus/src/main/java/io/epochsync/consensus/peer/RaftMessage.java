@@ -1,0 +1,81 @@
+package io.epochsync.consensus.peer;
+
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.log.Configuration;
+import io.epochsync.consensus.log.Entry;
+import io.epochsync.consensus.log.LogPosition;
+import java.util.List;
+
+/** The body of a message between two replicas. */
+public sealed interface RaftMessage {
+  /**
+   * Raft's AppendEntries.
+   *
+   * @param attempt echoed by a rejection, so that the leader can ignore those of earlier attempts
+   */
+  record Append(LogPosition previous, long commitIndex, int attempt, List<Entry> entries)
+      implements RaftMessage {}
+
+  /** The sender has synced the leader's entries up to {@code matchIndex}. */
+  record AppendAccepted(long matchIndex) implements RaftMessage {}
+
+  record AppendRejected(int attempt, long suggestedNextIndex) implements RaftMessage {}
+
+  /**
+   * Asserts leadership and tells the follower that {@code committed} is committed.
+   *
+   * @param sequence echoed by the response; 0 asks for no response
+   */
+  record Heartbeat(LogPosition committed, long sequence) implements RaftMessage {}
+
+  /** Sent without waiting for a sync, so it says nothing about durability. */
+  record HeartbeatResponse(long sequence, long lastIndex, boolean isDiskFull)
+      implements RaftMessage {}
+
+  /**
+   * A request for a vote or a pre-vote.
+   *
+   * @param isSticky false if the leader asked for this election, so that its followers may vote
+   */
+  record VoteRequest(boolean isPreVote, boolean isSticky, LogPosition last)
+      implements RaftMessage {}
+
+  record VoteResponse(boolean isPreVote, boolean isGranted) implements RaftMessage {}
+
+  /** Asks a follower whose log ends at {@code last} to take over the leadership. */
+  record StartElection(LogPosition last) implements RaftMessage {}
+
+  /**
+   * A restart guard's question, which a node answers even if it has no replica of the group.
+   *
+   * @param roundId a random ID, so that no answer to an earlier question counts
+   */
+  record Probe(long roundId) implements RaftMessage {}
+
+  /**
+   * What a node durably knows about the group.
+   *
+   * @param committedConfiguration the configuration at {@code commitIndex}
+   */
+  record ProbeResponse(
+      long roundId,
+      Standing standing,
+      LogPosition last,
+      long commitIndex,
+      List<Member> initialVoters,
+      Configuration committedConfiguration,
+      Configuration configuration)
+      implements RaftMessage {}
+
+  /** How far the sender of a {@link ProbeResponse} can be trusted. Ordinals are on the wire. */
+  enum Standing {
+    /** The node has no replica of the group, or only its tombstone. */
+    ABSENT,
+    /** The replica is not running, or has not caught up since its start. */
+    RECOVERING,
+    /** The replica has caught up since its start. */
+    CURRENT,
+    /** The replica is current, won its present term and has committed an entry in it. */
+    LEADER
+  }
+}

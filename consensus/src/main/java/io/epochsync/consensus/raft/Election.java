@@ -1,0 +1,183 @@
+package io.epochsync.consensus.raft;
+
+import io.epochsync.consensus.ConsensusConfig;
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.log.GroupLog;
+import io.epochsync.consensus.mitigation.VoteQuorum;
+import io.epochsync.consensus.peer.RaftMessage;
+import io.epochsync.consensus.peer.RaftMessage.VoteRequest;
+import io.epochsync.consensus.peer.RaftMessage.VoteResponse;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Decides when a replica campaigns and whom it may support, and counts its votes. */
+final class Election {
+  private static final int MAX_TIMEOUT_FACTOR = 4;
+
+  private final HostContext context;
+  private final ConsensusConfig config;
+  private final GroupLog log;
+  private final RaftCore core;
+  private final RestartGuard guard;
+  private final Set<Member> grantors = new HashSet<>();
+  private boolean isPreVoting;
+  private int candidacyCount;
+  private long campaignMillis;
+  private long leaderExpiryMillis;
+
+  Election(HostContext context, GroupLog log, RaftCore core, RestartGuard guard) {
+    this.context = context;
+    this.config = context.config();
+    this.log = log;
+    this.core = core;
+    this.guard = guard;
+    boolean isPreferred = log.getConfiguration().voters().indexOf(log.getMember()) == 0;
+    scheduleCampaign(isPreferred ? 0 : config.electionTimeoutMillis() + drawJitterMillis());
+  }
+
+  /** Returns whether a leader has been heard so recently that no other should be elected. */
+  boolean isLeaderAlive() {
+    return core.isLeader() || context.getActiveMillis() < leaderExpiryMillis;
+  }
+
+  boolean isCampaignDue() {
+    return context.getActiveMillis() >= campaignMillis
+        && context.wal().isSynced(log.getWriteLocation());
+  }
+
+  /** Returns whether this replica is a candidate with the votes of a majority. */
+  boolean isWon() {
+    return core.isCandidate() && hasQuorum();
+  }
+
+  void onLeaderContact() {
+    isPreVoting = false;
+    candidacyCount = 0;
+    leaderExpiryMillis =
+        context.getActiveMillis() + config.electionTimeoutMillis() - config.heartbeatMillis();
+    scheduleCampaign(config.electionTimeoutMillis() + computeStaggerMillis(log.getMember()));
+  }
+
+  /** Skips the election timeout, because the leader is known to be gone. */
+  void onLeaderLost() {
+    leaderExpiryMillis = 0;
+    campaignMillis =
+        Math.min(campaignMillis, context.getActiveMillis() + computeStaggerMillis(log.getMember()));
+  }
+
+  void startPreVote() {
+    core.startPreVote();
+    isPreVoting = true;
+    grantors.clear();
+    scheduleCampaign(config.heartbeatMillis() + drawJitterMillis());
+    sendMessages();
+    startCandidacyIfSupported();
+  }
+
+  void onStartElection(Member leader, RaftMessage.StartElection request) {
+    boolean wasCandidate = core.isCandidate();
+    core.handleElectionMessage(leader, log.getCurrentTerm(), request);
+    if (core.isCandidate() && !wasCandidate) {
+      onCandidacyStarted();
+    }
+  }
+
+  /** Handles a request of the current term. */
+  void onVoteRequest(Member candidate, VoteRequest request) {
+    if (!guard.supportsCandidate(request.last())) {
+      rejectVote(candidate, request);
+      return;
+    }
+    core.handleElectionMessage(
+        candidate, log.getCurrentTerm() + (request.isPreVote() ? 1 : 0), request);
+    for (RaftCore.Outbound message : sendMessages()) {
+      if (message.body() instanceof VoteResponse response && response.isGranted()) {
+        yieldTo(candidate, request);
+      }
+    }
+  }
+
+  void rejectVote(Member candidate, VoteRequest request) {
+    context.sender().send(log, candidate, new VoteResponse(request.isPreVote(), false));
+  }
+
+  /** Handles a response of the current term. */
+  void onVoteResponse(Member voter, VoteResponse response) {
+    if (response.isGranted() && (response.isPreVote() ? isPreVoting : core.isCandidate())) {
+      grantors.add(voter);
+      startCandidacyIfSupported();
+    }
+  }
+
+  /** Discards the vote of a replica that has restarted and may have forgotten it. */
+  void discardVote(Member voter) {
+    grantors.remove(voter);
+  }
+
+  void onTermAdopted() {
+    isPreVoting = false;
+    leaderExpiryMillis = 0;
+  }
+
+  /** Of two replicas that ask for pre-votes at once, one withdraws, so the vote is not split. */
+  private void yieldTo(Member candidate, VoteRequest request) {
+    boolean hasPriority =
+        isPreVoting
+            && request.isPreVote()
+            && request.last().equals(log.getLastPosition())
+            && computeStaggerMillis(log.getMember()) < computeStaggerMillis(candidate);
+    if (!hasPriority) {
+      isPreVoting = false;
+      long delayMillis =
+          request.isPreVote() ? config.heartbeatMillis() : config.electionTimeoutMillis();
+      campaignMillis =
+          Math.max(campaignMillis, context.getActiveMillis() + delayMillis + drawJitterMillis());
+    }
+  }
+
+  private void startCandidacyIfSupported() {
+    if (isPreVoting && hasQuorum()) {
+      core.becomeCandidate();
+      onCandidacyStarted();
+    }
+  }
+
+  /** The timeout grows with each failed candidacy, so that slow disks can finish an election. */
+  private void onCandidacyStarted() {
+    onTermAdopted();
+    grantors.clear();
+    candidacyCount = Math.min(candidacyCount + 1, MAX_TIMEOUT_FACTOR);
+    scheduleCampaign(candidacyCount * config.electionTimeoutMillis() / 2 + drawJitterMillis());
+    sendMessages();
+  }
+
+  private boolean hasQuorum() {
+    return VoteQuorum.isReached(log.getConfiguration(), log.getMember(), grantors);
+  }
+
+  private List<RaftCore.Outbound> sendMessages() {
+    List<RaftCore.Outbound> messages = core.takeElectionMessages();
+    messages.forEach(
+        message -> context.sender().sendAfterSync(log, message.target(), message.body()));
+    return messages;
+  }
+
+  private void scheduleCampaign(long delayMillis) {
+    campaignMillis = context.getActiveMillis() + delayMillis;
+  }
+
+  /** Orders the voters differently in each group, so that a failed node's groups are spread. */
+  private long computeStaggerMillis(Member member) {
+    List<Member> voters = log.getConfiguration().voters();
+    int rank =
+        Math.floorMod(voters.indexOf(member) + log.getGroup() / voters.size(), voters.size());
+    return (log.getGroup() % 2 == 0 ? rank : voters.size() - 1 - rank)
+        * config.heartbeatMillis()
+        / voters.size();
+  }
+
+  private long drawJitterMillis() {
+    return context.loop().getRandom().nextLong(config.heartbeatMillis());
+  }
+}

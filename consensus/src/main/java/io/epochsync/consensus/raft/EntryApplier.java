@@ -1,0 +1,129 @@
+package io.epochsync.consensus.raft;
+
+import io.epochsync.consensus.ReplicatedStateMachine;
+import io.epochsync.consensus.log.Entry;
+import io.epochsync.consensus.log.GroupLog;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Feeds a state machine with the entries that are committed and on this node's disk, in order. It
+ * reads entries that are no longer in memory from the log's files. Owned by the event loop.
+ */
+final class EntryApplier {
+  private static final byte[] EMPTY_PAYLOAD = new byte[0];
+  private static final int TURN_BYTES = 16 << 10;
+  private static final int READ_BYTES = 256 << 10;
+
+  private final ReplicaScheduler scheduler;
+  private final EventLoop loop;
+  private final GroupLog log;
+  private final ReplicatedStateMachine stateMachine;
+  private final Listener listener;
+  private final Runnable turn = this::runTurn;
+
+  /** The entries that directly follow {@link #appliedIndex}. */
+  private final Deque<Entry> loadedEntries = new ArrayDeque<>();
+
+  private long appliedIndex;
+  private boolean isBusy;
+  private boolean isPaused;
+
+  /** Receives the results. */
+  interface Listener {
+    void onApplied(long index, Object result);
+
+    void onApplyFailure(String reason, Throwable cause);
+  }
+
+  EntryApplier(
+      HostContext context, GroupLog log, ReplicatedStateMachine stateMachine, Listener listener) {
+    this.scheduler = context.scheduler();
+    this.loop = context.loop();
+    this.log = log;
+    this.stateMachine = stateMachine;
+    this.listener = listener;
+    this.appliedIndex = stateMachine.getAppliedIndex();
+  }
+
+  /** Returns the applied index, which is past the log's end if the log has lost entries. */
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  void pause() {
+    isPaused = true;
+  }
+
+  /** Continues from the state machine's applied index, which a snapshot may have changed. */
+  void resume() {
+    isPaused = false;
+    appliedIndex = stateMachine.getAppliedIndex();
+    loadedEntries.clear();
+    scheduleTurn();
+  }
+
+  /** Call it when the commit index or the synced index has advanced. */
+  void scheduleTurn() {
+    if (!isBusy
+        && !isPaused
+        && appliedIndex < log.getCommitIndex()
+        && log.isSynced(appliedIndex + 1)) {
+      isBusy = true;
+      scheduler.scheduleApply(turn);
+    }
+  }
+
+  private void runTurn() {
+    long limit = Math.min(log.getCommitIndex(), log.getSyncedIndex());
+    if (!isPaused && loadedEntries.isEmpty() && appliedIndex < limit) {
+      long firstIndex = appliedIndex + 1;
+      if (!log.isCached(firstIndex)) {
+        readEntries(firstIndex, log.findBatchEnd(firstIndex, limit, READ_BYTES));
+        return;
+      }
+      loadedEntries.addAll(
+          log.getCachedEntries(firstIndex, log.findBatchEnd(firstIndex, limit, TURN_BYTES)));
+    }
+    int bytes = 0;
+    while (bytes < TURN_BYTES && !isPaused && !loadedEntries.isEmpty()) {
+      Entry entry = loadedEntries.remove();
+      bytes += Entry.HEADER_BYTES + entry.payload().length;
+      applyEntry(entry);
+    }
+    isBusy = false;
+    scheduleTurn();
+  }
+
+  private void applyEntry(Entry entry) {
+    long index = appliedIndex + 1;
+    Object result;
+    try {
+      result =
+          stateMachine.applyEntry(
+              index, entry.kind() == Entry.Kind.CONFIGURATION ? EMPTY_PAYLOAD : entry.payload());
+    } catch (RuntimeException e) {
+      listener.onApplyFailure("the state machine failed to apply entry " + index, e);
+      return;
+    }
+    appliedIndex = index;
+    listener.onApplied(index, result);
+  }
+
+  private void readEntries(long firstIndex, long lastIndex) {
+    Failures.continueOnLoop(
+        loop,
+        log.readEntries(firstIndex, lastIndex),
+        entries -> {
+          if (firstIndex == appliedIndex + 1) {
+            loadedEntries.addAll(entries);
+          }
+          isBusy = false;
+          scheduleTurn();
+        },
+        failure ->
+            listener.onApplyFailure("the log cannot be read: " + failure.getMessage(), failure));
+  }
+}

@@ -1,0 +1,290 @@
+package io.epochsync.consensus.raft;
+
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.ReplicaStatus;
+import io.epochsync.consensus.log.Entry;
+import io.epochsync.consensus.log.GroupLog;
+import io.epochsync.consensus.log.LogPosition;
+import io.epochsync.consensus.peer.RaftMessage;
+import io.epochsync.consensus.runtime.Failures;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's replication to one other member. It is in one of three states:
+ *
+ * <ul>
+ *   <li>Searching: empty requests look for the end of the matching log.
+ *   <li>Streaming: entries are sent without waiting, up to a window of unacknowledged bytes.
+ *   <li>Transferring: the log no longer has the next entry, so a snapshot is sent.
+ * </ul>
+ */
+final class FollowerLink {
+  private static final int MAX_REQUEST_BYTES = 256 << 10;
+  private static final int MAX_REQUEST_ENTRIES = 1_024;
+  private static final int WINDOW_BYTES = 2 << 20;
+
+  private final HostContext context;
+  private final Replica replica;
+  private final GroupLog log;
+  private final Member member;
+  private final Deque<Request> unacknowledged = new ArrayDeque<>();
+  private @Nullable SnapshotSender transfer;
+  private long unacknowledgedBytes;
+  private long nextIndex;
+  private long matchIndex;
+  private long matchIndexAtHeartbeat;
+  private long commitIndexAtHeartbeat;
+  private long sentCommitIndex;
+  private long confirmedSequence;
+  private long responseMillis;
+  private int attempt;
+  private boolean isSearching;
+  private boolean isReading;
+  private boolean isKeepingUp;
+  private boolean isDiskFull;
+  private boolean isClosed;
+
+  private record Request(long lastIndex, long bytes) {}
+
+  FollowerLink(HostContext context, Replica replica, Member member, long nextIndex) {
+    this.context = context;
+    this.replica = replica;
+    this.log = replica.getLog();
+    this.member = member;
+    this.responseMillis = context.getActiveMillis();
+    searchFrom(nextIndex);
+  }
+
+  Member getMember() {
+    return member;
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  long getConfirmedSequence() {
+    return confirmedSequence;
+  }
+
+  boolean isDiskFull() {
+    return isDiskFull;
+  }
+
+  boolean isResponsive() {
+    return getSilenceMillis() < context.config().electionTimeoutMillis();
+  }
+
+  long getSilenceMillis() {
+    return context.getActiveMillis() - responseMillis;
+  }
+
+  /** Returns whether the member has what was committed a heartbeat interval ago. */
+  boolean isCaughtUp() {
+    return isResponsive()
+        && !isSearching
+        && !isDiskFull
+        && (isKeepingUp || matchIndex >= log.getCommitIndex());
+  }
+
+  ReplicaStatus.Progress getProgress() {
+    return new ReplicaStatus.Progress(
+        matchIndex,
+        Math.max(0, log.getCommitIndex() - matchIndex),
+        getSilenceMillis(),
+        isCaughtUp());
+  }
+
+  /** Returns the index up to which this link needs no entry in memory. */
+  long getEvictableIndex() {
+    return isSearching || !isResponsive() ? Long.MAX_VALUE : nextIndex - 1;
+  }
+
+  /** Returns the index up to which the log can be compacted without causing another snapshot. */
+  long getCompactableIndex() {
+    long index = transfer != null ? transfer.getIndex() : isSearching ? nextIndex - 1 : matchIndex;
+    return index < log.getBaseIndex() ? Long.MAX_VALUE : index;
+  }
+
+  void sendEntries() {
+    while (!isSearching
+        && !isReading
+        && nextIndex <= log.getLastIndex()
+        && nextIndex > log.getBaseIndex()
+        && unacknowledgedBytes < WINDOW_BYTES) {
+      boolean isCached = log.isCached(nextIndex);
+      if (!isCached && unacknowledgedBytes >= MAX_REQUEST_BYTES) {
+        return;
+      }
+      long lastIndex =
+          log.findBatchEnd(
+              nextIndex,
+              Math.min(log.getLastIndex(), nextIndex + MAX_REQUEST_ENTRIES - 1),
+              MAX_REQUEST_BYTES);
+      if (isCached) {
+        sendAppend(log.getCachedEntries(nextIndex, lastIndex));
+      } else {
+        readEntries(lastIndex);
+      }
+    }
+  }
+
+  /** Tells the member of a new commit index, unless a request has already done so. */
+  void sendCommitIndex() {
+    if (!isSearching && Math.min(log.getCommitIndex(), nextIndex - 1) > sentCommitIndex) {
+      context.sender().sendDeferred(log, member, createHeartbeat(0));
+    }
+  }
+
+  void sendHeartbeat(long sequence) {
+    context.sender().send(log, member, createHeartbeat(sequence));
+  }
+
+  /** Recovers from lost messages. Call it once per heartbeat interval. */
+  void checkProgress() {
+    if (!isResponsive()) {
+      cancelTransfer();
+    } else if (transfer == null
+        && (isSearching
+            || (matchIndex < log.getLastIndex() && matchIndex == matchIndexAtHeartbeat))) {
+      requestPosition();
+    }
+    isKeepingUp = commitIndexAtHeartbeat > 0 && matchIndex >= commitIndexAtHeartbeat;
+    matchIndexAtHeartbeat = matchIndex;
+    commitIndexAtHeartbeat = log.getCommitIndex();
+  }
+
+  void onAccepted(long index) {
+    responseMillis = context.getActiveMillis();
+    matchIndex = Math.max(matchIndex, index);
+    if (index >= nextIndex - 1) {
+      nextIndex = index + 1;
+      isSearching = false;
+    }
+    while (!unacknowledged.isEmpty() && unacknowledged.element().lastIndex() <= index) {
+      unacknowledgedBytes -= unacknowledged.remove().bytes();
+    }
+  }
+
+  void onRejected(RaftMessage.AppendRejected rejection) {
+    responseMillis = context.getActiveMillis();
+    if (rejection.attempt() == attempt && transfer == null) {
+      searchFrom(Math.clamp(rejection.suggestedNextIndex(), 1, log.getLastIndex() + 1));
+    }
+  }
+
+  void onHeartbeatResponse(RaftMessage.HeartbeatResponse response) {
+    responseMillis = context.getActiveMillis();
+    confirmedSequence = Math.max(confirmedSequence, response.sequence());
+    isDiskFull = response.isDiskFull();
+    if (response.lastIndex() < matchIndex) {
+      discardAcknowledgements();
+    }
+  }
+
+  /** Forgets what the member has acknowledged, because it has restarted and may have lost it. */
+  void discardAcknowledgements() {
+    if (!isSearching) {
+      nextIndex = matchIndex + 1;
+    }
+    matchIndex = 0;
+    resetStream();
+  }
+
+  /** Cancels a transfer of a state that is older than {@code index}. */
+  void cancelTransferBefore(long index) {
+    if (transfer != null && transfer.getIndex() < index) {
+      cancelTransfer();
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    cancelTransfer();
+  }
+
+  private void cancelTransfer() {
+    if (transfer != null) {
+      transfer.cancel();
+      transfer = null;
+    }
+  }
+
+  private void resetStream() {
+    attempt++;
+    isSearching = true;
+    isKeepingUp = false;
+    sentCommitIndex = 0;
+    unacknowledged.clear();
+    unacknowledgedBytes = 0;
+  }
+
+  private void searchFrom(long index) {
+    resetStream();
+    nextIndex = index;
+    matchIndex = Math.min(matchIndex, index - 1);
+    requestPosition();
+  }
+
+  private void requestPosition() {
+    if (nextIndex > log.getBaseIndex()) {
+      sendAppend(List.of());
+    } else if (!isDiskFull && context.snapshotThrottle().tryAcquireSlot()) {
+      transfer = new SnapshotSender(context, replica, member, this::onTransferEnded);
+      transfer.start();
+    }
+  }
+
+  private void onTransferEnded(OptionalLong installedIndex) {
+    transfer = null;
+    installedIndex.ifPresent(index -> searchFrom(index + 1));
+  }
+
+  private void sendAppend(List<Entry> entries) {
+    long lastIndex = nextIndex + entries.size() - 1;
+    context
+        .sender()
+        .send(
+            log,
+            member,
+            new RaftMessage.Append(
+                log.getPosition(nextIndex - 1), log.getCommitIndex(), attempt, entries));
+    sentCommitIndex = Math.min(log.getCommitIndex(), lastIndex);
+    if (!entries.isEmpty()) {
+      Request request = new Request(lastIndex, log.sumBytes(nextIndex, lastIndex));
+      unacknowledged.add(request);
+      unacknowledgedBytes += request.bytes();
+      nextIndex = lastIndex + 1;
+    }
+  }
+
+  private void readEntries(long lastIndex) {
+    long firstIndex = nextIndex;
+    isReading = true;
+    Failures.continueOnLoop(
+        context.loop(),
+        log.readEntries(firstIndex, lastIndex),
+        entries -> {
+          isReading = false;
+          if (isClosed) {
+            return;
+          }
+          if (!isSearching && nextIndex == firstIndex && firstIndex > log.getBaseIndex()) {
+            sendAppend(entries);
+          }
+          sendEntries();
+        },
+        failure -> replica.fail("the log cannot be read: " + failure.getMessage(), failure));
+  }
+
+  private RaftMessage.Heartbeat createHeartbeat(long sequence) {
+    sentCommitIndex = Math.min(log.getCommitIndex(), nextIndex - 1);
+    return new RaftMessage.Heartbeat(
+        sentCommitIndex < log.getBaseIndex() ? LogPosition.ZERO : log.getPosition(sentCommitIndex),
+        sequence);
+  }
+}

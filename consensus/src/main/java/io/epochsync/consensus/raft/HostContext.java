@@ -1,0 +1,21 @@
+package io.epochsync.consensus.raft;
+
+import io.epochsync.consensus.ConsensusConfig;
+import io.epochsync.consensus.log.WriteAheadLog;
+import io.epochsync.consensus.peer.Messenger;
+import io.epochsync.consensus.runtime.EventLoop;
+
+/** What all replicas of a node share. Owned by the event loop. */
+record HostContext(
+    EventLoop loop,
+    ConsensusConfig config,
+    WriteAheadLog wal,
+    Messenger messenger,
+    MessageSender sender,
+    ReplicaScheduler scheduler,
+    SnapshotThrottle snapshotThrottle) {
+  /** Returns the clock of all failure detection; see {@link ReplicaScheduler#getActiveMillis}. */
+  long getActiveMillis() {
+    return scheduler.getActiveMillis();
+  }
+}

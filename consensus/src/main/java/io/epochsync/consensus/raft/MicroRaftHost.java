@@ -1,0 +1,328 @@
+package io.epochsync.consensus.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.consensus.ConsensusConfig;
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.RaftReplica;
+import io.epochsync.consensus.ReplicaListener;
+import io.epochsync.consensus.ReplicaStatus;
+import io.epochsync.consensus.ReplicatedStateMachine;
+import io.epochsync.consensus.log.Configuration;
+import io.epochsync.consensus.log.GroupLog;
+import io.epochsync.consensus.log.LogPosition;
+import io.epochsync.consensus.log.WriteAheadLog;
+import io.epochsync.consensus.mitigation.CommitQuorumPatch;
+import io.epochsync.consensus.peer.Messenger;
+import io.epochsync.consensus.peer.PeerMessage;
+import io.epochsync.consensus.peer.RaftMessage;
+import io.epochsync.consensus.runtime.Disk;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Network;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link RaftHost} that runs MicroRaft. One timer drives all of its replicas. */
+public final class MicroRaftHost implements RaftHost {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MicroRaftHost.class);
+  private static final int TICKS_PER_HEARTBEAT = 4;
+  private static final long WAIT_REPORT_MILLIS = 10_000;
+
+  private final EventLoop loop;
+  private final int localNode;
+  private final WriteAheadLog wal;
+  private final HostContext context;
+  private final LogCompactor compactor;
+  private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
+  private long nextHeartbeatMillis = Long.MIN_VALUE;
+  private boolean isClosed;
+
+  private MicroRaftHost(
+      EventLoop loop, WriteAheadLog wal, Network network, ConsensusConfig config, int localNode) {
+    this.loop = loop;
+    this.localNode = localNode;
+    this.wal = wal;
+    Messenger messenger = new Messenger(loop, network, localNode, new Dispatcher());
+    this.context =
+        new HostContext(
+            loop,
+            config,
+            wal,
+            messenger,
+            new MessageSender(wal, messenger),
+            new ReplicaScheduler(loop, messenger),
+            new SnapshotThrottle(config.snapshotBytesPerSecond()));
+    this.compactor = new LogCompactor(context, replicas);
+  }
+
+  /**
+   * Recovers the write-ahead log in {@code disk} and starts {@code network}. Call it on the loop.
+   * The future fails if the log cannot be used.
+   */
+  public static CompletableFuture<RaftHost> open(
+      EventLoop loop,
+      Disk disk,
+      Network network,
+      ConsensusConfig config,
+      long clusterId,
+      int localNode) {
+    CommitQuorumPatch.install();
+    return WriteAheadLog.open(loop, disk, config)
+        .thenApply(
+            wal -> {
+              MicroRaftHost host = new MicroRaftHost(loop, wal, network, config, localNode);
+              host.start(network, clusterId);
+              return host;
+            });
+  }
+
+  @Override
+  public PeerRpc getRpc() {
+    return context.messenger();
+  }
+
+  @Override
+  public LogStatus getLogStatus() {
+    return new LogStatus(wal.getSizeBytes(), wal.getSyncCount(), wal.isDiskFull());
+  }
+
+  @Override
+  public SortedMap<Integer, Member> getStoredGroups() {
+    SortedMap<Integer, Member> groups = new TreeMap<>();
+    wal.getGroups().stream()
+        .filter(log -> !log.isDeleted())
+        .forEach(log -> groups.put(log.getGroup(), log.getMember()));
+    return groups;
+  }
+
+  @Override
+  public RaftReplica bootstrapGroup(
+      int group,
+      List<Member> voters,
+      ReplicatedStateMachine stateMachine,
+      ReplicaListener listener) {
+    Member member =
+        voters.stream()
+            .filter(voter -> voter.node() == localNode)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "voters " + voters + " do not include node " + localNode));
+    return startReplica(createLog(group, member, voters), stateMachine, listener);
+  }
+
+  @Override
+  public RaftReplica reopenGroup(
+      int group, ReplicatedStateMachine stateMachine, ReplicaListener listener) {
+    GroupLog log = findStoredLog(group);
+    Replica previous = replicas.get(group);
+    if (log == null || (previous != null && !previous.isStopped())) {
+      throw new IllegalStateException("group " + group + " is not stored, or is already running");
+    }
+    return startReplica(log, stateMachine, listener);
+  }
+
+  @Override
+  public RaftReplica joinGroup(
+      int group, Member member, ReplicatedStateMachine stateMachine, ReplicaListener listener) {
+    return startReplica(createLog(group, member, List.of()), stateMachine, listener);
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteGroup(int group) {
+    Replica replica = replicas.remove(group);
+    if (replica != null) {
+      replica.close();
+    }
+    GroupLog log = findStoredLog(group);
+    if (log != null) {
+      log.delete();
+    }
+    return wal.awaitSync();
+  }
+
+  @Override
+  public CompletableFuture<Void> eraseLog(int group, long index) {
+    Replica replica = replicas.get(group);
+    if (findStoredLog(group) != null) {
+      if (replica == null
+          || replica.isStopped()
+          || Math.min(replica.getAppliedIndex(), replica.getLog().getCommitIndex()) < index) {
+        return Failures.createUnavailable("group " + group + " has not applied index " + index);
+      }
+      replica.getSnapshotReceiver().abortBefore(index);
+      replica.getLinks().forEach(link -> link.cancelTransferBefore(index));
+    }
+    GroupLog log = wal.findGroup(group);
+    if (log == null) {
+      return compactor.eraseThrough(wal.getLastRecoveredSegment());
+    }
+    int lastSegment = log.findLastSegment(index);
+    // The check is repeated, because compaction can move entries to a newer segment.
+    return lastSegment < wal.getFirstSegment()
+        ? completedFuture(null)
+        : compactor.eraseThrough(lastSegment).thenCompose(_ -> eraseLog(group, index));
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    isClosed = true;
+    List.copyOf(replicas.values()).forEach(Replica::close);
+    compactor.close();
+    return wal.close();
+  }
+
+  private void start(Network network, long clusterId) {
+    wal.setSyncListener(context.sender()::releaseSyncedMessages);
+    context
+        .messenger()
+        .registerHandler(
+            SnapshotRequest.RPC_TYPE,
+            (_, request) ->
+                receiveSnapshot(SnapshotRequest.decode(request))
+                    .thenApply(SnapshotRequest.Outcome::encode));
+    network.start(clusterId, localNode, context.messenger());
+    runTick();
+    loop.schedule(WAIT_REPORT_MILLIS, this::reportWaitingReplicas);
+  }
+
+  private @Nullable GroupLog findStoredLog(int group) {
+    GroupLog log = wal.findGroup(group);
+    return log == null || log.isDeleted() ? null : log;
+  }
+
+  private GroupLog createLog(int group, Member member, List<Member> voters) {
+    if (group < 0 || group > CONTROLLER_GROUP || member.node() != localNode) {
+      throw new IllegalArgumentException(
+          "node " + localNode + " cannot hold member " + member + " of group " + group);
+    }
+    if (findStoredLog(group) != null) {
+      throw new IllegalStateException("group " + group + " already has a log on node " + localNode);
+    }
+    return wal.createGroup(group, member, voters);
+  }
+
+  private Replica startReplica(
+      GroupLog log, ReplicatedStateMachine stateMachine, ReplicaListener listener) {
+    Replica replica = new Replica(context, log, stateMachine, listener);
+    replicas.put(log.getGroup(), replica);
+    replica.start();
+    return replica;
+  }
+
+  private void runTick() {
+    if (isClosed) {
+      return;
+    }
+    long heartbeatMillis = context.config().heartbeatMillis();
+    long tickMillis = heartbeatMillis / TICKS_PER_HEARTBEAT;
+    loop.schedule(tickMillis, this::runTick);
+    context.scheduler().advanceClock(2 * tickMillis);
+    boolean isHeartbeatDue = loop.getMonotonicMillis() >= nextHeartbeatMillis;
+    if (isHeartbeatDue) {
+      nextHeartbeatMillis = loop.getMonotonicMillis() + heartbeatMillis - tickMillis / 2;
+      compactor.advance();
+    }
+    for (Replica replica : List.copyOf(replicas.values())) {
+      replica.onTick(isHeartbeatDue);
+    }
+  }
+
+  private void reportWaitingReplicas() {
+    if (isClosed) {
+      return;
+    }
+    List<ReplicaStatus> waiting =
+        replicas.values().stream()
+            .filter(replica -> !replica.isServing() && !replica.isStopped())
+            .map(Replica::getStatus)
+            .toList();
+    if (!waiting.isEmpty()) {
+      LOGGER.warn(
+          "{} replicas are not serving. Group {} is {}.",
+          waiting.size(),
+          waiting.getFirst().group(),
+          waiting.getFirst().waitReason());
+    }
+    loop.schedule(WAIT_REPORT_MILLIS, this::reportWaitingReplicas);
+  }
+
+  private CompletableFuture<SnapshotRequest.Outcome> receiveSnapshot(SnapshotRequest request) {
+    Replica replica = replicas.get(request.group());
+    if (replica == null || !replica.getMember().equals(request.target())) {
+      return completedFuture(SnapshotRequest.Outcome.REFUSED);
+    }
+    return replica.getSnapshotReceiver().handleRequest(request);
+  }
+
+  private void answerProbe(Member sender, int group, long roundId) {
+    GroupLog log = wal.findGroup(group);
+    if (log == null) {
+      RaftMessage response =
+          new RaftMessage.ProbeResponse(
+              roundId,
+              RaftMessage.Standing.ABSENT,
+              LogPosition.ZERO,
+              0,
+              List.of(),
+              Configuration.UNKNOWN,
+              Configuration.UNKNOWN);
+      context
+          .messenger()
+          .send(
+              sender.node(),
+              new PeerMessage.GroupMessage(group, 0, sender.generation(), 0, response));
+      return;
+    }
+    Replica replica = replicas.get(group);
+    RaftMessage.Standing inactiveStanding =
+        log.isDeleted() ? RaftMessage.Standing.ABSENT : RaftMessage.Standing.RECOVERING;
+    context
+        .sender()
+        .sendAfterSync(
+            log,
+            sender,
+            ProbeRound.describeLog(
+                roundId, replica == null ? inactiveStanding : replica.getStanding(), log));
+  }
+
+  private final class Dispatcher implements Messenger.Listener {
+    @Override
+    public void onMessage(int sourceNode, PeerMessage.GroupMessage message) {
+      if (isClosed) {
+        return;
+      }
+      Member sender = new Member(sourceNode, message.senderGeneration());
+      Replica replica = replicas.get(message.group());
+      if (replica != null
+          && (replica.getMember().generation() == message.targetGeneration()
+              || message.body() instanceof RaftMessage.Probe)) {
+        replica.onMessage(sender, message);
+      }
+      if (message.body() instanceof RaftMessage.Probe probe) {
+        answerProbe(sender, message.group(), probe.roundId());
+      }
+    }
+
+    @Override
+    public void onNodeDown(int node) {
+      replicas.values().forEach(replica -> replica.onNodeDown(node));
+    }
+
+    @Override
+    public void beforeFlush() {
+      context.scheduler().runFlushTasks();
+    }
+  }
+}

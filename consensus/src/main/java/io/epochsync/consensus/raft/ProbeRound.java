@@ -1,0 +1,119 @@
+package io.epochsync.consensus.raft;
+
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.log.Configuration;
+import io.epochsync.consensus.log.GroupLog;
+import io.epochsync.consensus.log.LogPosition;
+import io.epochsync.consensus.peer.RaftMessage.ProbeResponse;
+import io.epochsync.consensus.peer.RaftMessage.Standing;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The answers to one question of a {@link RestartGuard}, the guarded replica's own included. */
+final class ProbeRound {
+  private static final Comparator<ProbeResponse> LOG_ORDER =
+      Comparator.comparing(ProbeResponse::last)
+          .thenComparingLong(ProbeResponse::commitIndex)
+          .thenComparingInt(response -> response.initialVoters().size());
+
+  private final long id;
+  private final long startMillis;
+  private final Map<Integer, Answer> answers = new TreeMap<>();
+
+  private record Answer(Member sender, int term, ProbeResponse response) {}
+
+  ProbeRound(long id, long startMillis, GroupLog log) {
+    this.id = id;
+    this.startMillis = startMillis;
+    addAnswer(log.getMember(), log.getCurrentTerm(), describeLog(id, Standing.RECOVERING, log));
+  }
+
+  static ProbeResponse describeLog(long roundId, Standing standing, GroupLog log) {
+    return new ProbeResponse(
+        roundId,
+        standing,
+        log.getLastPosition(),
+        log.getCommitIndex(),
+        log.getInitialVoters(),
+        log.getConfigurationAt(log.getCommitIndex()),
+        log.getConfiguration());
+  }
+
+  long getId() {
+    return id;
+  }
+
+  long getStartMillis() {
+    return startMillis;
+  }
+
+  void addAnswer(Member sender, int term, ProbeResponse response) {
+    answers.put(sender.node(), new Answer(sender, term, response));
+  }
+
+  /** Returns the answer with the most recent log. Its configurations say who must answer. */
+  ProbeResponse getLatestResponse() {
+    return answers.values().stream().map(Answer::response).max(LOG_ORDER).orElseThrow();
+  }
+
+  /** Returns the voters of the committed and the latest configuration; none if they are unknown. */
+  List<Member> getVoters() {
+    ProbeResponse latest = getLatestResponse();
+    return Stream.concat(
+            latest.committedConfiguration().voters().stream(),
+            latest.configuration().voters().stream())
+        .distinct()
+        .toList();
+  }
+
+  List<Integer> getSilentNodes() {
+    return getVoters().stream()
+        .map(Member::node)
+        .filter(node -> !answers.containsKey(node))
+        .toList();
+  }
+
+  /**
+   * Returns whether every quorum includes a current replica that has answered, and the leader of
+   * the highest term has answered. That leader's log has everything that can still commit.
+   */
+  boolean hasCurrentQuorum() {
+    ProbeResponse latest = getLatestResponse();
+    int term = getHighestTerm();
+    return intersectsEveryQuorum(latest.committedConfiguration())
+        && intersectsEveryQuorum(latest.configuration())
+        && answers.values().stream()
+            .anyMatch(
+                answer -> answer.term() == term && answer.response().standing() == Standing.LEADER);
+  }
+
+  int getHighestTerm() {
+    return answers.values().stream().mapToInt(Answer::term).max().orElseThrow();
+  }
+
+  /** Returns the end of the most recent log that a voter still has. */
+  LogPosition getBestVoterPosition() {
+    List<Member> voters = getVoters();
+    return answers.values().stream()
+        .filter(
+            answer ->
+                voters.contains(answer.sender()) && answer.response().standing() != Standing.ABSENT)
+        .map(answer -> answer.response().last())
+        .max(Comparator.naturalOrder())
+        .orElse(LogPosition.ZERO);
+  }
+
+  private boolean intersectsEveryQuorum(Configuration configuration) {
+    return !configuration.hasMajority(voter -> !isCurrent(voter));
+  }
+
+  private boolean isCurrent(Member voter) {
+    Answer answer = answers.get(voter.node());
+    return answer != null
+        && answer.sender().equals(voter)
+        && answer.response().standing().compareTo(Standing.CURRENT) >= 0;
+  }
+}

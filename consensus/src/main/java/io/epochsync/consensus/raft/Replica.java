@@ -1,0 +1,416 @@
+package io.epochsync.consensus.raft;
+
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.RaftReplica;
+import io.epochsync.consensus.ReplicaListener;
+import io.epochsync.consensus.ReplicaStatus;
+import io.epochsync.consensus.ReplicatedStateMachine;
+import io.epochsync.consensus.log.Configuration;
+import io.epochsync.consensus.log.GroupLog;
+import io.epochsync.consensus.log.LogPosition;
+import io.epochsync.consensus.peer.PeerMessage;
+import io.epochsync.consensus.peer.RaftMessage;
+import io.epochsync.consensus.runtime.Failures;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's life cycle. It starts under its {@link RestartGuard}, gets a {@link Participant}
+ * when that releases it, and ends closed, removed or failed. Owned by the event loop.
+ *
+ * <p>A failed replica asks to be rebuilt only after a leader has kept its majority without it. An
+ * entry that fails on every replica therefore stops the group and deletes nothing.
+ */
+final class Replica implements RaftReplica, EntryApplier.Listener {
+  /** The size of a node's entries in memory above which synced ones are read from disk instead. */
+  static final long MAX_CACHED_BYTES = 96 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final int REBUILD_DELAY_FACTOR = 4;
+
+  private final HostContext context;
+  private final GroupLog log;
+  private final ReplicatedStateMachine stateMachine;
+  private final ReplicaListener listener;
+  private final RestartGuard guard;
+  private final EntryApplier applier;
+  private final SnapshotReceiver snapshotReceiver;
+  private final GroupAdministration administration;
+  private @Nullable Participant participant;
+  private @Nullable String stopReason;
+  private Configuration knownConfiguration;
+  private long configurationChangeMillis;
+  private long rebuildMillis = Long.MAX_VALUE;
+  private int lastLedTerm = -1;
+  private boolean isLeader;
+
+  Replica(
+      HostContext context,
+      GroupLog log,
+      ReplicatedStateMachine stateMachine,
+      ReplicaListener listener) {
+    this.context = context;
+    this.log = log;
+    this.stateMachine = stateMachine;
+    this.listener = listener;
+    this.guard = new RestartGuard(context, log);
+    this.applier = new EntryApplier(context, log, stateMachine, this);
+    this.snapshotReceiver = new SnapshotReceiver(context, this, log, applier);
+    this.administration = new GroupAdministration(context, this, log);
+    this.knownConfiguration = log.getConfiguration();
+    this.configurationChangeMillis = context.loop().getMonotonicMillis();
+  }
+
+  @Override
+  public CompletableFuture<Object> propose(byte[] payload) {
+    if (payload.length > MAX_PAYLOAD_BYTES) {
+      return Failures.createUnavailable(
+          "an entry of " + payload.length + " bytes exceeds the limit of " + MAX_PAYLOAD_BYTES);
+    }
+    return callAsLeader(leadership -> leadership.propose(payload));
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    return callAsLeader(Leadership::confirmLeadership);
+  }
+
+  @Override
+  public CompletableFuture<Void> addLearner(Member member) {
+    return callAsLeader(leadership -> administration.addLearner(leadership, member));
+  }
+
+  @Override
+  public CompletableFuture<Void> promoteLearner(Member member) {
+    return callAsLeader(leadership -> administration.promoteLearner(leadership, member));
+  }
+
+  @Override
+  public CompletableFuture<Void> removeMember(Member member) {
+    return callAsLeader(leadership -> administration.removeMember(leadership, member));
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(int node) {
+    return callAsLeader(leadership -> administration.transferLeadership(leadership, node));
+  }
+
+  @Override
+  public boolean isLeader() {
+    return isLeader;
+  }
+
+  @Override
+  public int getLeaderNode() {
+    return participant == null ? NO_LEADER : participant.getLeaderNode();
+  }
+
+  @Override
+  public boolean isServing() {
+    return participant != null && guard.isCaughtUp();
+  }
+
+  @Override
+  public List<Integer> getMemberNodes() {
+    return log.getConfiguration().getMembers().stream().map(Member::node).toList();
+  }
+
+  @Override
+  public long getConfigurationChangeMillis() {
+    noteConfiguration();
+    return configurationChangeMillis;
+  }
+
+  @Override
+  public Member getMember() {
+    return log.getMember();
+  }
+
+  @Override
+  public ReplicaStatus getStatus() {
+    Map<Member, ReplicaStatus.Progress> followers = new LinkedHashMap<>();
+    getLinks().forEach(link -> followers.put(link.getMember(), link.getProgress()));
+    Configuration configuration = log.getConfiguration();
+    return new ReplicaStatus(
+        log.getGroup(),
+        getMember(),
+        getRole(),
+        log.getCurrentTerm(),
+        getLeaderNode(),
+        configuration.voters(),
+        configuration.learners(),
+        log.isConfigurationCommitted(),
+        log.getLastIndex(),
+        log.getCommitIndex(),
+        getAppliedIndex(),
+        followers,
+        isStopped() ? List.of() : guard.getAwaitedNodes(),
+        describeWait());
+  }
+
+  @Override
+  public void confirmDisk() {
+    if (!isStopped()) {
+      guard.confirmDisk();
+      finishEvent();
+    }
+  }
+
+  @Override
+  public void close() {
+    isLeader = false;
+    rebuildMillis = Long.MAX_VALUE;
+    stop("the replica is closed");
+  }
+
+  @Override
+  public void onApplied(long index, Object result) {
+    evictEntries();
+    Leadership leadership = getLeadership();
+    if (leadership == null) {
+      return;
+    }
+    if (index == leadership.getFirstIndex()) {
+      isLeader = true;
+      lastLedTerm = log.getCurrentTerm();
+      stateMachine.onLeadershipChanged(true);
+    }
+    leadership.onApplied(index, result);
+    if (participant != null && participant.isRemoved() && index == log.getCommitIndex()) {
+      participant.nominateSuccessor();
+      stop("the replica was removed from its group");
+      listener.onRemoved();
+    }
+  }
+
+  @Override
+  public void onApplyFailure(String reason, Throwable cause) {
+    fail(reason, cause);
+  }
+
+  GroupLog getLog() {
+    return log;
+  }
+
+  ReplicatedStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  SnapshotReceiver getSnapshotReceiver() {
+    return snapshotReceiver;
+  }
+
+  long getAppliedIndex() {
+    return applier.getAppliedIndex();
+  }
+
+  boolean isStopped() {
+    return stopReason != null;
+  }
+
+  boolean isInstallingSnapshot() {
+    return snapshotReceiver.isInstalling();
+  }
+
+  boolean isFollowing() {
+    return participant != null && participant.getLeadership() == null;
+  }
+
+  boolean canLead() {
+    return isServing() && !isInstallingSnapshot() && getAppliedIndex() <= log.getLastIndex();
+  }
+
+  @Nullable Leadership getLeadership() {
+    return participant == null ? null : participant.getLeadership();
+  }
+
+  /** Returns the links to the other members, or none unless this replica leads. */
+  List<FollowerLink> getLinks() {
+    Leadership leadership = getLeadership();
+    return leadership == null ? List.of() : leadership.getLinks();
+  }
+
+  RaftMessage.Standing getStanding() {
+    if (!isServing()) {
+      return RaftMessage.Standing.RECOVERING;
+    }
+    return lastLedTerm == log.getCurrentTerm()
+        ? RaftMessage.Standing.LEADER
+        : RaftMessage.Standing.CURRENT;
+  }
+
+  void start() {
+    if (getAppliedIndex() < log.getBaseIndex()) {
+      fail(
+          "its state ends at index "
+              + getAppliedIndex()
+              + ", but its log starts after index "
+              + log.getBaseIndex(),
+          null);
+      return;
+    }
+    log.setSyncListener(this::onSynced);
+    guard.start();
+    finishEvent();
+  }
+
+  void onMessage(Member sender, PeerMessage.GroupMessage message) {
+    RaftMessage body = message.body();
+    if (stopReason != null) {
+      if (body instanceof RaftMessage.Heartbeat && context.getActiveMillis() >= rebuildMillis) {
+        rebuildMillis = Long.MAX_VALUE;
+        listener.onRebuildRequired(stopReason);
+      }
+      return;
+    }
+    if (body instanceof RaftMessage.ProbeResponse response) {
+      guard.onResponse(sender, message.term(), response);
+    } else if (participant == null) {
+      guard.onContact(sender.node());
+    } else if (body instanceof RaftMessage.Probe) {
+      participant.onProbe(sender, message);
+    } else {
+      participant.onMessage(sender, message);
+    }
+    finishEvent();
+  }
+
+  void onNodeDown(int node) {
+    if (participant != null) {
+      participant.onNodeDown(node);
+    }
+  }
+
+  void onTick(boolean isHeartbeatDue) {
+    if (isHeartbeatDue && !isStopped()) {
+      if (getLeaderNode() == NO_LEADER) {
+        guard.repeatProbes();
+      }
+      snapshotReceiver.abortIfIdle();
+      evictEntries();
+      Leadership leadership = getLeadership();
+      if (leadership != null && (context.wal().isDiskFull() || context.wal().isStalled())) {
+        administration.transferToAnyVoter(leadership);
+      }
+    }
+    if (participant != null) {
+      participant.onTick(isHeartbeatDue);
+    }
+    finishEvent();
+  }
+
+  /** Replaces the log, because the state machine holds a snapshot at {@code base}. */
+  void resetLog(LogPosition base, Configuration configuration) {
+    log.reset(base, configuration);
+    participant = new Participant(context, this, guard);
+  }
+
+  /** Stops the replica because its log or its state is damaged. */
+  void fail(String reason, @Nullable Throwable cause) {
+    if (!isStopped()) {
+      LOGGER.error(
+          "The replica of group {} has stopped: {}. It is rebuilt from its peers if they keep a leader.",
+          log.getGroup(),
+          reason,
+          cause);
+      rebuildMillis =
+          context.getActiveMillis()
+              + REBUILD_DELAY_FACTOR * context.config().electionTimeoutMillis();
+      stop(reason);
+    }
+  }
+
+  void onLeadershipEnded() {
+    if (isLeader) {
+      isLeader = false;
+      stateMachine.onLeadershipChanged(false);
+    }
+  }
+
+  private void onSynced() {
+    if (participant != null) {
+      participant.onSynced();
+    }
+    evictEntries();
+    finishEvent();
+  }
+
+  /** Acts on what a message, a sync or a tick has changed. */
+  private void finishEvent() {
+    if (isStopped()) {
+      return;
+    }
+    if (participant == null && guard.isReleased()) {
+      participant = new Participant(context, this, guard);
+    }
+    noteConfiguration();
+    applier.scheduleTurn();
+    administration.checkTransfer();
+  }
+
+  private void noteConfiguration() {
+    if (knownConfiguration != log.getConfiguration()
+        && !knownConfiguration.equals(log.getConfiguration())) {
+      configurationChangeMillis = context.loop().getMonotonicMillis();
+    }
+    knownConfiguration = log.getConfiguration();
+  }
+
+  private void evictEntries() {
+    long index = getAppliedIndex();
+    long cachedBytes = context.wal().getCachedBytes();
+    if (cachedBytes > MAX_CACHED_BYTES) {
+      index = log.getLastIndex();
+    } else if (cachedBytes < MAX_CACHED_BYTES / 2) {
+      for (FollowerLink link : getLinks()) {
+        index = Math.min(index, link.getEvictableIndex());
+      }
+    }
+    log.evictThrough(index);
+  }
+
+  private void stop(String reason) {
+    Participant stopped = participant;
+    stopReason = reason;
+    participant = null;
+    applier.pause();
+    snapshotReceiver.abortBefore(Long.MAX_VALUE);
+    log.evictThrough(log.getLastIndex());
+    if (stopped != null) {
+      stopped.endLeadership();
+    }
+    administration.checkTransfer();
+  }
+
+  private <T> CompletableFuture<T> callAsLeader(
+      Function<Leadership, CompletableFuture<T>> request) {
+    Leadership leadership = getLeadership();
+    if (!isLeader || leadership == null) {
+      return Failures.createUnavailable(
+          "node " + getMember().node() + " does not lead group " + log.getGroup());
+    }
+    return request.apply(leadership);
+  }
+
+  private ReplicaStatus.Role getRole() {
+    if (isStopped()) {
+      return ReplicaStatus.Role.STOPPED;
+    }
+    return participant != null && isServing()
+        ? participant.getRole()
+        : ReplicaStatus.Role.RECOVERING;
+  }
+
+  private String describeWait() {
+    if (stopReason != null) {
+      return stopReason;
+    }
+    return isServing() ? "" : guard.describeWait();
+  }
+}

@@ -1,0 +1,72 @@
+package io.epochsync.consensus.raft;
+
+import io.epochsync.consensus.peer.Messenger;
+import io.epochsync.consensus.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Shares the event loop among the replicas of a node, and batches their work. */
+final class ReplicaScheduler {
+  private static final long APPLY_SLICE_MILLIS = 2;
+
+  private final EventLoop loop;
+  private final Messenger messenger;
+  private final Deque<Runnable> flushTasks = new ArrayDeque<>();
+  private final Deque<Runnable> applyTasks = new ArrayDeque<>();
+  private final Runnable applySlice = this::runApplySlice;
+  private boolean isApplyScheduled;
+  private long activeMillis;
+  private long lastTickMillis;
+
+  ReplicaScheduler(EventLoop loop, Messenger messenger) {
+    this.loop = loop;
+    this.messenger = messenger;
+    this.lastTickMillis = loop.getMonotonicMillis();
+  }
+
+  /**
+   * Returns a clock that stops while the loop is stalled. A node that could not read its sockets
+   * has no evidence that a peer was silent.
+   */
+  long getActiveMillis() {
+    return activeMillis;
+  }
+
+  void advanceClock(long maxStepMillis) {
+    long nowMillis = loop.getMonotonicMillis();
+    activeMillis += Math.min(nowMillis - lastTickMillis, maxStepMillis);
+    lastTickMillis = nowMillis;
+  }
+
+  /** Runs {@code task} just before the frames of this loop iteration are sent. */
+  void scheduleBeforeFlush(Runnable task) {
+    flushTasks.add(task);
+    messenger.scheduleFlush();
+  }
+
+  void runFlushTasks() {
+    while (!flushTasks.isEmpty()) {
+      flushTasks.remove().run();
+    }
+  }
+
+  /** Runs {@code task} ahead of the loop's backlog, in time slices that leave room for I/O. */
+  void scheduleApply(Runnable task) {
+    applyTasks.add(task);
+    if (!isApplyScheduled) {
+      isApplyScheduled = true;
+      loop.executeAfterBatch(applySlice);
+    }
+  }
+
+  private void runApplySlice() {
+    long deadlineMillis = loop.getMonotonicMillis() + APPLY_SLICE_MILLIS;
+    do {
+      applyTasks.remove().run();
+    } while (!applyTasks.isEmpty() && loop.getMonotonicMillis() < deadlineMillis);
+    isApplyScheduled = !applyTasks.isEmpty();
+    if (isApplyScheduled) {
+      loop.schedule(0, applySlice);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.epochsync.consensus.raft;
+
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.log.GroupLog;
+import io.epochsync.consensus.log.LogPosition;
+import io.epochsync.consensus.peer.RaftMessage;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a replica whose disk may be old or empty from breaking the promises that it has forgotten.
+ * Every start passes through these states, on the event loop:
+ *
+ * <ol>
+ *   <li>Holding: the replica takes no part in Raft until two {@link ProbeRound}s are complete. The
+ *       first makes its peers discard its earlier votes and acknowledgements, so the second sees
+ *       everything that those have decided.
+ *   <li>Released: it accepts entries, but supports no candidate whose log is behind the best one
+ *       reported. It does not serve.
+ *   <li>Caught up: its own log has reached that position.
+ * </ol>
+ */
+final class RestartGuard {
+  private final HostContext context;
+  private final GroupLog log;
+
+  /** Nodes that sent a message for this replica. An old disk may not know any current member. */
+  private final Set<Integer> contactNodes = new TreeSet<>();
+
+  private ProbeRound round;
+  private @Nullable LogPosition requiredPosition;
+  private int completedRounds;
+  private int highestTerm;
+  private boolean hasSkippedVoter;
+  private boolean isCaughtUp;
+
+  RestartGuard(HostContext context, GroupLog log) {
+    this.context = context;
+    this.log = log;
+    this.round = createRound();
+  }
+
+  void start() {
+    sendProbes();
+    evaluateRound();
+  }
+
+  boolean isReleased() {
+    return requiredPosition != null;
+  }
+
+  boolean isCaughtUp() {
+    isCaughtUp = isCaughtUp || supportsCandidate(log.getLastPosition());
+    return isCaughtUp;
+  }
+
+  /** Returns whether a log that ends at {@code last} has all that this replica may have lost. */
+  boolean supportsCandidate(LogPosition last) {
+    return isCaughtUp || (requiredPosition != null && !last.isBehind(requiredPosition));
+  }
+
+  List<Integer> getAwaitedNodes() {
+    return isReleased() ? List.of() : round.getSilentNodes();
+  }
+
+  String describeWait() {
+    if (requiredPosition != null) {
+      return "catching up from index "
+          + log.getLastIndex()
+          + " to index "
+          + requiredPosition.index()
+          + " of term "
+          + requiredPosition.term();
+    }
+    return round.getVoters().isEmpty()
+        ? "waiting for the group's leader to contact this new replica"
+        : "waiting for nodes "
+            + getAwaitedNodes()
+            + " to confirm that this disk is current; if they are lost, run 'epochsync admin confirm-disk'";
+  }
+
+  /**
+   * Asks again. A released replica does so while it has no leader, because the only log with the
+   * required position may have been lost since.
+   */
+  void repeatProbes() {
+    if (!isCaughtUp()) {
+      evaluateRound();
+      sendProbes();
+    }
+  }
+
+  void onContact(int node) {
+    if (!isReleased() && contactNodes.add(node)) {
+      sendProbe(node);
+    }
+  }
+
+  void onResponse(Member sender, int term, RaftMessage.ProbeResponse response) {
+    if (response.roundId() == round.getId() && !isCaughtUp()) {
+      round.addAnswer(sender, term, response);
+      round.getSilentNodes().forEach(this::onContact);
+      evaluateRound();
+    }
+  }
+
+  /** Stops waiting for silent nodes. The answers of the others still count. */
+  void confirmDisk() {
+    if (isReleased()) {
+      isCaughtUp = true;
+    } else if (!round.getVoters().isEmpty()) {
+      release();
+    }
+  }
+
+  private void evaluateRound() {
+    if (!isRoundComplete()) {
+      return;
+    }
+    completedRounds++;
+    highestTerm = Math.max(highestTerm, round.getHighestTerm());
+    hasSkippedVoter |= !round.getSilentNodes().isEmpty();
+    if (requiredPosition != null) {
+      requiredPosition = Collections.min(List.of(requiredPosition, round.getBestVoterPosition()));
+      round = createRound();
+    } else if (completedRounds == 1) {
+      round = createRound();
+      start();
+    } else {
+      release();
+    }
+  }
+
+  private boolean isRoundComplete() {
+    if (round.getSilentNodes().isEmpty()) {
+      return !round.getVoters().isEmpty();
+    }
+    // Skipping a voter costs an election, so a voter first gives it time to answer.
+    long ageMillis = context.getActiveMillis() - round.getStartMillis();
+    return round.hasCurrentQuorum()
+        && (!isVoter() || ageMillis >= 2 * context.config().heartbeatMillis());
+  }
+
+  private boolean isVoter() {
+    return round.getVoters().contains(log.getMember());
+  }
+
+  private void release() {
+    if (log.getInitialVoters().isEmpty()) {
+      log.saveInitialVoters(round.getLatestResponse().initialVoters());
+    }
+    // A silent voter may be a candidate that holds this replica's vote, at most one term ahead.
+    int term =
+        Math.max(highestTerm, round.getHighestTerm()) + (hasSkippedVoter && isVoter() ? 1 : 0);
+    if (term > log.getCurrentTerm() || log.getVotedFor() == null) {
+      log.saveTerm(term, log.getMember());
+    }
+    requiredPosition = round.getBestVoterPosition();
+    round = createRound();
+  }
+
+  private ProbeRound createRound() {
+    return new ProbeRound(context.loop().getRandom().nextLong(), context.getActiveMillis(), log);
+  }
+
+  private void sendProbes() {
+    contactNodes.addAll(round.getSilentNodes());
+    contactNodes.forEach(this::sendProbe);
+  }
+
+  private void sendProbe(int node) {
+    context.sender().send(log, new Member(node, 0), new RaftMessage.Probe(round.getId()));
+  }
+}

@@ -1,0 +1,135 @@
+package io.epochsync.consensus.raft;
+
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.RaftReplica;
+import io.epochsync.consensus.ReplicaListener;
+import io.epochsync.consensus.runtime.MetadataFile;
+import io.epochsync.consensus.simulated.SimulatedDisk;
+import io.epochsync.consensus.simulated.SimulatedMachine;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** A simulated machine with one replica of each group of a {@link TestCluster}. */
+final class TestNode {
+  final int id;
+  final SimulatedMachine machine;
+  final List<String> rebuildReasons = new ArrayList<>();
+  long generation;
+
+  private final TestCluster cluster;
+  private final Map<Integer, RaftReplica> replicas = new TreeMap<>();
+  private final Map<Integer, HashChainStateMachine> stateMachines = new TreeMap<>();
+  private RaftHost host;
+
+  TestNode(TestCluster cluster, int id) {
+    this.cluster = cluster;
+    this.id = id;
+    this.machine = cluster.network.addMachine("node" + id + ":1");
+  }
+
+  RaftHost getHost() {
+    return host;
+  }
+
+  Member getMember() {
+    return new Member(id, generation);
+  }
+
+  /** Returns the replica of group 0, which most tests use. */
+  RaftReplica getReplica() {
+    return getReplica(0);
+  }
+
+  RaftReplica getReplica(int group) {
+    return replicas.get(group);
+  }
+
+  HashChainStateMachine getStateMachine() {
+    return getStateMachine(0);
+  }
+
+  HashChainStateMachine getStateMachine(int group) {
+    return stateMachines.get(group);
+  }
+
+  boolean isOpen() {
+    return machine.isRunning() && host != null;
+  }
+
+  /** Starts the process and waits until its replicas are open. */
+  void start() {
+    cluster.await(startProcess(List.of()));
+  }
+
+  /** Starts the process. It bootstraps the groups if it is among {@code initialVoters}. */
+  CompletableFuture<Void> startProcess(List<Member> initialVoters) {
+    host = null;
+    machine.startProcess();
+    cluster.nodes.forEach(
+        node -> machine.getNetwork().setAddress(node.id, node.machine.getAddress()));
+    return MicroRaftHost.open(
+            machine.getLoop(), machine.getDisk(), machine.getNetwork(), cluster.config, 1, id)
+        .thenAccept(
+            opened -> {
+              host = opened;
+              for (int group = 0; group < cluster.groupCount; group++) {
+                openReplica(group, initialVoters);
+              }
+            });
+  }
+
+  /** Replaces the replica of group 0 with an empty one that has a new identity. */
+  void rejoinAsNewMember() {
+    generation++;
+    openReplica(0, List.of());
+  }
+
+  /** Returns whether any file of this node holds {@code text}. */
+  boolean hasOnDisk(String text) {
+    SimulatedDisk disk = machine.getDisk();
+    return disk.listFiles().stream()
+        .anyMatch(
+            name -> new String(disk.readFile(name), StandardCharsets.ISO_8859_1).contains(text));
+  }
+
+  private void openReplica(int group, List<Member> initialVoters) {
+    Member member = group == 0 ? getMember() : new Member(id, 0);
+    HashChainStateMachine stateMachine =
+        new HashChainStateMachine(
+            machine.getLoop(),
+            new MetadataFile(machine.getDisk(), "state-" + group),
+            state -> cluster.checkAgreement(group, state));
+    stateMachines.put(group, stateMachine);
+    ReplicaListener listener = createListener(group);
+    if (member.equals(host.getStoredGroups().get(group))) {
+      replicas.put(group, host.reopenGroup(group, stateMachine, listener));
+    } else if (initialVoters.contains(member)) {
+      replicas.put(group, host.bootstrapGroup(group, initialVoters, stateMachine, listener));
+    } else {
+      host.deleteGroup(group);
+      replicas.put(group, host.joinGroup(group, member, stateMachine, listener));
+    }
+  }
+
+  private ReplicaListener createListener(int group) {
+    return new ReplicaListener() {
+      @Override
+      public void onRebuildRequired(String reason) {
+        rebuildReasons.add(reason);
+        host.deleteGroup(group);
+        machine.getDisk().deleteFile("state-" + group);
+        openReplica(group, List.of());
+      }
+
+      @Override
+      public void onRemoved() {
+        cluster.removedNodes.add(id);
+      }
+    };
+  }
+}
