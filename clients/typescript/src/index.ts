@@ -1,0 +1,19 @@
+export type { ClientOptions } from './config.js';
+export {
+  ApiError,
+  ClientClosedError,
+  GapError,
+  MalformedDataError,
+  NetworkError,
+} from './errors.js';
+export type { ClientEvents, SyncProgress } from './listeners.js';
+export type { PatientView } from './local/local-state.js';
+export type { QueuedMutation } from './local/upload-queue.js';
+export type { Notice, RemoveReason, ResyncReason } from './protocol/events.js';
+export { JsonText } from './protocol/json-text.js';
+export type { JsonInput } from './protocol/json-text.js';
+export type { Edit, Mutation, MutationResult, OperationInput } from './protocol/mutation.js';
+export type { Operation, Records } from './protocol/operations.js';
+export { openIndexedDbStore } from './store/indexeddb-store.js';
+export type { Store, WriteBatch } from './store/store.js';
+export { SyncClient } from './sync-client.js';

@@ -1,0 +1,125 @@
+import { GapError } from '../errors.js';
+import type { ChangeEvent, Notice, Page, StateEvent } from '../protocol/events.js';
+import { EncodedOperations } from '../protocol/operations.js';
+import type { Replica, TeamReplica } from './replica.js';
+
+/**
+ * What `applyPage` did. A `stale` page answers a cursor other than the stored one and changes
+ * nothing. At a `gap`, the events before it were applied and the cursor was cleared, so that the
+ * next pull repairs the team.
+ */
+export type PageOutcome =
+  | { readonly type: 'applied' | 'stale' | 'team_removed'; readonly notices: readonly Notice[] }
+  | { readonly type: 'gap'; readonly notices: readonly Notice[]; readonly error: GapError };
+
+/**
+ * Applies `page` and stores its cursor. A copy's version advances by exactly one for each change,
+ * nothing is applied past a gap, and data of a purged patient or record is never stored again.
+ *
+ * @param answeredCursor the cursor of the request, or of the previous page of the same stream
+ */
+export function applyPage(
+  replica: Replica,
+  teamId: string,
+  answeredCursor: string | null,
+  page: Page,
+  nowMillis: number,
+): PageOutcome {
+  const notices: Notice[] = [];
+  if (answeredCursor !== replica.getCursor(teamId)) {
+    return { type: 'stale', notices };
+  }
+  const team = replica.getOrCreateTeam(teamId);
+  for (const event of page.events) {
+    if (event.type === 'remove' || event.type === 'resync') {
+      notices.push(event);
+      applyNotice(replica, team, event);
+      if (!replica.teams.has(teamId)) {
+        return { type: 'team_removed', notices };
+      }
+    } else if (!replica.isPatientPurged(event.patient)) {
+      const gap =
+        event.type === 'change'
+          ? applyChange(replica, team, event)
+          : applyState(replica, team, event);
+      if (gap !== undefined) {
+        replica.updateTeam(team, { cursor: null });
+        return { type: 'gap', notices, error: new GapError(teamId, event.patient, gap) };
+      }
+    }
+  }
+  // Removals come first, so only a page that has nothing else can leave some for the next page.
+  const hasAllRemovals = !page.hasMore || page.events.some((event) => event.type !== 'remove');
+  replica.updateTeam(
+    team,
+    hasAllRemovals ? { cursor: page.cursor, lastSyncMillis: nowMillis } : { cursor: page.cursor },
+  );
+  return { type: 'applied', notices };
+}
+
+function applyNotice(replica: Replica, team: TeamReplica, notice: Notice): void {
+  if (notice.type === 'resync') {
+    // After a resync of scope patient, the state that follows replaces the copy.
+    if (notice.scope === 'team') {
+      replica.removeAllPatients(team);
+    } else if (notice.scope === 'changed_patients') {
+      replica.removePartialStates(team);
+    }
+  } else if (notice.scope === 'team') {
+    replica.removeTeam(team);
+  } else if (notice.scope === 'record') {
+    replica.purgeRecord(notice.patient, notice.record);
+  } else if (notice.reason === 'purged') {
+    replica.purgePatient(notice.patient);
+  } else {
+    replica.removePatient(team, notice.patient);
+  }
+}
+
+/** Returns the description of a gap, if there is one. */
+function applyChange(replica: Replica, team: TeamReplica, change: ChangeEvent): string | undefined {
+  const expectedVersion = (team.copy.get(change.patient)?.header.version ?? 0) + 1;
+  if (change.version > expectedVersion) {
+    return `change has version ${change.version}, expected ${expectedVersion}`;
+  }
+  if (change.version === expectedVersion) {
+    replica.applyChange(
+      team,
+      change,
+      excludePurgedRecords(replica, change.patient, change.operations),
+    );
+  }
+  return undefined;
+}
+
+/** Returns the description of a gap, if there is one. */
+function applyState(replica: Replica, team: TeamReplica, state: StateEvent): string | undefined {
+  const { patient, version } = state;
+  const partial = state.first
+    ? replica.beginState(team, patient, version)
+    : team.partial.get(patient);
+  if (partial?.header.version !== version) {
+    return `state chunk of version ${version} has no first chunk`;
+  }
+  replica.appendState(
+    team,
+    patient,
+    partial,
+    excludePurgedRecords(replica, patient, state.records),
+  );
+  if (state.last) {
+    replica.completeState(team, patient, partial, state.first ? version : state.throughVersion);
+  }
+  return undefined;
+}
+
+function excludePurgedRecords(
+  replica: Replica,
+  patient: string,
+  operations: EncodedOperations,
+): EncodedOperations {
+  const purged = replica.getPurgedRecords(patient);
+  return purged
+    ? EncodedOperations.encode(operations.decode().filter(({ record }) => !purged.has(record)))
+    : operations;
+}

@@ -1,0 +1,274 @@
+import type { ChangeEvent } from '../protocol/events.js';
+import type { EncodedOperations, Records } from '../protocol/operations.js';
+import type { Store, WriteBatch } from '../store/store.js';
+import { PatientCopy } from './patient-copy.js';
+import type { CopyHeader } from './patient-copy.js';
+
+const COPY_KINDS = ['copy', 'partial'] as const;
+type CopyKind = (typeof COPY_KINDS)[number];
+
+interface TeamHeader {
+  cursor: string | null;
+  /** When the client last had every removal of the team, or 0. */
+  lastSyncMillis: number;
+}
+
+/** One team's cursor, and its copies and partly received states by patient ID. */
+export interface TeamReplica extends Record<CopyKind, Map<string, PatientCopy>> {
+  readonly id: string;
+  readonly header: TeamHeader;
+}
+
+/**
+ * The server's data as this device has it: for each team a cursor, one copy of each patient and
+ * partly received states; and for all teams, the purged IDs. It enforces no protocol rule.
+ *
+ * Metadata is in memory and record data only in the store. Methods change memory at once and add
+ * their writes to `batch`; `flush` adds the rest. Metadata keys are `team/TEAM`,
+ * `copy/TEAM/PATIENT`, `partial/TEAM/PATIENT`, `purged/PATIENT` and `purged/PATIENT/RECORD`.
+ */
+export class Replica {
+  readonly teams = new Map<string, TeamReplica>();
+  private readonly purgedPatients = new Set<string>();
+  private readonly purgedRecords = new Map<string, Set<string>>();
+  private readonly dirtyCopies = new Map<
+    PatientCopy,
+    { readonly key: string; readonly patient: string }
+  >();
+  private nextCopyId = 0;
+
+  /** @param changedPatients receives each patient whose complete copies change */
+  constructor(
+    private readonly store: Store,
+    private readonly batch: WriteBatch,
+    private readonly changedPatients: Set<string>,
+    metadata: ReadonlyMap<string, string>,
+  ) {
+    for (const [key, json] of metadata) {
+      const [kind, first = '', second] = key.split('/');
+      if (kind === 'team') {
+        Object.assign(this.getOrCreateTeam(first).header, JSON.parse(json));
+      } else if ((kind === 'copy' || kind === 'partial') && second) {
+        const header = JSON.parse(json) as CopyHeader;
+        this.getOrCreateTeam(first)[kind].set(second, new PatientCopy(header));
+        this.nextCopyId = Math.max(this.nextCopyId, header.id + 1);
+      } else if (kind === 'purged' && second) {
+        this.addPurgedRecord(first, second);
+      } else if (kind === 'purged') {
+        this.purgedPatients.add(first);
+      }
+    }
+  }
+
+  getCursor(team: string): string | null {
+    return this.teams.get(team)?.header.cursor ?? null;
+  }
+
+  getOrCreateTeam(id: string): TeamReplica {
+    let team = this.teams.get(id);
+    if (!team) {
+      team = {
+        id,
+        header: { cursor: null, lastSyncMillis: 0 },
+        copy: new Map(),
+        partial: new Map(),
+      };
+      this.teams.set(id, team);
+    }
+    return team;
+  }
+
+  updateTeam(team: TeamReplica, update: Partial<TeamHeader>): void {
+    this.batch.metadata.set(`team/${team.id}`, JSON.stringify(Object.assign(team.header, update)));
+  }
+
+  removeTeam(team: TeamReplica): void {
+    this.removeAllPatients(team);
+    this.teams.delete(team.id);
+    this.batch.metadata.set(`team/${team.id}`, null);
+  }
+
+  removeAllPatients(team: TeamReplica): void {
+    for (const patient of [...team.copy.keys(), ...team.partial.keys()]) {
+      this.removePatient(team, patient);
+    }
+  }
+
+  removePartialStates(team: TeamReplica): void {
+    for (const patient of team.partial.keys()) {
+      this.eraseCopy(team, 'partial', patient);
+    }
+  }
+
+  removePatient(team: TeamReplica, patient: string): void {
+    COPY_KINDS.forEach((kind) => {
+      this.eraseCopy(team, kind, patient);
+    });
+  }
+
+  /** Drops the patient in all teams, and remembers the ID. */
+  purgePatient(patient: string): void {
+    this.purgedPatients.add(patient);
+    this.batch.metadata.set(`purged/${patient}`, '');
+    this.teams.forEach((team) => {
+      this.removePatient(team, patient);
+    });
+  }
+
+  /** Erases the record from the copies and partial states of all teams, and remembers the ID. */
+  purgeRecord(patient: string, record: string): void {
+    this.addPurgedRecord(patient, record);
+    this.batch.metadata.set(`purged/${patient}/${record}`, '');
+    for (const team of this.teams.values()) {
+      for (const kind of COPY_KINDS) {
+        const copy = team[kind].get(patient);
+        if (copy) {
+          copy.hasPurgedRecord = true;
+          this.batch.erasesData = true;
+          this.markDirty(team, kind, patient, copy);
+        }
+      }
+    }
+  }
+
+  isPatientPurged(patient: string): boolean {
+    return this.purgedPatients.has(patient);
+  }
+
+  getPurgedRecords(patient: string): ReadonlySet<string> | undefined {
+    return this.purgedRecords.get(patient);
+  }
+
+  /** Returns whether `record` is purged, by itself or with its patient. */
+  isRecordPurged(patient: string, record: string): boolean {
+    return this.isPatientPurged(patient) || this.getPurgedRecords(patient)?.has(record) === true;
+  }
+
+  /** Appends `operations` to the team's copy, which it creates if necessary. */
+  applyChange(
+    team: TeamReplica,
+    { patient, version }: ChangeEvent,
+    operations: EncodedOperations,
+  ): void {
+    let copy = team.copy.get(patient);
+    if (!copy) {
+      copy = PatientCopy.createEmpty(this.nextCopyId++, version);
+      team.copy.set(patient, copy);
+    }
+    copy.header.version = version;
+    copy.append(operations, 'changeBytes');
+    if (!this.dirtyCopies.has(copy)) {
+      this.markDirty(team, 'copy', patient, copy);
+    }
+  }
+
+  /** Starts an empty partial state, replacing any other of this team and patient. */
+  beginState(team: TeamReplica, patient: string, version: number): PatientCopy {
+    this.deleteCopy(team, 'partial', patient);
+    const partial = PatientCopy.createEmpty(this.nextCopyId++, version);
+    team.partial.set(patient, partial);
+    return partial;
+  }
+
+  appendState(
+    team: TeamReplica,
+    patient: string,
+    partial: PatientCopy,
+    records: EncodedOperations,
+  ): void {
+    partial.append(records, 'baseBytes');
+    this.markDirty(team, 'partial', patient, partial);
+  }
+
+  /** Replaces the team's copy of the patient with `partial`. */
+  completeState(
+    team: TeamReplica,
+    patient: string,
+    partial: PatientCopy,
+    throughVersion: number,
+  ): void {
+    this.deleteCopy(team, 'copy', patient);
+    team.partial.delete(patient);
+    if (partial.header.segmentCount > 0) {
+      this.batch.metadata.set(getCopyKey(team, 'partial', patient), null);
+    }
+    partial.header.throughVersion = throughVersion;
+    team.copy.set(patient, partial);
+    this.markDirty(team, 'copy', patient, partial);
+  }
+
+  /** Returns the team among `teams` whose copy of `patient` has the highest version. */
+  findNewestCopy(
+    patient: string,
+    teams: Iterable<TeamReplica> = this.teams.values(),
+  ): { team: string; copy: PatientCopy } | undefined {
+    let newest;
+    for (const team of teams) {
+      const copy = team.copy.get(patient);
+      if (copy && (!newest || copy.header.version > newest.copy.header.version)) {
+        newest = { team: team.id, copy };
+      }
+    }
+    return newest;
+  }
+
+  async readRecords(copy: PatientCopy): Promise<Records> {
+    return copy.decodeRecords(await this.store.readSegments(copy.getSegmentKeys()));
+  }
+
+  /** Folds the copies that need it, and adds the changed copies to the batch. */
+  async flush(): Promise<void> {
+    const folded = [...this.dirtyCopies].filter(([copy]) => copy.needsFold());
+    const keys = folded.flatMap(([copy]) => copy.getSegmentKeys());
+    const segments = keys.length > 0 ? await this.store.readSegments(keys) : [];
+    let position = 0;
+    for (const [copy, { patient }] of folded) {
+      const records = copy.decodeRecords(
+        segments.slice(position, (position += copy.header.segmentCount)),
+      );
+      this.getPurgedRecords(patient)?.forEach((record) => records.delete(record));
+      copy.replaceRecords(records, this.batch);
+    }
+    for (const [copy, { key }] of this.dirtyCopies) {
+      copy.writeSegment(this.batch);
+      this.batch.metadata.set(key, JSON.stringify(copy.header));
+    }
+    this.dirtyCopies.clear();
+  }
+
+  private markDirty(team: TeamReplica, kind: CopyKind, patient: string, copy: PatientCopy): void {
+    this.dirtyCopies.set(copy, { key: getCopyKey(team, kind, patient), patient });
+    if (kind === 'copy') {
+      this.changedPatients.add(patient);
+    }
+  }
+
+  private eraseCopy(team: TeamReplica, kind: CopyKind, patient: string): void {
+    this.batch.erasesData ||= team[kind].has(patient);
+    this.deleteCopy(team, kind, patient);
+  }
+
+  private deleteCopy(team: TeamReplica, kind: CopyKind, patient: string): void {
+    const copy = team[kind].get(patient);
+    if (copy) {
+      team[kind].delete(patient);
+      copy.deleteSegments(this.batch);
+      this.dirtyCopies.delete(copy);
+      this.batch.metadata.set(getCopyKey(team, kind, patient), null);
+      if (kind === 'copy') {
+        this.changedPatients.add(patient);
+      }
+    }
+  }
+
+  private addPurgedRecord(patient: string, record: string): void {
+    this.purgedRecords.set(
+      patient,
+      (this.purgedRecords.get(patient) ?? new Set<string>()).add(record),
+    );
+  }
+}
+
+function getCopyKey(team: TeamReplica, kind: CopyKind, patient: string): string {
+  return `${kind}/${team.id}/${patient}`;
+}

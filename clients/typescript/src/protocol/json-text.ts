@@ -1,0 +1,97 @@
+import { MAX_VALUE_DEPTH } from './limits.js';
+
+/** A value for a field. Use `bigint` or `JsonText.parse` for digits that a `number` cannot hold. */
+export type JsonInput =
+  | null
+  | boolean
+  | number
+  | bigint
+  | string
+  | JsonText
+  | readonly JsonInput[]
+  | { readonly [name: string]: JsonInput };
+
+/**
+ * A field value as JSON text. The client never converts the text, so `1.00` and
+ * `9223372036854775807` keep their digits.
+ */
+export class JsonText {
+  private constructor(readonly text: string) {}
+
+  /** Returns `text`, which must be one JSON value. */
+  static parse(text: string): JsonText {
+    try {
+      JSON.parse(text);
+    } catch {
+      // The SyntaxError quotes the text, which must not reach a log.
+      throw new TypeError(`text of length ${text.length} is not one JSON value`);
+    }
+    // A lone surrogate has no UTF-8 encoding, but its escape has.
+    return new JsonText(
+      text.trim().replace(/\p{Surrogate}/gu, (unit) => JSON.stringify(unit).slice(1, -1)),
+    );
+  }
+
+  /** Serializes `value`. Throws a `TypeError` for anything that JSON cannot represent exactly. */
+  static of(value: JsonInput): JsonText {
+    return value instanceof JsonText ? value : new JsonText(serializeValue(value, 0));
+  }
+
+  /** @internal Wraps text that the server or `parse` has validated. */
+  static wrapValidated(text: string): JsonText {
+    return new JsonText(text);
+  }
+
+  /** Returns the result of `JSON.parse`, which rounds numbers to double precision. */
+  toValue(): unknown {
+    return JSON.parse(this.text);
+  }
+
+  toString(): string {
+    return this.text;
+  }
+}
+
+export function isPlainObject(value: unknown): value is Record<string, unknown> {
+  if (typeof value !== 'object' || value === null) {
+    return false;
+  }
+  const prototype: unknown = Object.getPrototypeOf(value);
+  return prototype === null || Object.getPrototypeOf(prototype) === null;
+}
+
+/** Returns the text of a JSON object from its names and the JSON texts of its values. */
+export function joinMembers(members: Iterable<readonly [string, JsonText | string]>): string {
+  return `{${Array.from(members, ([name, text]) => `${JSON.stringify(name)}:${text.toString()}`).join(',')}}`;
+}
+
+function serializeValue(value: unknown, depth: number): string {
+  if (value instanceof JsonText) {
+    return value.text;
+  }
+  if (typeof value === 'bigint') {
+    return value.toString();
+  }
+  if (
+    value === null ||
+    typeof value === 'string' ||
+    typeof value === 'boolean' ||
+    Number.isFinite(value)
+  ) {
+    return JSON.stringify(value);
+  }
+  if (depth === MAX_VALUE_DEPTH) {
+    throw new TypeError(`value is nested deeper than ${MAX_VALUE_DEPTH} levels`);
+  }
+  if (Array.isArray(value)) {
+    return `[${Array.from(value, (element) => serializeValue(element, depth + 1)).join(',')}]`;
+  }
+  if (isPlainObject(value)) {
+    return joinMembers(
+      Object.entries(value).map(([name, member]) => [name, serializeValue(member, depth + 1)]),
+    );
+  }
+  const description =
+    typeof value === 'number' ? String(value) : Object.prototype.toString.call(value);
+  throw new TypeError(`value ${description} has no JSON representation`);
+}

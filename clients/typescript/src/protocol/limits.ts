@@ -1,0 +1,21 @@
+export const MAX_REQUEST_BYTES = 8 << 20;
+export const MAX_MUTATIONS_PER_PUSH = 5000;
+export const MAX_MUTATION_BYTES = 1 << 20;
+export const MAX_FIELD_NAME_BYTES = 128;
+export const MAX_VALUE_DEPTH = 64;
+export const MIN_PAGE_BYTES = 1 << 10;
+export const MAX_PAGE_BYTES = 8 << 20;
+export const DEFAULT_PAGE_BYTES = 1 << 20;
+/** The largest frame payload, and the largest decompressed section of one. */
+export const MAX_FRAME_BYTES = 80 << 20;
+/** The largest number of offsets in one block. */
+export const MAX_BLOCK_SPAN = 1 << 16;
+
+const IDENTIFIER_PATTERN = /^[A-Za-z0-9][A-Za-z0-9._:@|-]{0,127}$/;
+
+/** Throws a `TypeError` that names `parameter` unless `value` is a valid ID or key. */
+export function checkIdentifier(parameter: string, value: unknown): void {
+  if (typeof value !== 'string' || !IDENTIFIER_PATTERN.test(value)) {
+    throw new TypeError(`${parameter} must be a string that matches ${IDENTIFIER_PATTERN.source}`);
+  }
+}

@@ -1,0 +1,193 @@
+import { encodeUtf8 } from './bytes.js';
+import { isPlainObject, joinMembers, JsonText } from './json-text.js';
+import type { JsonInput } from './json-text.js';
+import { checkIdentifier, MAX_FIELD_NAME_BYTES, MAX_MUTATION_BYTES } from './limits.js';
+import { OPERATION_KINDS } from './operations.js';
+import type { Operation, OperationKind } from './operations.js';
+
+/** An operation as the application writes it. */
+export interface OperationInput {
+  readonly op: OperationKind;
+  readonly record: string;
+  readonly set?: Readonly<Record<string, JsonInput>> | ReadonlyMap<string, JsonInput>;
+  readonly unset?: readonly string[];
+}
+
+/** An atomic change to the records of one patient, as the application writes it. */
+export interface Edit {
+  readonly patient: string;
+  readonly operations: readonly OperationInput[];
+  /** The patient version that the author saw. The default is the version of the local copy. */
+  readonly baseVersion?: number;
+  /** Whether the server holds the edit if another device changed one of its fields after `baseVersion`. */
+  readonly holdOnConflict?: boolean;
+  /** Creates the patient in this team, unless the patient exists. */
+  readonly newPatientTeam?: string;
+}
+
+/** A validated edit with its idempotency key. */
+export interface Mutation {
+  readonly key: string;
+  readonly patient: string;
+  readonly operations: readonly Operation[];
+  /** The patient version that the author had seen. */
+  readonly baseVersion?: number | undefined;
+  /** A routing hint, and the team of a patient that `createPatient` creates. */
+  readonly team?: string | undefined;
+  readonly holdOnConflict: boolean;
+  readonly createPatient: boolean;
+}
+
+/** The server's answer for one mutation. */
+export interface MutationResult {
+  readonly status: 'applied' | 'held' | 'rejected' | 'retry';
+  /** Why the mutation was not applied, such as `access_revoked` or `purged`. */
+  readonly reason?: string;
+  /** The cause of an `invalid` or `too_large` rejection. */
+  readonly detail?: string;
+  /** The patient version of an applied mutation. */
+  readonly version?: number;
+  readonly duplicate?: boolean;
+  /** The fields that another device changed after `baseVersion`. */
+  readonly conflicts?: readonly { readonly record: string; readonly field: string }[];
+}
+
+/** Validates and copies `edit`. Throws a `TypeError` or `RangeError` that names the invalid member. */
+export function createMutation(edit: Edit, nowMillis: number): Mutation {
+  const {
+    patient,
+    operations,
+    baseVersion,
+    holdOnConflict = false,
+    newPatientTeam: team,
+    ...unknownMembers
+  } = edit;
+  checkNoMembers('edit', unknownMembers);
+  checkIdentifier('patient', patient);
+  const createPatient = team !== undefined;
+  if (createPatient) {
+    checkIdentifier('newPatientTeam', team);
+  }
+  if (baseVersion !== undefined && !(Number.isSafeInteger(baseVersion) && baseVersion >= 0)) {
+    throw new RangeError(`baseVersion is ${baseVersion}, expected an integer of at least 0`);
+  }
+  const mutation = {
+    key: createKey(nowMillis),
+    patient,
+    operations: normalizeOperations(operations),
+    baseVersion,
+    team,
+    holdOnConflict,
+    createPatient,
+  };
+  const byteCount = encodeUtf8(encodeMutation(mutation)).length;
+  if (byteCount > MAX_MUTATION_BYTES) {
+    throw new RangeError(
+      `the edit of patient ${patient} has ${byteCount} bytes, expected at most ${MAX_MUTATION_BYTES}`,
+    );
+  }
+  return mutation;
+}
+
+/** Returns a UUIDv7: 48 bits of time and 74 random bits. */
+function createKey(nowMillis: number): string {
+  const bytes = crypto.getRandomValues(new Uint8Array(16));
+  const view = new DataView(bytes.buffer);
+  view.setBigUint64(
+    0,
+    (BigInt(Math.floor(nowMillis)) << 16n) | 0x7000n | BigInt(view.getUint16(6) & 0x0fff),
+  );
+  view.setUint8(8, 0x80 | (view.getUint8(8) & 0x3f));
+  const hex = Array.from(bytes, (byte) => byte.toString(16).padStart(2, '0')).join('');
+  return hex.replace(/^(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-');
+}
+
+function normalizeOperations(inputs: readonly OperationInput[]): Operation[] {
+  if (!isArray(inputs) || inputs.length === 0) {
+    throw new TypeError('operations must be an array with at least one element');
+  }
+  return inputs.map(({ op, record, set = {}, unset = [], ...unknownMembers }, index) => {
+    const path = `operations[${index}]`;
+    checkNoMembers(path, unknownMembers);
+    if (!OPERATION_KINDS.includes(op)) {
+      throw new TypeError(`${path}.op must be one of ${OPERATION_KINDS.join(', ')}`);
+    }
+    checkIdentifier(`${path}.record`, record);
+    if (!(set instanceof Map || isPlainObject(set)) || !isArray(unset)) {
+      throw new TypeError(`${path}.set must be an object or a Map, and ${path}.unset an array`);
+    }
+    const entries = (set instanceof Map ? [...set] : Object.entries(set)) as [string, JsonInput][];
+    const names: unknown[] = [...entries.map(([name]) => name), ...unset];
+    if (op === 'delete' && names.length > 0) {
+      throw new TypeError(`${path} is a delete, which takes neither set nor unset`);
+    }
+    if (!names.every(isFieldName)) {
+      throw new TypeError(
+        `${path} has a field name that is not a string of 1 to ${MAX_FIELD_NAME_BYTES} UTF-8 bytes`,
+      );
+    }
+    return {
+      op,
+      record,
+      set: new Map(entries.map(([name, value]) => [name, JsonText.of(value)])),
+      unset: [...unset],
+    };
+  });
+}
+
+/** Throws a `TypeError` if `unknownMembers` is not empty, so that a misspelling has no effect. */
+export function checkNoMembers(parameter: string, unknownMembers: object): void {
+  const [name] = Object.keys(unknownMembers);
+  if (name !== undefined) {
+    throw new TypeError(`${parameter} has the unknown member ${JSON.stringify(name)}`);
+  }
+}
+
+/** Returns the JSON text of one element of a push request's `mutations`. */
+export function encodeMutation({
+  key,
+  patient,
+  operations,
+  baseVersion,
+  team,
+  holdOnConflict,
+  createPatient,
+}: Mutation): string {
+  const members = {
+    key,
+    patient,
+    baseVersion,
+    team,
+    onConflict: holdOnConflict ? 'hold' : undefined,
+    createPatient: createPatient || undefined,
+  };
+  return appendMember(
+    JSON.stringify(members),
+    'operations',
+    `[${operations.map(encodeOperation).join(',')}]`,
+  );
+}
+
+function encodeOperation({ op, record, set, unset }: Operation): string {
+  const json = JSON.stringify({ op, record, unset: unset.length > 0 ? unset : undefined });
+  return set.size > 0 ? appendMember(json, 'set', joinMembers(set)) : json;
+}
+
+/** Adds a member to the text of a non-empty object. `JSON.stringify` cannot embed JSON text. */
+function appendMember(objectJson: string, name: string, valueJson: string): string {
+  return `${objectJson.slice(0, -1)},"${name}":${valueJson}}`;
+}
+
+/** Unlike `Array.isArray`, it does not narrow a readonly array to `any[]`. */
+function isArray(value: unknown): boolean {
+  return Array.isArray(value);
+}
+
+function isFieldName(name: unknown): boolean {
+  return (
+    typeof name === 'string' &&
+    name !== '' &&
+    !/\p{Surrogate}/u.test(name) &&
+    encodeUtf8(name).length <= MAX_FIELD_NAME_BYTES
+  );
+}

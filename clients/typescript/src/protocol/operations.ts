@@ -1,0 +1,170 @@
+import { MalformedDataError } from '../errors.js';
+import { ByteReader, ByteWriter, decodeUtf8, encodeUtf8 } from './bytes.js';
+import { JsonText } from './json-text.js';
+
+/** The order of the elements is part of the binary format. */
+export const OPERATION_KINDS = ['create', 'update', 'delete'] as const;
+const KIND_MASK = 3;
+const HAS_UNSET_FLAG = 4;
+const SET_COUNT_SHIFT = 3;
+const MAX_INT32 = 0x7fffffff;
+
+export type OperationKind = (typeof OPERATION_KINDS)[number];
+
+/** One operation on one record. Fields in `set` are written, then `unset` is removed. */
+export interface Operation {
+  readonly op: OperationKind;
+  readonly record: string;
+  readonly set: ReadonlyMap<string, JsonText>;
+  readonly unset: readonly string[];
+}
+
+/** Field values by record ID and field name. Maps keep names such as `__proto__` harmless. */
+export type Records = Map<string, Map<string, JsonText>>;
+
+/**
+ * A list of operations in the server's binary encoding, as ranges of two shared buffers.
+ *
+ * The structure is a count and, for each operation, a header
+ * (`kind | hasUnset << 2 | setCount << 3`), the record ID, each set field's name and value tag
+ * (`length << 1 | isString`), and, if `hasUnset`, a list of names. The values are the JSON texts in
+ * order, with the quotes of a string value left out.
+ */
+export class EncodedOperations {
+  private constructor(
+    private readonly structure: Uint8Array,
+    private readonly structureStart: number,
+    private readonly structureEnd: number,
+    private readonly values: Uint8Array,
+    private readonly valuesStart: number,
+    private readonly valuesEnd: number,
+  ) {}
+
+  /** Validates the next list of separate sections, and advances both readers past it. */
+  static scan(structure: ByteReader, values: ByteReader): EncodedOperations {
+    const structureStart = structure.position;
+    const valuesStart = values.position;
+    for (let remaining = structure.readCount(); remaining > 0; remaining--) {
+      const header = structure.readVarint(MAX_INT32);
+      getKind(header);
+      structure.skip(structure.readCount());
+      for (let setCount = header >> SET_COUNT_SHIFT; setCount > 0; setCount--) {
+        structure.skip(structure.readCount());
+        values.skip(structure.readVarint(MAX_INT32) >> 1);
+      }
+      for (
+        let unsetCount = header & HAS_UNSET_FLAG ? structure.readCount() : 0;
+        unsetCount > 0;
+        unsetCount--
+      ) {
+        structure.skip(structure.readCount());
+      }
+    }
+    return new EncodedOperations(
+      structure.bytes,
+      structureStart,
+      structure.position,
+      values.bytes,
+      valuesStart,
+      values.position,
+    );
+  }
+
+  /** Reads and validates what `write` wrote. */
+  static read(reader: ByteReader): EncodedOperations {
+    const structureLength = reader.readCount();
+    const totalLength = reader.readCount();
+    if (structureLength > totalLength) {
+      throw new MalformedDataError(
+        `structure of ${structureLength} bytes exceeds the total of ${totalLength}`,
+      );
+    }
+    const start = reader.skip(totalLength);
+    return EncodedOperations.scan(
+      new ByteReader(reader.bytes, start, start + structureLength),
+      new ByteReader(reader.bytes, start + structureLength, start + totalLength),
+    );
+  }
+
+  static encode(operations: readonly Operation[]): EncodedOperations {
+    const structure = new ByteWriter().writeVarint(operations.length);
+    const values = new ByteWriter();
+    for (const { op, record, set, unset } of operations) {
+      const unsetFlag = unset.length > 0 ? HAS_UNSET_FLAG : 0;
+      structure
+        .writeVarint(OPERATION_KINDS.indexOf(op) | unsetFlag | (set.size << SET_COUNT_SHIFT))
+        .writeString(record);
+      for (const [name, { text }] of set) {
+        const isString = text.startsWith('"');
+        const bytes = encodeUtf8(isString ? text.slice(1, -1) : text);
+        structure.writeString(name).writeVarint((bytes.length << 1) | Number(isString));
+        values.writeRaw(bytes);
+      }
+      if (unsetFlag !== 0) {
+        structure.writeVarint(unset.length);
+        unset.forEach((name) => structure.writeString(name));
+      }
+    }
+    return new EncodedOperations(
+      structure.toBytes(),
+      0,
+      structure.size,
+      values.toBytes(),
+      0,
+      values.size,
+    );
+  }
+
+  write(writer: ByteWriter): ByteWriter {
+    const structureLength = this.structureEnd - this.structureStart;
+    return writer
+      .writeVarint(structureLength)
+      .writeVarint(structureLength + this.valuesEnd - this.valuesStart)
+      .writeRaw(this.structure, this.structureStart, this.structureEnd)
+      .writeRaw(this.values, this.valuesStart, this.valuesEnd);
+  }
+
+  decode(): Operation[] {
+    const structure = new ByteReader(this.structure, this.structureStart, this.structureEnd);
+    const values = new ByteReader(this.values, this.valuesStart, this.valuesEnd);
+    return structure.readList(() => {
+      const header = structure.readVarint();
+      const record = structure.readString();
+      const set = new Map<string, JsonText>();
+      for (let setCount = header >> SET_COUNT_SHIFT; setCount > 0; setCount--) {
+        const name = structure.readString();
+        const tag = structure.readVarint();
+        const text = decodeUtf8(values.readRaw(tag >> 1));
+        set.set(name, JsonText.wrapValidated(tag & 1 ? `"${text}"` : text));
+      }
+      const unset = header & HAS_UNSET_FLAG ? structure.readList(() => structure.readString()) : [];
+      return { op: getKind(header), record, set, unset };
+    });
+  }
+}
+
+function getKind(header: number): OperationKind {
+  const kind = OPERATION_KINDS[header & KIND_MASK];
+  if (kind === undefined) {
+    throw new MalformedDataError(`unknown operation kind ${header & KIND_MASK}`);
+  }
+  return kind;
+}
+
+/** Applies `operations` to `records`. An update of a missing record does nothing. */
+export function applyOperations(records: Records, operations: readonly Operation[]): void {
+  for (const { op, record, set, unset } of operations) {
+    if (op === 'delete') {
+      records.delete(record);
+      continue;
+    }
+    if (op === 'create' && !records.has(record)) {
+      records.set(record, new Map());
+    }
+    const fields = records.get(record);
+    if (fields) {
+      set.forEach((value, name) => fields.set(name, value));
+      unset.forEach((name) => fields.delete(name));
+    }
+  }
+}

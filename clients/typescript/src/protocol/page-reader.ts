@@ -1,0 +1,196 @@
+import { ZSTDDecoder } from 'zstddec';
+import { MalformedDataError } from '../errors.js';
+import { ByteReader } from './bytes.js';
+import { REMOVE_REASONS, RESYNC_REASONS } from './events.js';
+import type { ChangeEvent, Notice, Page, PageEvent, StateEvent } from './events.js';
+import { MAX_BLOCK_SPAN, MAX_FRAME_BYTES } from './limits.js';
+import { EncodedOperations } from './operations.js';
+
+export const PAGES_MEDIA_TYPE = 'application/vnd.epochsync.pages';
+
+const FORMAT_VERSION = 1;
+const HEADER_BYTES = 13;
+// The order of the elements of both arrays is part of the binary format.
+const FRAME_TYPES = ['notices', 'state', 'changes', 'page_end'] as const;
+const NOTICE_TAGS = ['remove_team', 'remove_patient', 'remove_record', 'resync'] as const;
+
+const zstd = new ZSTDDecoder();
+
+interface FrameHeader {
+  readonly type: (typeof FRAME_TYPES)[number];
+  /** For `changes`, the reader skips changes with a lower offset. */
+  readonly fromOffset: number;
+  readonly payloadLength: number;
+}
+
+/**
+ * Yields the whole pages of a binary stream that arrives in arbitrary pieces. An incomplete page at
+ * the end, which the server leaves when a removal interrupts it, is discarded.
+ */
+export async function* readPages(
+  chunks: AsyncIterable<Uint8Array> | Iterable<Uint8Array>,
+): AsyncGenerator<Page> {
+  await zstd.init();
+  let events: PageEvent[] = [];
+  let byteCount = 0;
+  let header: FrameHeader | undefined;
+  let buffer = new Uint8Array(HEADER_BYTES);
+  let filledLength = 0;
+  for await (const chunk of chunks) {
+    for (let position = 0; position < chunk.length;) {
+      const piece = chunk.subarray(position, position + buffer.length - filledLength);
+      buffer.set(piece, filledLength);
+      position += piece.length;
+      filledLength += piece.length;
+      if (filledLength < buffer.length) {
+        break;
+      }
+      byteCount += filledLength;
+      filledLength = 0;
+      if (!header) {
+        header = readHeader(buffer);
+        buffer = new Uint8Array(header.payloadLength);
+        continue;
+      }
+      const reader = new ByteReader(buffer);
+      reader.readFormatVersion('frame', FORMAT_VERSION);
+      if (header.type === 'page_end') {
+        yield {
+          events,
+          cursor: reader.readString() || null,
+          hasMore: reader.readBoolean(),
+          byteCount,
+        };
+        events = [];
+        byteCount = 0;
+      } else {
+        for (const event of readEvents(header, reader)) {
+          events.push(event);
+        }
+      }
+      header = undefined;
+      buffer = new Uint8Array(HEADER_BYTES);
+    }
+  }
+}
+
+function readHeader(bytes: Uint8Array): FrameHeader {
+  const view = new DataView(bytes.buffer);
+  const payloadLength = view.getUint32(9);
+  if (payloadLength === 0 || payloadLength > MAX_FRAME_BYTES) {
+    throw new MalformedDataError(
+      `frame payload length ${payloadLength} is not from 1 to ${MAX_FRAME_BYTES}`,
+    );
+  }
+  return {
+    type: new ByteReader(bytes).readElement(FRAME_TYPES),
+    fromOffset: Number(view.getBigInt64(1)),
+    payloadLength,
+  };
+}
+
+function readEvents(header: FrameHeader, reader: ByteReader): PageEvent[] {
+  if (header.type === 'notices') {
+    return reader.readList(() => readNotice(reader));
+  }
+  return header.type === 'state' ? [readState(reader)] : readBlock(reader, header.fromOffset);
+}
+
+function readNotice(reader: ByteReader): Notice {
+  switch (reader.readElement(NOTICE_TAGS)) {
+    case 'remove_team':
+      return { type: 'remove', scope: 'team', reason: reader.readElement(REMOVE_REASONS) };
+    case 'remove_patient':
+      return {
+        type: 'remove',
+        scope: 'patient',
+        patient: reader.readString(),
+        reason: reader.readElement(REMOVE_REASONS),
+      };
+    case 'remove_record':
+      return {
+        type: 'remove',
+        scope: 'record',
+        patient: reader.readString(),
+        record: reader.readString(),
+        reason: 'purged',
+      };
+    case 'resync': {
+      const reason = reader.readElement(RESYNC_REASONS);
+      const patient = reader.readString();
+      const detail = reader.readString();
+      if (reason === 'access_gained') {
+        return { type: 'resync', scope: 'patient', patient, reason, detail };
+      }
+      return {
+        type: 'resync',
+        scope: reason === 'tombstone_horizon_passed' ? 'changed_patients' : 'team',
+        reason,
+        detail,
+      };
+    }
+  }
+}
+
+function readState(reader: ByteReader): StateEvent {
+  return {
+    type: 'state',
+    patient: reader.readString(),
+    version: reader.readVarint(),
+    first: reader.readBoolean(),
+    last: reader.readBoolean(),
+    throughVersion: reader.readVarint(),
+    records: EncodedOperations.read(readSection(reader)),
+  };
+}
+
+/** Returns the changes of a block that are at or after `fromOffset`, in offset order. */
+function readBlock(reader: ByteReader, fromOffset: number): ChangeEvent[] {
+  const firstOffset = reader.readVarint();
+  const span = reader.readVarint(MAX_BLOCK_SPAN);
+  const structure = readSection(reader);
+  const values = readSection(reader);
+  const commitTimes = new Float64Array(span);
+  for (let index = 0, time = 0; index < span; index++) {
+    time += structure.readSignedVarint();
+    commitTimes[index] = time;
+  }
+  const users = structure.readList(() => structure.readString());
+  const slots = new Array<ChangeEvent | undefined>(span);
+  while (structure.hasRemaining()) {
+    const patient = structure.readString();
+    let version = structure.readVarint();
+    for (let remaining = structure.readCount(), index = 0; remaining > 0; remaining--, index++) {
+      index += structure.readVarint(span - 1 - index);
+      if (slots[index]) {
+        throw new MalformedDataError(`block has two changes at offset ${firstOffset + index}`);
+      }
+      slots[index] = {
+        type: 'change',
+        patient,
+        version: version++,
+        user: structure.readElement(users),
+        committedAtMillis: commitTimes[index] ?? 0,
+        operations: EncodedOperations.scan(structure, values),
+      };
+    }
+  }
+  return slots.filter(
+    (change, index): change is ChangeEvent =>
+      change !== undefined && firstOffset + index >= fromOffset,
+  );
+}
+
+/** Decompresses a section: a raw length, a compressed length and one zstd frame. */
+function readSection(reader: ByteReader): ByteReader {
+  const rawLength = reader.readVarint(MAX_FRAME_BYTES);
+  const frame = reader.readRaw(reader.readCount());
+  // For a length of 0 the decoder would trust the length in the frame.
+  const raw = rawLength === 0 ? new Uint8Array() : zstd.decode(frame, rawLength);
+  if (raw.length !== rawLength) {
+    throw new MalformedDataError(
+      `zstd frame of ${frame.length} bytes does not decompress to ${rawLength} bytes`,
+    );
+  }
+  return new ByteReader(raw);
+}

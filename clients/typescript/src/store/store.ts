@@ -1,0 +1,36 @@
+/** `metadata` is read whole when the client opens, and `segments` by key. */
+export const TABLES = ['metadata', 'segments'] as const;
+
+/** The writes of one transaction. A null value deletes its row. */
+export class WriteBatch {
+  readonly metadata = new Map<string, string | null>();
+  readonly segments = new Map<string, Uint8Array | null>();
+  /** Whether the batch removes purged or revoked data, of which the store must keep no remnant. */
+  erasesData = false;
+
+  isEmpty(): boolean {
+    return this.metadata.size === 0 && this.segments.size === 0;
+  }
+
+  clear(): void {
+    this.metadata.clear();
+    this.segments.clear();
+    this.erasesData = false;
+  }
+}
+
+/**
+ * Durable key-value storage for one user on one device. An open store excludes every other tab or
+ * process, and its client makes one call at a time.
+ */
+export interface Store {
+  readMetadata(): Promise<Map<string, string>>;
+
+  /** Returns one element for each key, in order, with undefined for a missing row. */
+  readSegments(keys: readonly string[]): Promise<(Uint8Array | undefined)[]>;
+
+  /** Applies all of `batch` or none of it, and resolves when it is on disk. */
+  commit(batch: WriteBatch): Promise<void>;
+
+  close(): Promise<void>;
+}

@@ -1,0 +1,183 @@
+import { createConfig } from './config.js';
+import type { ClientConfig, ClientOptions } from './config.js';
+import { ClientClosedError } from './errors.js';
+import { Listeners } from './listeners.js';
+import type { ClientEvents } from './listeners.js';
+import { LocalDatabase } from './local/local-database.js';
+import type { PatientView } from './local/local-state.js';
+import type { QueuedMutation } from './local/upload-queue.js';
+import { Mutex } from './mutex.js';
+import { createMutation } from './protocol/mutation.js';
+import type { Edit } from './protocol/mutation.js';
+import { SyncSession } from './sync/sync-session.js';
+
+const MAX_EXPIRY_CHECK_INTERVAL_MILLIS = 60_000;
+
+/**
+ * The client of one user on one device. Reads and writes are local and work offline. The network is
+ * used only during `sync`, and between `startFollowing` and `stopFollowing`.
+ *
+ * At most one session runs at a time: `sync` suspends following until it ends.
+ */
+export class SyncClient {
+  private readonly listeners = new Listeners();
+  private readonly syncMutex = new Mutex();
+  private readonly database: LocalDatabase;
+  private readonly expiryTimer: ReturnType<typeof setInterval>;
+  private followingSession: SyncSession | undefined;
+  private syncSession: SyncSession | undefined;
+  private shouldFollow = false;
+  private isClosed = false;
+
+  private constructor(private readonly config: ClientConfig) {
+    this.database = new LocalDatabase(config.store, config, this.listeners);
+    // Every transaction reports the teams that have exceeded maxOfflineDurationMillis.
+    this.expiryTimer = setInterval(
+      () => {
+        this.database
+          .transact(() => undefined)
+          .catch((error: unknown) => this.listeners.emit('error', error));
+      },
+      Math.min(MAX_EXPIRY_CHECK_INTERVAL_MILLIS, config.maxOfflineDurationMillis / 2),
+    );
+  }
+
+  /** Opens a client without using the network. It owns `options.store`. */
+  static async open(options: ClientOptions): Promise<SyncClient> {
+    if (
+      typeof (options.store as Partial<ClientOptions['store']> | undefined)?.commit !== 'function'
+    ) {
+      throw new TypeError(
+        'store must be the awaited result of openIndexedDbStore or openSqliteStore',
+      );
+    }
+    let client: SyncClient | undefined;
+    try {
+      client = new SyncClient(createConfig(options));
+      await client.listTeams();
+      return client;
+    } catch (error) {
+      await (client ?? options.store).close();
+      throw error;
+    }
+  }
+
+  /** Returns a function that removes `listener`. */
+  addListener<Name extends keyof ClientEvents>(
+    name: Name,
+    listener: (event: ClientEvents[Name]) => void,
+  ): () => void {
+    return this.listeners.add(name, listener);
+  }
+
+  /**
+   * Pushes the queued writes and pulls every team, retrying transient failures. Resolves when those
+   * writes are answered and the client has everything that was acknowledged before this call.
+   */
+  sync({ signal }: { readonly signal?: AbortSignal } = {}): Promise<void> {
+    return this.syncMutex.runExclusive(async () => {
+      this.checkOpen();
+      signal?.throwIfAborted();
+      const session = (this.syncSession = new SyncSession(
+        this.config,
+        this.database,
+        this.listeners,
+        false,
+      ));
+      const abortSession = (): void => void session.stop(signal?.reason);
+      signal?.addEventListener('abort', abortSession);
+      try {
+        await this.updateFollowingSession();
+        await session.syncOnce();
+      } finally {
+        signal?.removeEventListener('abort', abortSession);
+        await session.stop();
+        this.syncSession = undefined;
+        await this.updateFollowingSession();
+      }
+    });
+  }
+
+  /** Syncs continuously: pushes each write at once and keeps a stream open for each team. */
+  startFollowing(): void {
+    this.checkOpen();
+    this.shouldFollow = true;
+    void this.updateFollowingSession();
+  }
+
+  /** Ends the streams and requests that `startFollowing` started. */
+  stopFollowing(): Promise<void> {
+    this.shouldFollow = false;
+    return this.updateFollowingSession();
+  }
+
+  /**
+   * Queues `edit` durably, makes it visible, and returns its idempotency key. An edit of a patient
+   * that this device has lost is queued too, and the server holds it for review.
+   */
+  async write(edit: Edit): Promise<string> {
+    const mutation = createMutation(edit, this.config.getNowMillis());
+    await this.database.transact((state) => state.enqueue(mutation));
+    this.followingSession?.notifyWrite();
+    return mutation.key;
+  }
+
+  /** Returns the teams that have synced within `maxOfflineDurationMillis`, in ascending order. */
+  listTeams(): Promise<string[]> {
+    return this.database.transact((state) =>
+      state
+        .listVisibleTeams()
+        .map(({ id }) => id)
+        .sort(),
+    );
+  }
+
+  /** Returns the patient IDs of `team`, or of all visible teams, in ascending order. */
+  listPatients(team?: string): Promise<string[]> {
+    return this.database.transact((state) =>
+      state.listPatients(
+        state.listVisibleTeams().filter(({ id }) => team === undefined || id === team),
+      ),
+    );
+  }
+
+  /** Returns the patient, with this device's edits, if one of the visible teams has it. */
+  getPatient(patient: string): Promise<PatientView | undefined> {
+    return this.database.transact((state) => state.readPatient(patient));
+  }
+
+  /** Returns the queued, held and rejected writes in the order in which they were made. */
+  listWrites(): Promise<QueuedMutation[]> {
+    return this.database.transact(({ queue }) => queue.listUnapplied());
+  }
+
+  /** Deletes a held or rejected write from this device, and returns whether there was one. */
+  dismissWrite(key: string): Promise<boolean> {
+    return this.database.transact((state) => state.dismissMutation(key));
+  }
+
+  /** Stops all requests and closes the store. A running `sync` fails. */
+  async close(): Promise<void> {
+    this.isClosed = true;
+    clearInterval(this.expiryTimer);
+    await Promise.all([this.stopFollowing(), this.syncSession?.stop(new ClientClosedError())]);
+    await this.database.close();
+  }
+
+  private async updateFollowingSession(): Promise<void> {
+    const session = this.followingSession;
+    if (!this.shouldFollow || this.syncSession) {
+      this.followingSession = undefined;
+      await session?.stop();
+    } else if (!session) {
+      this.followingSession = new SyncSession(this.config, this.database, this.listeners, true);
+      this.followingSession.startFollowing();
+    }
+  }
+
+  private checkOpen(): void {
+    if (this.isClosed) {
+      throw new ClientClosedError();
+    }
+  }
+}

@@ -1,0 +1,349 @@
+import assert from 'node:assert/strict';
+import { execFile } from 'node:child_process';
+import { randomBytes } from 'node:crypto';
+import { readdirSync, readFileSync, symlinkSync, writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { after, before, it } from 'node:test';
+import { promisify } from 'node:util';
+import { JsonText, SyncClient } from '@epochsync/client';
+import { openSqliteStore } from '@epochsync/client/sqlite';
+import { createEdit, TestCluster, waitUntil } from './support/cluster.js';
+import { createTemporaryDirectory, ROOT_DIRECTORY } from './support/files.js';
+import { formatRecords } from './support/fixture-runner.js';
+
+let cluster;
+let scenarioCount = 0;
+
+before(async () => {
+  cluster = await TestCluster.start();
+});
+
+after(() => cluster?.stop());
+
+/** Creates a team with one member and one patient. `openDevice` opens a client of that member. */
+async function createScenario(context) {
+  const [team, user, patient] = ['team', 'user', 'patient'].map(
+    (name) => `${name}-${scenarioCount}`,
+  );
+  scenarioCount++;
+  await cluster.addMember(team, user);
+  await cluster.importPatients([
+    { patient, teams: [team], records: [{ record: 'chart', fields: { pulse: 60 } }] },
+  ]);
+  const directory = createTemporaryDirectory();
+  const openDevice = async (device = 'tablet', options = {}) => {
+    const client = await SyncClient.open({
+      baseUrls: cluster.urls,
+      getToken: () => cluster.createToken({ sub: user, device }),
+      store: await openSqliteStore(join(directory, `${device}.db`)),
+      ...options,
+    });
+    context.after(() => client.close());
+    return client;
+  };
+  const isOnDisk = (text) =>
+    readdirSync(directory).some((name) => readFileSync(join(directory, name)).includes(text));
+  return { team, user, patient, openDevice, isOnDisk };
+}
+
+function collectEvents(client, name, selectValue = (event) => event) {
+  const values = [];
+  client.addListener(name, (event) => values.push(selectValue(event)));
+  return values;
+}
+
+function collectNotices(client) {
+  return collectEvents(
+    client,
+    'notice',
+    ({ notice }) => `${notice.type} ${notice.scope} ${notice.reason}`,
+  );
+}
+
+async function readRecords(client, patient) {
+  const view = await client.getPatient(patient);
+  return view && formatRecords(view.records);
+}
+
+async function listOutcomes(client) {
+  return (await client.listWrites()).map(({ result }) =>
+    result ? `${result.status} ${result.reason}` : 'queued',
+  );
+}
+
+it('keeps an offline write across a restart and delivers its exact values', async (context) => {
+  const { patient, openDevice } = await createScenario(context);
+  const offlineClient = await openDevice();
+  await offlineClient.sync();
+  await offlineClient.write(
+    createEdit(patient, 'visit', {
+      dose: JsonText.parse('1.00'),
+      count: 2n ** 63n - 1n,
+      note: 'é"\n🙂',
+    }),
+  );
+  await offlineClient.close();
+  const expected = {
+    chart: { pulse: '60' },
+    visit: { dose: '1.00', count: '9223372036854775807', note: '"é\\"\\n🙂"' },
+  };
+
+  const [client, reader] = [await openDevice(), await openDevice('reader')];
+  assert.deepEqual(await readRecords(client, patient), expected);
+  await client.sync();
+  await reader.sync();
+
+  assert.deepEqual(await listOutcomes(client), []);
+  assert.deepEqual(await readRecords(reader, patient), expected);
+});
+
+it('merges different fields and reports a conflict on the same field', async (context) => {
+  const { patient, openDevice } = await createScenario(context);
+  const [first, second] = [await openDevice('first'), await openDevice('second')];
+  await Promise.all([first.sync(), second.sync()]);
+  await first.write(createEdit(patient, 'chart', { pulse: 70, weight: 80 }));
+  await second.write(createEdit(patient, 'chart', { pulse: 71, height: 170 }));
+  await second.write({ ...createEdit(patient, 'chart', { weight: 81 }), holdOnConflict: true });
+  const results = collectEvents(second, 'result', ({ result }) => result);
+
+  await first.sync();
+  await second.sync();
+
+  assert.deepEqual(results[0].conflicts, [{ record: 'chart', field: 'pulse' }]);
+  assert.deepEqual(await listOutcomes(second), ['held conflict']);
+  assert.deepEqual(await readRecords(second, patient), {
+    chart: { pulse: '71', weight: '80', height: '170' },
+  });
+});
+
+it('holds a write after a reassignment and learns of its release', async (context) => {
+  const { team, patient, openDevice } = await createScenario(context);
+  const client = await openDevice();
+  await client.sync();
+  const notices = collectNotices(client);
+  const key = await client.write(createEdit(patient, 'visit', { note: 'late' }));
+
+  await cluster.assignPatient(patient, []);
+  await client.sync();
+  assert.deepEqual(await client.listPatients(), []);
+  assert.deepEqual(await listOutcomes(client), ['held access_revoked']);
+
+  await cluster.sendRequest('POST', `/v1/admin/patients/${patient}/held/${key}/release`);
+  await cluster.assignPatient(patient, [team]);
+  await client.sync();
+  assert.deepEqual(await listOutcomes(client), []);
+  assert.deepEqual((await readRecords(client, patient)).visit, { note: '"late"' });
+  assert.deepEqual(notices, ['remove patient access_revoked', 'resync patient access_gained']);
+});
+
+for (const [scope, records, expectedRecords] of [
+  ['patient', undefined, undefined],
+  ['record', ['visit'], { chart: { pulse: '60' } }],
+]) {
+  it(`erases a purged ${scope} and its queued write from the files`, async (context) => {
+    const { patient, openDevice, isOnDisk } = await createScenario(context);
+    const markers = ['stored-marker', 'queued-marker'];
+    await cluster.pushEdits([createEdit(patient, 'visit', { note: markers[0] })]);
+    const client = await openDevice();
+    await client.sync();
+    await client.write(createEdit(patient, 'visit', { note: markers[1] }));
+    assert.deepEqual(markers.filter(isOnDisk), markers);
+
+    await cluster.purgeData(patient, records);
+    await client.sync();
+
+    assert.deepEqual(markers.filter(isOnDisk), []);
+    assert.deepEqual(await listOutcomes(client), ['rejected purged']);
+    assert.deepEqual(await readRecords(client, patient), expectedRecords);
+  });
+}
+
+it('applies a write once when the response to its push is lost', async (context) => {
+  const { patient, openDevice } = await createScenario(context);
+  let pushCount = 0;
+  const client = await openDevice('tablet', {
+    fetch: async (url, request) => {
+      const response = await fetch(url, request);
+      if (url.endsWith('/push') && pushCount++ === 0) {
+        throw new Error('connection reset');
+      }
+      return response;
+    },
+  });
+  await client.sync();
+  const { version } = await client.getPatient(patient);
+  const duplicates = collectEvents(client, 'result', ({ result }) => result.duplicate);
+
+  await client.write(createEdit(patient, 'chart', { pulse: 61 }));
+  await client.sync();
+
+  assert.deepEqual(duplicates, [true]);
+  assert.equal((await client.getPatient(patient)).version, version + 1);
+});
+
+it('resumes a split state after a restart', async (context) => {
+  const { patient, openDevice } = await createScenario(context);
+  await cluster.pushEdits(
+    Array.from({ length: 100 }, (_, index) =>
+      createEdit(patient, `visit-${index}`, { note: randomBytes(400).toString('hex') }),
+    ),
+  );
+  const controller = new AbortController();
+  const interruptedClient = await openDevice('tablet', { maxPageBytes: 1024 });
+  interruptedClient.addListener(
+    'progress',
+    ({ byteCount }) => byteCount > 5000 && controller.abort(),
+  );
+  await assert.rejects(interruptedClient.sync({ signal: controller.signal }), {
+    name: 'AbortError',
+  });
+  assert.equal(await interruptedClient.getPatient(patient), undefined);
+  await interruptedClient.close();
+  await cluster.pushEdits([createEdit(patient, 'chart', { pulse: 99 })]);
+
+  const client = await openDevice('tablet', { maxPageBytes: 1024 });
+  const notices = collectNotices(client);
+  await client.sync();
+
+  const records = await readRecords(client, patient);
+  assert.equal(Object.keys(records).length, 101);
+  assert.deepEqual(records.chart, { pulse: '99' });
+  assert.deepEqual(notices, []);
+});
+
+it('equals the server after a backlog that is folded many times', async (context) => {
+  const { patient, openDevice } = await createScenario(context);
+  const client = await openDevice();
+  await client.sync();
+  const progress = collectEvents(client, 'progress');
+  for (let round = 0; round < 20; round++) {
+    await cluster.pushEdits(
+      Array.from({ length: 300 }, (_, index) => {
+        const record = `visit-${(index * 7 + round) % 23}`;
+        return index % 41 === round
+          ? { patient, operations: [{ op: 'delete', record }] }
+          : createEdit(patient, record, {
+              [`field-${(index + round) % 101}`]: `${round}/${index}`.repeat(10),
+            });
+      }),
+    );
+    await client.sync();
+    assert.equal(progress.at(-1).changeCount, 300);
+    const { records } = await cluster.sendRequest('GET', `/v1/admin/patients/${patient}`);
+    const expected = records.map(({ record, fields }) => [
+      record,
+      Object.entries(fields).map(([name, value]) => [name, JsonText.of(value)]),
+    ]);
+    assert.deepEqual(await readRecords(client, patient), formatRecords(expected));
+  }
+});
+
+it('resyncs changed patients after the tombstone horizon has passed', async (context) => {
+  const { patient, openDevice } = await createScenario(context);
+  const client = await openDevice();
+  await client.sync();
+  const notices = collectNotices(client);
+  await cluster.pushEdits([{ patient, operations: [{ op: 'delete', record: 'chart' }] }]);
+  await cluster.sendRequest('POST', '/v1/admin/truncate', { before: new Date(Date.now() + 1) });
+
+  await client.sync();
+
+  assert.deepEqual(notices, ['resync changed_patients tombstone_horizon_passed']);
+  assert.deepEqual(await readRecords(client, patient), {});
+});
+
+it('removes a revoked team even with an expired token', async (context) => {
+  const { team, user, openDevice } = await createScenario(context);
+  const claims = { sub: user, device: 'tablet' };
+  const client = await openDevice('tablet', { getToken: () => cluster.createToken(claims) });
+  await client.sync();
+  assert.deepEqual(await client.listTeams(), [team]);
+  await cluster.sendRequest('DELETE', `/v1/admin/teams/${team}/members/${user}`);
+  claims.exp = Math.floor(Date.now() / 1000) - 3600;
+
+  await assert.rejects(client.sync(), { name: 'ApiError', status: 401 });
+
+  assert.deepEqual(await client.listTeams(), []);
+});
+
+it('follows new teams, new patients and purges', async (context) => {
+  const { team, user, patient, openDevice, isOnDisk } = await createScenario(context);
+  const [writer, reader] = await Promise.all(
+    ['writer', 'reader'].map((device) => openDevice(device, { teamRefreshIntervalMillis: 200 })),
+  );
+  const errors = collectEvents(reader, 'error');
+  writer.startFollowing();
+  reader.startFollowing();
+  await reader.sync();
+  const [newPatientTeam, newPatient] = [`${team}-new`, `${patient}-new`];
+
+  await cluster.addMember(newPatientTeam, user);
+  await writer.write({ ...createEdit(newPatient, 'chart', { note: 'marker' }), newPatientTeam });
+  await waitUntil(async () =>
+    assert.deepEqual(await readRecords(reader, newPatient), { chart: { note: '"marker"' } }),
+  );
+  await writer.sync();
+  assert.ok(isOnDisk('marker'));
+
+  await cluster.purgeData(newPatient);
+  await waitUntil(() => assert.ok(!isOnDisk('marker')));
+  assert.deepEqual(await reader.listPatients(), [patient]);
+  assert.deepEqual(errors, []);
+});
+
+it('runs the documented example from the packed package in an empty project', async (context) => {
+  const { team, user } = await createScenario(context);
+  await cluster.assignPatient('p1', [team]);
+  const cwd = createTemporaryDirectory();
+  const env = {
+    ...process.env,
+    EPOCHSYNC_URL: cluster.adminUrl,
+    EPOCHSYNC_TOKEN: cluster.createToken({ sub: user, device: 'example' }),
+  };
+  const runProgram = async (program, ...programArguments) =>
+    (await promisify(execFile)(program, programArguments, { cwd, env })).stdout.trim();
+  writeFileSync(join(cwd, 'package.json'), '{"type": "module"}');
+  const archive = await runProgram(
+    'npm',
+    'pack',
+    '--silent',
+    '--ignore-scripts',
+    join(ROOT_DIRECTORY, 'clients/typescript'),
+  );
+  await runProgram('npm', 'install', '--prefer-offline', `./${archive}`);
+  // A link replaces the installation of this peer dependency, which can compile SQLite for minutes.
+  symlinkSync(
+    join(ROOT_DIRECTORY, 'node_modules/better-sqlite3'),
+    join(cwd, 'node_modules/better-sqlite3'),
+  );
+  const manual = readFileSync(join(ROOT_DIRECTORY, 'docs/typescript-client.md'), 'utf8');
+  writeFileSync(join(cwd, 'example.js'), /```js\n(.*?)```/s.exec(manual)[1]);
+
+  assert.equal(await runProgram('node', 'example.js'), 'Wound is healing.');
+
+  const { records } = await cluster.sendRequest('GET', '/v1/admin/patients/p1');
+  assert.deepEqual(records, [{ record: 'visit-9', fields: { note: 'Wound is healing.' } }]);
+});
+
+// This test is last, because the cluster keeps only two nodes.
+it('keeps following after the leader is killed', async (context) => {
+  const { user, patient, openDevice } = await createScenario(context);
+  const [writer, reader] = [await openDevice('writer'), await openDevice('reader')];
+  reader.startFollowing();
+  await waitUntil(async () => assert.ok(await reader.getPatient(patient)));
+  await writer.sync();
+  const { teams } = await cluster.sendRequest(
+    'GET',
+    '/v1/teams',
+    undefined,
+    cluster.createToken({ sub: user, device: 'writer' }),
+  );
+
+  cluster.killNode(teams[0].replicas[0]);
+  await writer.write(createEdit(patient, 'chart', { pulse: 62 }));
+  await writer.sync();
+
+  await waitUntil(async () =>
+    assert.deepEqual(await readRecords(reader, patient), { chart: { pulse: '62' } }),
+  );
+});

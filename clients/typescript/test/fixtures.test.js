@@ -1,0 +1,101 @@
+import assert from 'node:assert/strict';
+import { readdirSync } from 'node:fs';
+import { join } from 'node:path';
+import { after, before, describe, it } from 'node:test';
+import { MalformedDataError } from '@epochsync/client';
+import { openSqliteStore } from '@epochsync/client/sqlite';
+import { launchBrowser, serveModule } from './support/browser.js';
+import { createTemporaryDirectory, FIXTURE_DIRECTORY, readFixture } from './support/files.js';
+import { decodePages, runFixture } from './support/fixture-runner.js';
+
+const FIXTURE_NAMES = readdirSync(FIXTURE_DIRECTORY).filter((name) => name.endsWith('.json'));
+
+function assertChecks(checks) {
+  assert.notEqual(checks.length, 0);
+  for (const { stepIndex, actual, expected } of checks) {
+    assert.deepEqual({ stepIndex, value: actual }, { stepIndex, value: expected });
+  }
+}
+
+describe('fixtures on SQLite', () => {
+  for (const name of FIXTURE_NAMES) {
+    it(name, async () => {
+      const path = join(createTemporaryDirectory(), 'store.db');
+      assertChecks(await runFixture(readFixture(name).steps, () => openSqliteStore(path)));
+    });
+  }
+});
+
+describe('fixtures on IndexedDB in Chromium', () => {
+  let server, browser, page;
+
+  before(async () => {
+    server = await serveModule(new URL('support/browser-bundle.js', import.meta.url));
+    browser = await launchBrowser(createTemporaryDirectory());
+    page = await browser.newPage();
+    await page.goto(server.origin);
+  });
+
+  after(async () => {
+    await browser?.close();
+    server?.close();
+  });
+
+  for (const name of FIXTURE_NAMES) {
+    it(name, async () => {
+      // Values cross as JSON text, because Playwright drops members that are named __proto__.
+      const checks = await page.evaluate(
+        async ([name, steps]) => {
+          const { runFixture, openIndexedDbStore } = globalThis.bundle;
+          return JSON.stringify(
+            await runFixture(JSON.parse(steps), () => openIndexedDbStore(name)),
+          );
+        },
+        [name, JSON.stringify(readFixture(name).steps)],
+      );
+      assertChecks(JSON.parse(checks));
+    });
+  }
+});
+
+describe('readPages', () => {
+  const streams = FIXTURE_NAMES.flatMap((name) => readFixture(name).steps).flatMap(
+    ({ page }) => page?.binary ?? [],
+  );
+
+  for (const { description, binary } of readFixture('malformed/streams.json')) {
+    it(`refuses: ${description}`, () => assert.rejects(decodePages(binary), MalformedDataError));
+  }
+
+  it('decodes the same pages from chunks of any length', async () => {
+    assert.notEqual(streams.length, 0);
+    for (const stream of streams) {
+      for (const chunkLength of [1, 7, 13]) {
+        assert.deepEqual(await decodePages(stream, chunkLength), await decodePages(stream));
+      }
+    }
+  });
+
+  it('yields nothing of a truncated page', async () => {
+    for (const bytes of streams.map((stream) => Buffer.from(stream, 'base64'))) {
+      for (let length = 0; length < bytes.length; length++) {
+        assert.deepEqual(await decodePages(bytes.toString('base64', 0, length)), []);
+      }
+    }
+  });
+
+  it('throws only MalformedDataError for a corrupted byte', async () => {
+    let errorCount = 0;
+    for (const stream of streams) {
+      for (const [index] of Buffer.from(stream, 'base64').entries()) {
+        const bytes = Buffer.from(stream, 'base64');
+        bytes[index] ^= 1 << (index % 8);
+        await decodePages(bytes.toString('base64')).catch((error) => {
+          assert.ok(error instanceof MalformedDataError, error);
+          errorCount++;
+        });
+      }
+    }
+    assert.notEqual(errorCount, 0);
+  });
+});

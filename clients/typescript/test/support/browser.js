@@ -1,0 +1,55 @@
+import { once } from 'node:events';
+import { existsSync } from 'node:fs';
+import { createServer } from 'node:http';
+import { delimiter, join } from 'node:path';
+import { fileURLToPath } from 'node:url';
+import { build } from 'esbuild';
+import { chromium } from 'playwright-core';
+
+const PROGRAM_NAMES = ['chromium', 'chromium-browser', 'google-chrome'];
+const ACTION_TIMEOUT_MILLIS = 60_000;
+
+/** Starts headless Chromium. Its profile is on disk, because IndexedDB is otherwise kept in memory. */
+export async function launchBrowser(profileDirectory, options = {}) {
+  const executablePath =
+    process.env.CHROMIUM_PATH ??
+    PROGRAM_NAMES.flatMap((name) =>
+      process.env.PATH.split(delimiter).map((directory) => join(directory, name)),
+    ).find(existsSync);
+  if (!executablePath) {
+    throw new Error(
+      `none of ${PROGRAM_NAMES.join(', ')} is on PATH; install one or set CHROMIUM_PATH`,
+    );
+  }
+  const browser = await chromium.launchPersistentContext(profileDirectory, {
+    executablePath,
+    args: ['--disable-gpu', '--disable-quic'],
+    ...options,
+  });
+  browser.setDefaultTimeout(ACTION_TIMEOUT_MILLIS);
+  return browser;
+}
+
+/**
+ * Serves a page on which the exports of the module at `moduleUrl` are `globalThis.bundle`.
+ *
+ * @param files further response bodies by path
+ */
+export async function serveModule(moduleUrl, files = {}) {
+  const { outputFiles } = await build({
+    entryPoints: [fileURLToPath(moduleUrl)],
+    bundle: true,
+    globalName: 'bundle',
+    write: false,
+  });
+  const bodies = {
+    ...files,
+    '/': '<!doctype html><script src="/bundle.js"></script>',
+    '/bundle.js': outputFiles[0].text,
+  };
+  const server = createServer(({ url }, response) =>
+    response.writeHead(url in bodies ? 200 : 404, { Connection: 'close' }).end(bodies[url]),
+  );
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  return { origin: `http://127.0.0.1:${server.address().port}`, close: () => server.close() };
+}

@@ -1,0 +1,19 @@
+import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { fileURLToPath } from 'node:url';
+
+export const ROOT_DIRECTORY = fileURLToPath(new URL('../../../../', import.meta.url));
+export const FIXTURE_DIRECTORY = join(ROOT_DIRECTORY, 'clients/fixtures');
+
+const parentDirectory = mkdtempSync(join(tmpdir(), 'epochsync-test-'));
+process.on('exit', () => rmSync(parentDirectory, { recursive: true, force: true, maxRetries: 5 }));
+
+/** Returns an empty directory, which is deleted when the process exits. */
+export function createTemporaryDirectory() {
+  return mkdtempSync(join(parentDirectory, 'directory-'));
+}
+
+export function readFixture(name) {
+  return JSON.parse(readFileSync(join(FIXTURE_DIRECTORY, name), 'utf8'));
+}
