@@ -1,5 +1,6 @@
 package io.epochsync.cli;
 
+import io.epochsync.cli.demo.DemoCommand;
 import io.epochsync.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -17,6 +18,7 @@ import picocli.CommandLine.ScopeType;
     version = "epochsync 0.1.0",
     subcommands = {
       DevCommand.class,
+      DemoCommand.class,
       ServerCommand.class,
       TokenCommand.class,
       CertificatesCommand.class,
@@ -24,7 +26,9 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
   private Main() {}
 
-  public static void main(String[] arguments) { System.exit(createCommandLine().execute(arguments)); }
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
 
   /** Returns the command with every subcommand, for running it inside this process. */
   public static CommandLine createCommandLine() {
@@ -32,8 +36,11 @@ public final class Main {
   }
 
   /** Prints one message for a failure that the user can correct, and a stack trace otherwise. */
-  private static int reportFailure(Exception error, CommandLine command, CommandLine.ParseResult arguments) throws Exception {
-    if (!(error instanceof ConfigException || error instanceof IOException || error instanceof IllegalArgumentException)) {
+  private static int reportFailure(
+      Exception error, CommandLine command, CommandLine.ParseResult arguments) throws Exception {
+    if (!(error instanceof ConfigException
+        || error instanceof IOException
+        || error instanceof IllegalArgumentException)) {
       throw error;
     }
     boolean needsType = error instanceof FileSystemException || error.getMessage() == null;

@@ -1,0 +1,83 @@
+package io.epochsync.cli.demo;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.epochsync.cli.LocalCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** The demo's teams, users and synthetic patients. */
+final class DemoData {
+  private static final List<String> TEAMS = List.of("north", "south");
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private DemoData() {}
+
+  /** Creates the data in the empty {@code cluster}, and returns what the page needs to use it. */
+  static DemoConfig populateCluster(LocalCluster cluster) throws IOException, InterruptedException {
+    List<DemoConfig.Tablet> tablets = new ArrayList<>();
+    for (String team : TEAMS) {
+      String user = "nurse-" + (tablets.size() + 1);
+      sendAdminRequest(cluster, "PUT", "teams/" + team, "");
+      sendAdminRequest(cluster, "PUT", "teams/" + team + "/members/" + user, "");
+      tablets.add(
+          new DemoConfig.Tablet(team, user, cluster.createDeviceToken(user, "tablet-" + team)));
+    }
+    return new DemoConfig(
+        UUID.randomUUID().toString(),
+        cluster.getClientUrls(),
+        cluster.createAdminToken(),
+        tablets,
+        importPatients(cluster));
+  }
+
+  /** Returns the IDs of the imported patients. */
+  private static List<String> importPatients(LocalCluster cluster)
+      throws IOException, InterruptedException {
+    String lines;
+    try (InputStream input = requireNonNull(DemoData.class.getResourceAsStream("patients.jsonl"))) {
+      lines = new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    }
+    JsonNode errors =
+        MAPPER.readTree(sendAdminRequest(cluster, "POST", "import", lines)).path("errors");
+    if (!errors.isEmpty()) {
+      throw new IOException("the import of the demo's patients failed: " + errors);
+    }
+    return MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(lines).readAll().stream()
+        .map(line -> line.path("patient").asText())
+        .toList();
+  }
+
+  private static String sendAdminRequest(
+      LocalCluster cluster, String method, String path, String jsonLines)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(cluster.getClientUrl(0) + "/v1/admin/" + path))
+            .header("Authorization", "Bearer " + cluster.createAdminToken())
+            .header("Content-Type", "application/x-ndjson")
+            .method(method, HttpRequest.BodyPublishers.ofString(jsonLines))
+            .build();
+    HttpResponse<String> response =
+        cluster.getHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
+    if (response.statusCode() != 200) {
+      throw new IOException(
+          method
+              + " "
+              + request.uri()
+              + " answered "
+              + response.statusCode()
+              + ": "
+              + response.body());
+    }
+    return response.body();
+  }
+}
