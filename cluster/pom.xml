@@ -20,5 +20,15 @@
       <artifactId>epochsync-consensus</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.epochsync</groupId>
+      <artifactId>epochsync-core</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsync</groupId>
+      <artifactId>epochsync-consensus</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

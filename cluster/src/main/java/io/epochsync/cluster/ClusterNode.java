@@ -3,22 +3,46 @@ package io.epochsync.cluster;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.control.JoinedNode;
+import io.epochsync.cluster.control.ReadinessMonitor;
+import io.epochsync.cluster.control.discovery.ClusterFormation;
+import io.epochsync.cluster.control.discovery.Discovery;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.NodeDataPlane;
+import io.epochsync.consensus.raft.MicroRaftHost;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a cluster: its control plane, Raft host and data plane. Any thread may call any
  * method.
  *
- * <p>The services exist once the node has joined a cluster. Until then their getters throw {@link
- * ApiException} with {@link ErrorCode#UNAVAILABLE}, so call them for each request.
+ * <p>A node loads its cached cluster state, joins a cluster if it has none, recovers its log, and
+ * then opens its replicas. Until then the getters of its services throw {@link ApiException} with
+ * {@link ErrorCode#UNAVAILABLE}, so call them for each request.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ClusterNode {
-  private volatile Readiness readiness = Readiness.createWaiting("the node is starting");
+  private final NodeConfig config;
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final DataPlane.Factory dataPlaneFactory;
+  private final ReadinessMonitor readiness;
+  private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
+  private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
+  private volatile @Nullable JoinedNode joinedNode;
 
-  private ClusterNode() {}
+  private ClusterNode(NodeConfig config, NodeRuntime runtime, DataPlane.Factory dataPlaneFactory) {
+    this.config = config;
+    this.runtime = runtime;
+    this.dataPlaneFactory = dataPlaneFactory;
+    loop = runtime.loop();
+    readiness = new ReadinessMonitor(loop, config.nodeId());
+  }
 
   /**
    * Starts a node in the background. A failure that needs an operator halts the event loop.
@@ -27,23 +51,49 @@ public final class ClusterNode {
    *     seed answers that it belongs to none. It has no effect in any other case.
    */
   public static ClusterNode start(NodeConfig config, NodeRuntime runtime, boolean createCluster) {
-    return new ClusterNode();
+    return start(
+        config,
+        runtime,
+        createCluster,
+        (host, view) ->
+            new NodeDataPlane(
+                runtime.loop(),
+                host.getRpc(),
+                view,
+                DataPlaneConfig.createDefault(runtime.heapBytes())));
+  }
+
+  /** Starts a node with the data plane that {@code dataPlaneFactory} creates. */
+  public static ClusterNode start(
+      NodeConfig config,
+      NodeRuntime runtime,
+      boolean createCluster,
+      DataPlane.Factory dataPlaneFactory) {
+    ClusterNode node = new ClusterNode(config, runtime, dataPlaneFactory);
+    node.loop.execute(
+        () ->
+            StateCache.load(
+                node.loop,
+                runtime.disk(),
+                config.nodeId(),
+                cache -> node.joinCluster(cache, createCluster)));
+    return node;
   }
 
   public Readiness getReadiness() {
-    return readiness;
+    return readiness.getReadiness();
   }
 
   public SyncService getSyncService() {
-    throw new ApiException(ErrorCode.UNAVAILABLE, readiness.reason());
+    return getJoinedNode().getDataPlane().getSyncService();
   }
 
   public AdminService getAdminService() {
-    throw new ApiException(ErrorCode.UNAVAILABLE, readiness.reason());
+    return getJoinedNode().getDataPlane().getAdminService();
   }
 
   public ClusterService getClusterService() {
-    throw new ApiException(ErrorCode.UNAVAILABLE, readiness.reason());
+    return getJoinedNode().getClusterService();
   }
 
   /**
@@ -51,7 +101,57 @@ public final class ClusterNode {
    * clients until the future completes.
    */
   public CompletableFuture<Void> stop() {
-    readiness = Readiness.createWaiting("the node is stopping");
-    return CompletableFuture.completedFuture(null);
+    loop.execute(
+        () -> {
+          readiness.reportWaiting("the node is stopping");
+          stopRequest.complete(null);
+        });
+    return stopCompletion;
+  }
+
+  private JoinedNode getJoinedNode() {
+    JoinedNode node = joinedNode;
+    if (node == null) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, getReadiness().reason());
+    }
+    return node;
+  }
+
+  private void joinCluster(StateCache cache, boolean createCluster) {
+    Discovery discovery = new Discovery(config, loop, runtime.network(), cache);
+    CompletableFuture<Void> joining =
+        new ClusterFormation(config, loop, discovery, cache, readiness::reportWaiting)
+            .joinCluster(createCluster);
+    stopRequest.thenRun(() -> joining.cancel(false));
+    Failures.continueOnLoop(
+        loop,
+        joining,
+        _ -> openHost(new JoinedNode.Context(config, runtime, cache, discovery, readiness)),
+        _ -> stopCompletion.complete(null));
+  }
+
+  private void openHost(JoinedNode.Context context) {
+    readiness.reportWaiting("the node is reading its write-ahead log");
+    long clusterId = context.cache().getState().getSettings().clusterId();
+    Failures.continueOnLoop(
+        loop,
+        MicroRaftHost.open(
+            loop,
+            runtime.disk(),
+            runtime.network(),
+            config.consensus(),
+            clusterId,
+            config.nodeId()),
+        host -> {
+          JoinedNode node = new JoinedNode(context, host, dataPlaneFactory);
+          joinedNode = node;
+          node.start();
+          Failures.continueOnLoop(
+              loop,
+              stopRequest.thenCompose(_ -> node.stop()),
+              stopCompletion::complete,
+              stopCompletion::completeExceptionally);
+        },
+        loop::halt);
   }
 }

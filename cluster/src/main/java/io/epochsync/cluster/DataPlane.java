@@ -3,6 +3,7 @@ package io.epochsync.cluster;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.core.store.Store;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,11 @@ public interface DataPlane {
   int FIRST_RPC_TYPE = 32;
 
   int LAST_RPC_TYPE = 63;
+
+  /** Creates the data plane of a node that has joined a cluster. */
+  interface Factory {
+    DataPlane createDataPlane(RaftHost host, ClusterView view);
+  }
 
   /** The replica of one partition on this node. */
   interface Replica {

@@ -1,8 +1,9 @@
 package io.epochsync.cluster;
 
 /**
- * Whether a node should receive requests: it has a view of the cluster, and each of its replicas
- * that is not catching up as a learner serves with a known leader.
+ * Whether a node should receive requests: it becomes ready when each of its voting partition
+ * replicas serves with a known leader, or a minute after the first one does, and stays ready while
+ * any of them does.
  *
  * @param reason what the node waits for, or "ready"
  */

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Composition of futures that complete on the event loop. */
-final class Futures {
+public final class Futures {
   private static final Logger LOG = LoggerFactory.getLogger(Futures.class);
 
   private Futures() {}
@@ -56,7 +56,8 @@ final class Futures {
   }
 
   /** Runs a call of the public API on the loop. Any thread may call this method. */
-  static <T> CompletableFuture<T> runApiCall(EventLoop loop, Supplier<CompletableFuture<T>> call) {
+  public static <T> CompletableFuture<T> runApiCall(
+      EventLoop loop, Supplier<CompletableFuture<T>> call) {
     CompletableFuture<T> result = new CompletableFuture<>();
     loop.execute(
         () -> {

@@ -1,0 +1,123 @@
+package io.epochsync.cluster.control;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.control.replica.ReplicaManager;
+import io.epochsync.cluster.control.rpc.ControllerClient;
+import io.epochsync.cluster.control.rpc.LeaderTable;
+import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.cursor.CursorKey;
+import io.epochsync.core.model.TeamRef;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Answers from the {@link StateCache}, and asks the controller only about uncached teams. */
+final class CachedClusterView implements ClusterView {
+  /** The result of {@link #getReplicaNodes}, and the inputs for which it is valid. */
+  private record Route(long topologyVersion, int leaderNode, List<Integer> nodes) {}
+
+  private final int localNode;
+  private final ClusterState state;
+  private final ReplicaManager replicas;
+  private final RequestBatcher lookups;
+  private final RequestBatcher creations;
+  private final int[] leaderHints;
+  private final @Nullable Route[] routes;
+
+  CachedClusterView(
+      EventLoop loop, StateCache cache, ControllerClient controller, ReplicaManager replicas) {
+    this.replicas = replicas;
+    localNode = cache.getLocalNode();
+    state = cache.getState();
+    lookups = new RequestBatcher(loop, _ -> controller.synchronizeCache());
+    creations = new RequestBatcher(loop, controller::createTeams);
+    leaderHints = new int[state.getSettings().partitionCount()];
+    Arrays.fill(leaderHints, RaftGroup.NO_LEADER);
+    routes = new Route[leaderHints.length];
+  }
+
+  /** Takes the leaders that {@code table} names, and keeps the last known one elsewhere. */
+  void updateLeaderHints(LeaderTable table) {
+    List<Integer> leaderNodes = table.decodeLeaderNodes();
+    for (int partition = 0; partition < leaderNodes.size(); partition++) {
+      if (leaderNodes.get(partition) != RaftGroup.NO_LEADER) {
+        leaderHints[partition] = leaderNodes.get(partition);
+      }
+    }
+  }
+
+  @Override
+  public int getLocalNode() {
+    return localNode;
+  }
+
+  @Override
+  public long getClusterId() {
+    return state.getSettings().clusterId();
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return leaderHints.length;
+  }
+
+  @Override
+  public List<CursorKey> getCursorKeys() {
+    return state.getCursorKeys().keys();
+  }
+
+  @Override
+  public List<Integer> getReplicaNodes(int partition) {
+    int knownLeader = replicas.getLeaderNode(partition);
+    int leader = knownLeader == RaftGroup.NO_LEADER ? leaderHints[partition] : knownLeader;
+    Route route = routes[partition];
+    if (route == null
+        || route.leaderNode() != leader
+        || route.topologyVersion() != state.getTopologyVersion()) {
+      route =
+          new Route(
+              state.getTopologyVersion(),
+              leader,
+              state.getPlacement(partition).getHostedNodes().stream()
+                  .sorted(Comparator.comparing(node -> node != leader))
+                  .toList());
+      routes[partition] = route;
+    }
+    return route.nodes();
+  }
+
+  @Override
+  public String getClientUrl(int node) {
+    return state.getNode(node).descriptor().clientUrl();
+  }
+
+  @Override
+  public @Nullable TeamRef findCachedTeam(String team) {
+    return state.findTeam(team);
+  }
+
+  @Override
+  public CompletableFuture<Optional<TeamRef>> resolveTeam(String team) {
+    TeamRef cached = state.findTeam(team);
+    return cached != null
+        ? completedFuture(Optional.of(cached))
+        : lookups.addTeam(team).thenApply(_ -> Optional.ofNullable(state.findTeam(team)));
+  }
+
+  @Override
+  public CompletableFuture<TeamRef> createTeam(String team) {
+    TeamRef cached = state.findTeam(team);
+    return cached != null
+        ? completedFuture(cached)
+        : creations.addTeam(team).thenApply(_ -> requireNonNull(state.findTeam(team)));
+  }
+}

@@ -1,0 +1,113 @@
+package io.epochsync.cluster.control;
+
+import io.epochsync.cluster.NodeConfig;
+import io.epochsync.cluster.control.discovery.Discovery;
+import io.epochsync.cluster.control.replica.ReplicaManager;
+import io.epochsync.cluster.control.rpc.ControllerClient;
+import io.epochsync.cluster.control.rpc.HeartbeatResponse;
+import io.epochsync.cluster.control.rpc.LeaderTable;
+import io.epochsync.cluster.control.state.NodeDescriptor;
+import io.epochsync.cluster.control.state.NodeReport;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reports this node to the controller and applies the answers. While the controller is unreachable,
+ * it refreshes the cache from peers instead. Runs on the event loop.
+ */
+final class HeartbeatSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatSender.class);
+
+  /** Enough attempts to ask each member of the controller and to follow its redirect. */
+  private static final int FAST_RETRY_COUNT = 6;
+
+  private static final int WARNING_FAILURE_COUNT = 20;
+
+  /** The parts of the node that a heartbeat reads and updates. */
+  record Components(
+      StateCache cache,
+      ControllerClient controller,
+      Discovery discovery,
+      ReplicaManager replicas,
+      CachedClusterView view) {}
+
+  private final NodeConfig config;
+  private final EventLoop loop;
+  private final Components node;
+  private int leaderTableChecksum = LeaderTable.EMPTY.checksum();
+  private int failureCount;
+  private boolean isStopping;
+
+  HeartbeatSender(NodeConfig config, EventLoop loop, Components node) {
+    this.config = config;
+    this.loop = loop;
+    this.node = node;
+  }
+
+  void start() {
+    sendHeartbeat();
+  }
+
+  /** Sends a last heartbeat, so that the controller gives this node no more leaders. */
+  void stop() {
+    isStopping = true;
+    sendHeartbeat();
+  }
+
+  private void sendHeartbeat() {
+    NodeReport report =
+        new NodeReport(
+            NodeDescriptor.fromConfig(config),
+            isStopping,
+            node.cache().getDurableVersion(),
+            node.replicas().createReports());
+    Failures.continueOnLoop(
+        loop,
+        node.controller().sendHeartbeat(report, leaderTableChecksum),
+        response -> handleResponse(report, response),
+        this::handleFailure);
+  }
+
+  private void handleResponse(NodeReport report, HeartbeatResponse response) {
+    if (failureCount >= WARNING_FAILURE_COUNT) {
+      LOGGER.info("Node {} has reached the controller again", config.nodeId());
+    }
+    failureCount = 0;
+    LeaderTable table = response.leaderTable();
+    if (table != null) {
+      leaderTableChecksum = table.checksum();
+      node.view().updateLeaderHints(table);
+    }
+    node.replicas().acknowledgeReports(report.replicas());
+    response.transfers().forEach(node.replicas()::transferLeadership);
+    scheduleHeartbeat(config.control().heartbeatMillis());
+  }
+
+  private void handleFailure(Throwable failure) {
+    if (++failureCount == WARNING_FAILURE_COUNT) {
+      LOGGER.warn(
+          "Node {} continues with its cached cluster state, because {}",
+          config.nodeId(),
+          failure.getMessage());
+    }
+    if (failureCount <= FAST_RETRY_COUNT) {
+      scheduleHeartbeat(config.control().heartbeatMillis() / FAST_RETRY_COUNT);
+    } else {
+      node.discovery().refreshFromPeers();
+      scheduleHeartbeat(config.control().heartbeatMillis());
+    }
+  }
+
+  private void scheduleHeartbeat(long delayMillis) {
+    loop.schedule(
+        delayMillis,
+        () -> {
+          if (!isStopping) {
+            sendHeartbeat();
+          }
+        });
+  }
+}

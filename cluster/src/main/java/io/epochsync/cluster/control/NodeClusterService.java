@@ -1,0 +1,133 @@
+package io.epochsync.cluster.control;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.api.ClusterStatus.NodeMode;
+import io.epochsync.cluster.control.planning.NodePlanner;
+import io.epochsync.cluster.control.replica.ReplicaManager;
+import io.epochsync.cluster.control.rpc.ControllerClient;
+import io.epochsync.cluster.control.rpc.RpcTypes;
+import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ErrorCode;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Carries operators' calls from any thread to the event loop, and from there to the controller. */
+record NodeClusterService(
+    EventLoop loop,
+    PeerRpc rpc,
+    StateCache cache,
+    ControllerClient controller,
+    ReplicaManager replicas)
+    implements ClusterService {
+  private static final long CONFIRM_DISK_TIMEOUT_MILLIS = 5_000;
+
+  @Override
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return Futures.runApiCall(
+        loop,
+        () ->
+            controller
+                .getStatus()
+                .handle(
+                    (status, failure) ->
+                        failure == null
+                            ? new StatusBuilder(cache.getState(), status.observation())
+                                .buildStatus(cache.getLocalNode(), true, status.isSettled())
+                            : buildLocalStatus()));
+  }
+
+  @Override
+  public CompletableFuture<AdminService.Listing<TeamRef>> listTeams(
+      @Nullable String after, int limit) {
+    if (limit < 1) {
+      return failedFuture(
+          new ApiException(ErrorCode.INVALID_REQUEST, "limit must be at least 1, but is " + limit));
+    }
+    return Futures.runApiCall(
+        loop,
+        () ->
+            controller
+                .synchronizeCache()
+                .thenApply(
+                    _ -> {
+                      List<TeamRef> teams =
+                          cache.getState().listTeams(after == null ? "" : after, limit + 1L);
+                      return teams.size() > limit
+                          ? new AdminService.Listing<>(
+                              teams.subList(0, limit), teams.get(limit - 1).name())
+                          : new AdminService.Listing<>(teams, null);
+                    }));
+  }
+
+  @Override
+  public CompletableFuture<Void> addNode(int node) {
+    return changeModes(Map.of(node, NodeMode.ACTIVE));
+  }
+
+  @Override
+  public CompletableFuture<Void> drainNode(int node) {
+    return changeModes(Map.of(node, NodeMode.DRAINING));
+  }
+
+  @Override
+  public CompletableFuture<Void> removeNode(int node) {
+    return changeModes(Map.of(node, NodeMode.REMOVING));
+  }
+
+  @Override
+  public CompletableFuture<Void> replaceNode(int node, int replacementNode) {
+    if (node == replacementNode) {
+      return failedFuture(
+          new ApiException(ErrorCode.INVALID_REQUEST, "node " + node + " cannot replace itself"));
+    }
+    return changeModes(Map.of(node, NodeMode.REMOVING, replacementNode, NodeMode.ACTIVE));
+  }
+
+  @Override
+  public CompletableFuture<Integer> confirmDisk(int node) {
+    return Futures.runApiCall(
+        loop,
+        () -> {
+          NodePlanner.getKnownNode(cache.getState(), node);
+          return rpc.call(node, RpcTypes.CONFIRM_DISK, new byte[0], CONFIRM_DISK_TIMEOUT_MILLIS)
+              .thenApply(response -> new ByteReader(response).readVarintAsInt());
+        });
+  }
+
+  @Override
+  public CompletableFuture<Integer> rotateCursorKey() {
+    return Futures.runApiCall(loop, controller::rotateCursorKey);
+  }
+
+  private CompletableFuture<Void> changeModes(Map<Integer, NodeMode> modes) {
+    int lowestNode = Collections.min(modes.keySet());
+    if (lowestNode < 0) {
+      return failedFuture(
+          new ApiException(
+              ErrorCode.INVALID_REQUEST, "node must not be negative, but is " + lowestNode));
+    }
+    return Futures.runApiCall(loop, () -> controller.changeModes(modes));
+  }
+
+  private ClusterStatus buildLocalStatus() {
+    Observation.Node localNode =
+        new Observation.Node(
+            cache.getLocalNode(), ClusterStatus.NodeHealth.UP, 0, replicas.createReports());
+    return new StatusBuilder(cache.getState(), new Observation(List.of(localNode)))
+        .buildStatus(cache.getLocalNode(), false, false);
+  }
+}

@@ -1,0 +1,170 @@
+package io.epochsync.cluster.control.controller;
+
+import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
+import io.epochsync.cluster.api.ClusterStatus.NodeMode;
+import io.epochsync.cluster.control.planning.LeaderPlanner;
+import io.epochsync.cluster.control.planning.LeaderTransfer;
+import io.epochsync.cluster.control.planning.LoadPlanner;
+import io.epochsync.cluster.control.planning.NodePlanner;
+import io.epochsync.cluster.control.planning.ReplicaPlanner;
+import io.epochsync.cluster.control.rpc.LeaderTable;
+import io.epochsync.cluster.control.state.ClusterSettings;
+import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.CursorKeyRing;
+import io.epochsync.cluster.control.state.NodeRecord;
+import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.cluster.control.state.Placement;
+import io.epochsync.cluster.control.state.StateRecord;
+import io.epochsync.cluster.control.state.TeamRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the planners in order of priority, once per heartbeat interval, for one leader of the
+ * controller: node records, then replica moves, then leader counts, and load only when nothing else
+ * is due. Runs on the event loop.
+ */
+final class Balancer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
+
+  /** The rounds until transfers have been delivered, carried out and reported by both nodes. */
+  private static final int TRANSFER_ROUNDS = 4;
+
+  private final ClusterState state;
+  private final ControlConfig config;
+  private final FailureDetector detector;
+  private final Map<Integer, List<LeaderTransfer>> transfersBySource = new HashMap<>();
+  private Observation observation = new Observation(List.of());
+  private LeaderTable leaderTable = LeaderTable.EMPTY;
+  private long round;
+  private long nextTransferRound = TRANSFER_ROUNDS;
+
+  Balancer(ClusterState state, ControlConfig config, FailureDetector detector) {
+    this.state = state;
+    this.config = config;
+    this.detector = detector;
+  }
+
+  LeaderTable getLeaderTable() {
+    return leaderTable;
+  }
+
+  /** Returns the transfers that {@code node} has not received yet. */
+  List<LeaderTransfer> takeTransfers(int node) {
+    return Objects.requireNonNullElse(transfersBySource.remove(node), List.of());
+  }
+
+  /** Returns whether every group is healthy, and no node or replica is due to change. */
+  boolean isSettled(Observation current) {
+    return state.getPlacements().stream().allMatch(current::isHealthy)
+        && NodePlanner.planModes(state, current).isEmpty()
+        && ReplicaPlanner.planMoves(state, current, config).isSettled();
+  }
+
+  /** Returns the records to commit. */
+  List<StateRecord> planRound(long nowMillis) {
+    round++;
+    updateObservation(nowMillis);
+    List<StateRecord> records = NodePlanner.registerNodes(state, detector.getDescriptors());
+    if (records.isEmpty()) {
+      records = NodePlanner.planModes(state, observation);
+    }
+    if (records.isEmpty()) {
+      records = planSigningKey();
+    }
+    if (records.isEmpty()) {
+      records = planGroups();
+    }
+    records.forEach(Balancer::logRecord);
+    return records;
+  }
+
+  private void updateObservation(long nowMillis) {
+    Observation previous = observation;
+    observation = detector.observeNodes(state.getNodes(), nowMillis);
+    for (NodeRecord node : state.getNodes()) {
+      NodeHealth oldHealth = previous.getHealth(node.getId());
+      NodeHealth health = observation.getHealth(node.getId());
+      boolean isFirstHeartbeat = oldHealth == NodeHealth.UNKNOWN && health == NodeHealth.UP;
+      if (health != oldHealth && !isFirstHeartbeat && node.mode() != NodeMode.REMOVED) {
+        LOGGER.info("Node {} is {}", node.getId(), health);
+      }
+    }
+    leaderTable =
+        LeaderTable.fromLeaderNodes(
+            state.getPartitionPlacements().stream()
+                .map(placement -> observation.getLeaderNode(placement.group()))
+                .toList());
+  }
+
+  private List<StateRecord> planSigningKey() {
+    CursorKeyRing ring = state.getCursorKeys();
+    boolean isDue =
+        ring.getSigningKeyId() != ring.getNewestKeyId()
+            && state.getNodes().stream()
+                .allMatch(
+                    node ->
+                        node.mode() == NodeMode.REMOVED
+                            || observation.getHealth(node.getId()) == NodeHealth.DEAD
+                            || detector.getDurableVersion(node.getId())
+                                >= state.getVersionOf(ring));
+    return isDue ? List.of(ring.withNewestKeySigning()) : List.of();
+  }
+
+  private List<StateRecord> planGroups() {
+    ReplicaPlanner.Plan moves = ReplicaPlanner.planMoves(state, observation, config);
+    if (round < nextTransferRound) {
+      return moves.placements();
+    }
+    List<LeaderTransfer> transfers = LeaderPlanner.planTransfers(state, observation);
+    if (transfers.isEmpty()
+        && moves.isSettled()
+        && state.getPlacements().stream().allMatch(observation::isHealthy)) {
+      LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation);
+      issueTransfers(swaps.transfers(), "load");
+      return swaps.placements();
+    }
+    issueTransfers(transfers, "leader counts");
+    return moves.placements();
+  }
+
+  private void issueTransfers(List<LeaderTransfer> transfers, String balancedQuantity) {
+    transfersBySource.clear();
+    transfers.forEach(
+        transfer ->
+            transfersBySource
+                .computeIfAbsent(transfer.sourceNode(), _ -> new ArrayList<>())
+                .add(transfer));
+    if (!transfers.isEmpty()) {
+      LOGGER.info("Transferring {} leaders to balance {}", transfers.size(), balancedQuantity);
+    }
+    nextTransferRound = round + TRANSFER_ROUNDS;
+  }
+
+  private static void logRecord(StateRecord record) {
+    switch (record) {
+      case NodeRecord node ->
+          LOGGER.info(
+              "Node {} at {} has mode {}",
+              node.getId(),
+              node.descriptor().peerAddress(),
+              node.mode());
+      case Placement placement ->
+          LOGGER.info(
+              "Placement of {}: voters {}, joining {}, leaving {}",
+              Placement.describeGroup(placement.group()),
+              placement.voters(),
+              Objects.toString(placement.joining(), "none"),
+              Objects.toString(placement.leaving(), "none"));
+      case CursorKeyRing ring ->
+          LOGGER.info("Cursor key {} signs new cursors", ring.getSigningKeyId());
+      case ClusterSettings _, TeamRecord _ -> {}
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package io.epochsync.cluster.control.controller;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.control.replica.ReplicaStorage;
+import io.epochsync.cluster.control.rpc.ControllerRequest;
+import io.epochsync.cluster.control.rpc.ControllerResponse;
+import io.epochsync.cluster.control.rpc.RpcTypes;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.control.state.StateFile;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.ReplicatedStateMachine;
+import io.epochsync.consensus.runtime.Disk;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.store.CorruptStoreException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens this node's replica of the controller, if it has one, and receives {@link
+ * ControllerRequest}s. Runs on the event loop.
+ */
+public final class ControllerHost implements ReplicaStorage {
+  private static final String FILE_NAME = "controller-state";
+
+  private final EventLoop loop;
+  private final ControlConfig config;
+  private final StateCache cache;
+  private final StateFile file;
+  private @Nullable RaftGroup group;
+  private @Nullable ControllerLeader leader;
+
+  public ControllerHost(
+      EventLoop loop, Disk disk, PeerRpc rpc, StateCache cache, ControlConfig config) {
+    this.loop = loop;
+    this.config = config;
+    this.cache = cache;
+    file = new StateFile(loop, disk, FILE_NAME);
+    rpc.registerHandler(
+        RpcTypes.CONTROLLER,
+        (_, request) -> handleRequest(request).thenApply(ControllerResponse::encode));
+  }
+
+  @Override
+  public CompletableFuture<DataPlane.Replica> openReplica(
+      Consumer<RuntimeException> corruptionHandler) {
+    CompletableFuture<DataPlane.Replica> result = new CompletableFuture<>();
+    file.readContent(
+        content -> {
+          if (content.damage() == null) {
+            result.complete(new ControllerReplica(content.bytes()));
+          } else {
+            result.completeExceptionally(new CorruptStoreException(content.damage(), null));
+          }
+        });
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteState() {
+    return file.writeContent(() -> new byte[0]);
+  }
+
+  /** Completes when the controller no longer uses the disk. Close its replica first. */
+  public CompletableFuture<Void> close() {
+    return file.close();
+  }
+
+  private CompletableFuture<ControllerResponse> handleRequest(byte[] request) {
+    if (leader == null) {
+      return completedFuture(
+          new ControllerResponse.Redirect(
+              group == null ? RaftGroup.NO_LEADER : group.getLeaderNode()));
+    }
+    return completedFuture(request)
+        .thenApply(ControllerRequest::decode)
+        .thenCompose(leader::handleRequest);
+  }
+
+  private void stopLeader() {
+    if (leader != null) {
+      leader.stop();
+      leader = null;
+    }
+  }
+
+  private final class ControllerReplica implements DataPlane.Replica {
+    private final ControllerStateMachine stateMachine;
+
+    ControllerReplica(byte[] fileContent) {
+      stateMachine =
+          new ControllerStateMachine(
+              file, fileContent, cache.getState()::getRecords, this::handleLeadershipChange);
+    }
+
+    private void handleLeadershipChange(boolean isLeader) {
+      stopLeader();
+      if (isLeader) {
+        leader = new ControllerLeader(loop, config, requireNonNull(group), stateMachine);
+      }
+    }
+
+    @Override
+    public ReplicatedStateMachine getStateMachine() {
+      return stateMachine;
+    }
+
+    @Override
+    public void start(RaftGroup startedGroup) {
+      group = startedGroup;
+    }
+
+    @Override
+    public long getLoadCounter() {
+      return 0;
+    }
+
+    @Override
+    public CompletableFuture<Void> close() {
+      stopLeader();
+      group = null;
+      return completedFuture(null);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.epochsync.cluster.control.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.api.ClusterStatus.NodeMode;
+import io.epochsync.cluster.control.planning.NodePlanner;
+import io.epochsync.cluster.control.planning.TeamPlacement;
+import io.epochsync.cluster.control.rpc.ControllerRequest;
+import io.epochsync.cluster.control.rpc.ControllerResponse;
+import io.epochsync.cluster.control.rpc.HeartbeatResponse;
+import io.epochsync.cluster.control.rpc.LeaderTable;
+import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.CursorKeyRing;
+import io.epochsync.cluster.control.state.NodeDescriptor;
+import io.epochsync.cluster.control.state.NodeRecord;
+import io.epochsync.cluster.control.state.NodeReport;
+import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.cluster.control.state.StateRecord;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Serves the requests of one term of the controller's leadership, and drives its {@link Balancer}.
+ * Runs on the event loop.
+ */
+final class ControllerLeader {
+  private static final byte[] EMPTY_BODY = new byte[0];
+
+  private final EventLoop loop;
+  private final ControlConfig config;
+  private final RaftGroup group;
+  private final ClusterState state;
+  private final ChangeQueue changes;
+  private final FailureDetector detector;
+  private final Balancer balancer;
+  private boolean isStopped;
+
+  ControllerLeader(
+      EventLoop loop, ControlConfig config, RaftGroup group, ControllerStateMachine stateMachine) {
+    this.loop = loop;
+    this.config = config;
+    this.group = group;
+    state = stateMachine.getState();
+    changes = new ChangeQueue(loop, group, stateMachine);
+    detector = new FailureDetector(config);
+    balancer = new Balancer(state, config, detector);
+    scheduleRound();
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  CompletableFuture<ControllerResponse> handleRequest(ControllerRequest request) {
+    return dispatchRequest(request.type(), new ByteReader(request.body()))
+        .<ControllerResponse>thenApply(
+            body ->
+                new ControllerResponse.Success(state.encodeChanges(request.knownVersion()), body))
+        .exceptionallyCompose(
+            failure ->
+                Failures.unwrap(failure) instanceof ApiException refusal
+                    ? completedFuture(
+                        new ControllerResponse.Refusal(
+                            refusal.getCode(), String.valueOf(refusal.getMessage())))
+                    : failedFuture(failure));
+  }
+
+  private CompletableFuture<byte[]> dispatchRequest(ControllerRequest.Type type, ByteReader body) {
+    return switch (type) {
+      case HEARTBEAT ->
+          completedFuture(handleHeartbeat(NodeReport.read(body), body.readInt()).encode());
+      case SYNCHRONIZE -> group.confirmLeadership().thenApply(_ -> EMPTY_BODY);
+      case CREATE_TEAMS -> createTeams(body.readStrings());
+      case REGISTER_NODE -> registerNode(NodeDescriptor.read(body));
+      case CHANGE_MODES -> changeModes(body);
+      case ROTATE_CURSOR_KEY -> rotateCursorKey();
+      case GET_STATUS -> group.confirmLeadership().thenApply(_ -> encodeStatus());
+    };
+  }
+
+  private HeartbeatResponse handleHeartbeat(NodeReport report, int leaderTableChecksum) {
+    detector.recordHeartbeat(report, loop.getMonotonicMillis());
+    LeaderTable table = balancer.getLeaderTable();
+    return new HeartbeatResponse(
+        table.checksum() == leaderTableChecksum ? null : table,
+        balancer.takeTransfers(report.descriptor().id()));
+  }
+
+  private CompletableFuture<byte[]> createTeams(List<String> teams) {
+    return commitChange(() -> TeamPlacement.placeTeams(state, teams));
+  }
+
+  /** A node without data cannot change a known record, so two processes never share a node ID. */
+  private CompletableFuture<byte[]> registerNode(NodeDescriptor descriptor) {
+    return commitChange(
+        () ->
+            state.findNode(descriptor.id()) == null
+                ? List.of(NodeRecord.createJoined(descriptor))
+                : List.of());
+  }
+
+  private CompletableFuture<byte[]> changeModes(ByteReader body) {
+    Map<Integer, NodeMode> modes = new TreeMap<>();
+    for (int remaining = body.readCount(); remaining > 0; remaining--) {
+      modes.put(body.readVarintAsInt(), body.readEnum(NodeMode.values()));
+    }
+    return commitChange(() -> NodePlanner.changeModes(state, modes));
+  }
+
+  private CompletableFuture<byte[]> rotateCursorKey() {
+    return commitChange(
+            () -> {
+              CursorKeyRing ring = state.getCursorKeys();
+              boolean isRotating = ring.getSigningKeyId() != ring.getNewestKeyId();
+              return isRotating ? List.of() : List.of(ring.withNewKey(loop.getRandom()));
+            })
+        .thenApply(
+            _ ->
+                new ByteWriter().writeVarint(state.getCursorKeys().getNewestKeyId()).toByteArray());
+  }
+
+  private CompletableFuture<byte[]> commitChange(Supplier<List<StateRecord>> planner) {
+    return changes.commitChange(planner).thenApply(_ -> EMPTY_BODY);
+  }
+
+  private byte[] encodeStatus() {
+    Observation observation = detector.observeNodes(state.getNodes(), loop.getMonotonicMillis());
+    ByteWriter writer = new ByteWriter().writeBoolean(balancer.isSettled(observation));
+    observation.write(writer);
+    return writer.toByteArray();
+  }
+
+  private void scheduleRound() {
+    loop.schedule(
+        config.heartbeatMillis(),
+        () -> {
+          if (!isStopped) {
+            changes
+                .commitChange(() -> balancer.planRound(loop.getMonotonicMillis()))
+                .whenComplete((_, _) -> scheduleRound());
+          }
+        });
+  }
+}

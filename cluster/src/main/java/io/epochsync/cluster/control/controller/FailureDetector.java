@@ -1,0 +1,78 @@
+package io.epochsync.cluster.control.controller;
+
+import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
+import io.epochsync.cluster.control.state.NodeDescriptor;
+import io.epochsync.cluster.control.state.NodeRecord;
+import io.epochsync.cluster.control.state.NodeReport;
+import io.epochsync.cluster.control.state.Observation;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Derives each node's health from the heartbeats that one leader of the controller has received.
+ * Health only guides placement: no guarantee depends on it. Runs on the event loop.
+ */
+final class FailureDetector {
+  private static final int DOWN_HEARTBEATS = 5;
+
+  /** A new leader gives nodes this many heartbeat intervals to find it. */
+  private static final int UNKNOWN_HEARTBEATS = 10;
+
+  private record Heartbeat(NodeReport report, long receivedMillis) {}
+
+  private final ControlConfig config;
+  private final Map<Integer, Long> firstObservedMillis = new HashMap<>();
+  private final Map<Integer, Heartbeat> heartbeats = new TreeMap<>();
+
+  FailureDetector(ControlConfig config) {
+    this.config = config;
+  }
+
+  void recordHeartbeat(NodeReport report, long nowMillis) {
+    heartbeats.put(report.descriptor().id(), new Heartbeat(report, nowMillis));
+  }
+
+  List<NodeDescriptor> getDescriptors() {
+    return heartbeats.values().stream().map(heartbeat -> heartbeat.report().descriptor()).toList();
+  }
+
+  /** Returns the version of the cluster state that {@code node} has on its disk, or 0. */
+  long getDurableVersion(int node) {
+    Heartbeat heartbeat = heartbeats.get(node);
+    return heartbeat == null ? 0 : heartbeat.report().durableVersion();
+  }
+
+  Observation observeNodes(Collection<NodeRecord> nodes, long nowMillis) {
+    return new Observation(
+        nodes.stream().map(node -> observeNode(node.getId(), nowMillis)).toList());
+  }
+
+  private Observation.Node observeNode(int node, long nowMillis) {
+    Heartbeat heartbeat = heartbeats.get(node);
+    long silenceMillis =
+        nowMillis
+            - (heartbeat == null
+                ? firstObservedMillis.computeIfAbsent(node, _ -> nowMillis)
+                : heartbeat.receivedMillis());
+    long missedCount = silenceMillis / config.heartbeatMillis();
+    if (heartbeat != null && missedCount < DOWN_HEARTBEATS) {
+      NodeReport report = heartbeat.report();
+      return new Observation.Node(
+          node,
+          report.isStopping() ? NodeHealth.STOPPING : NodeHealth.UP,
+          silenceMillis,
+          report.replicas());
+    }
+    NodeHealth health = NodeHealth.DOWN;
+    if (silenceMillis >= config.replacementTimeoutMillis()) {
+      health = NodeHealth.DEAD;
+    } else if (heartbeat == null && missedCount < UNKNOWN_HEARTBEATS) {
+      health = NodeHealth.UNKNOWN;
+    }
+    return new Observation.Node(node, health, silenceMillis, List.of());
+  }
+}

@@ -1,0 +1,56 @@
+package io.epochsync.cluster.control.discovery;
+
+import io.epochsync.cluster.control.state.NodeDescriptor;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+
+/**
+ * What each side of a discovery exchange says about itself.
+ *
+ * @param clusterId {@link #NO_CLUSTER} until the node has joined one
+ * @param diskId see {@link StateCache#getDiskId}
+ * @param partitionCount the configured value, on which the founders of a cluster must agree
+ * @param replicationFactor as {@code partitionCount}
+ * @param changes in a response, the cluster state that the requester lacks; otherwise empty
+ */
+record Announcement(
+    NodeDescriptor descriptor,
+    long clusterId,
+    long stateVersion,
+    long diskId,
+    int partitionCount,
+    int replicationFactor,
+    byte[] changes) {
+  static final long NO_CLUSTER = 0;
+  private static final int FORMAT_VERSION = 1;
+
+  static Announcement decode(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.readFormatVersion("the discovery message", FORMAT_VERSION);
+    return new Announcement(
+        NodeDescriptor.read(reader),
+        reader.readLong(),
+        reader.readVarint(),
+        reader.readLong(),
+        reader.readVarintAsInt(),
+        reader.readVarintAsInt(),
+        reader.readBytes());
+  }
+
+  boolean isMember() {
+    return clusterId != NO_CLUSTER;
+  }
+
+  byte[] encode() {
+    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
+    descriptor.write(writer);
+    return writer
+        .writeLong(clusterId)
+        .writeVarint(stateVersion)
+        .writeLong(diskId)
+        .writeVarint(partitionCount)
+        .writeVarint(replicationFactor)
+        .writeBytes(changes)
+        .toByteArray();
+  }
+}

@@ -1,0 +1,151 @@
+package io.epochsync.cluster.control.discovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.NodeConfig;
+import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.control.rpc.ControllerClient;
+import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.NodeDescriptor;
+import io.epochsync.cluster.control.state.NodeRecord;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Network;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exchanges identities and cached cluster state with nodes by address. It lets an empty node join,
+ * and lets a member whose cache is out of date find the controller again. Runs on the event loop.
+ */
+public final class Discovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Discovery.class);
+  private static final long TIMEOUT_MILLIS = 6_000;
+
+  private final NodeConfig config;
+  private final EventLoop loop;
+  private final Network network;
+  private final StateCache cache;
+  private final ClusterState state;
+  private final Map<Integer, String> recordedAddresses = new HashMap<>();
+  private final Map<Integer, String> currentAddresses = new HashMap<>();
+  private final Set<String> foreignAddresses = new HashSet<>();
+  private @Nullable ControllerClient controller;
+  private int seedIndex;
+
+  public Discovery(NodeConfig config, EventLoop loop, Network network, StateCache cache) {
+    this.config = config;
+    this.loop = loop;
+    this.network = network;
+    this.cache = cache;
+    state = cache.getState();
+    seedIndex = config.nodeId();
+    network.setDiscoveryHandler(
+        request ->
+            completedFuture(request)
+                .thenApply(Announcement::decode)
+                .thenCompose(this::handleRequest)
+                .thenApply(Announcement::encode));
+  }
+
+  /** Starts to keep the network's addresses current, and to register new nodes. */
+  public void startServing(ControllerClient controllerClient) {
+    controller = controllerClient;
+    copyRecordedAddresses();
+    cache.addTopologyListener(this::copyRecordedAddresses);
+  }
+
+  /** Exchanges addresses and state with the next seed and with one random member. */
+  public void refreshFromPeers() {
+    List<NodeRecord> nodes = List.copyOf(state.getNodes());
+    refreshFromPeer(getNextSeed());
+    NodeRecord node = nodes.get(loop.getRandom().nextInt(nodes.size()));
+    if (node.mode() != ClusterStatus.NodeMode.REMOVED) {
+      refreshFromPeer(node.descriptor().peerAddress());
+    }
+  }
+
+  String getNextSeed() {
+    return config.seeds().get(Math.floorMod(++seedIndex, config.seeds().size()));
+  }
+
+  CompletableFuture<Announcement> exchangeAnnouncements(String address) {
+    return network
+        .discover(address, createAnnouncement(new byte[0]).encode(), TIMEOUT_MILLIS)
+        .thenApply(Announcement::decode);
+  }
+
+  private void refreshFromPeer(String address) {
+    Failures.continueOnLoop(
+        loop,
+        exchangeAnnouncements(address),
+        peer -> {
+          if (peer.clusterId() == getClusterId()) {
+            cache.applyChanges(peer.changes());
+            setAddress(peer.descriptor());
+          } else if (peer.isMember() && foreignAddresses.add(address)) {
+            LOGGER.warn(
+                "Node {} ignores {}, which belongs to another cluster", config.nodeId(), address);
+          }
+        },
+        _ -> {});
+  }
+
+  private CompletableFuture<Announcement> handleRequest(Announcement peer) {
+    if (getClusterId() == Announcement.NO_CLUSTER
+        || (peer.isMember() && peer.clusterId() != getClusterId())) {
+      return completedFuture(createAnnouncement(new byte[0]));
+    }
+    CompletableFuture<Void> registration = completedFuture(null);
+    if (controller != null && peer.isMember()) {
+      setAddress(peer.descriptor());
+    } else if (controller != null && state.findNode(peer.descriptor().id()) == null) {
+      registration = controller.registerNode(peer.descriptor());
+    }
+    return registration.handle(
+        (_, _) -> createAnnouncement(state.encodeChanges(peer.stateVersion())));
+  }
+
+  /** A cluster is announced only once it is durable, so that its creator cannot create another. */
+  private long getClusterId() {
+    return cache.getDurableVersion() == 0
+        ? Announcement.NO_CLUSTER
+        : state.getSettings().clusterId();
+  }
+
+  private Announcement createAnnouncement(byte[] changes) {
+    return new Announcement(
+        NodeDescriptor.fromConfig(config),
+        getClusterId(),
+        state.getVersion(),
+        cache.getDiskId(),
+        config.partitionCount(),
+        config.replicationFactor(),
+        changes);
+  }
+
+  /** Copies only changed records, because a node can have announced a newer address directly. */
+  private void copyRecordedAddresses() {
+    for (NodeRecord node : state.getNodes()) {
+      String address = node.descriptor().peerAddress();
+      if (!address.equals(recordedAddresses.put(node.getId(), address))) {
+        setAddress(node.descriptor());
+      }
+    }
+  }
+
+  private void setAddress(NodeDescriptor node) {
+    if (node.id() != config.nodeId()
+        && !node.peerAddress().equals(currentAddresses.put(node.id(), node.peerAddress()))) {
+      network.setAddress(node.id(), node.peerAddress());
+    }
+  }
+}

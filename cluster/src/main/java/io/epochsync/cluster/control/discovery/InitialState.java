@@ -1,0 +1,91 @@
+package io.epochsync.cluster.control.discovery;
+
+import io.epochsync.cluster.NodeConfig;
+import io.epochsync.cluster.control.planning.InitialPlacement;
+import io.epochsync.cluster.control.state.ClusterSettings;
+import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.CursorKeyRing;
+import io.epochsync.cluster.control.state.NodeDescriptor;
+import io.epochsync.cluster.control.state.NodeRecord;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.control.state.StateRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** Validates the founders of a cluster and creates its first {@link ClusterState}. */
+final class InitialState {
+  private InitialState() {}
+
+  /** Returns why the node with {@code config} cannot create a cluster of {@code founders}. */
+  static Optional<String> findObstacle(NodeConfig config, List<Announcement> founders) {
+    Set<Integer> nodeIds = new HashSet<>();
+    for (Announcement founder : founders) {
+      int node = founder.descriptor().id();
+      boolean isOtherNodeWithLocalId =
+          node == config.nodeId()
+              && !founder.descriptor().peerAddress().equals(config.peerAddress());
+      if (!nodeIds.add(node) || isOtherNodeWithLocalId) {
+        return Optional.of("cannot create the cluster: two nodes have nodeId " + node);
+      }
+      if (founder.diskId() == StateCache.NO_DISK_ID) {
+        return Optional.of(
+            "cannot create the cluster: the data directory of node "
+                + node
+                + " is damaged, not empty");
+      }
+      if (founder.partitionCount() != config.partitionCount()
+          || founder.replicationFactor() != config.replicationFactor()) {
+        return Optional.of(
+            "cannot create the cluster: node "
+                + node
+                + " is configured for "
+                + founder.partitionCount()
+                + " partitions of "
+                + founder.replicationFactor()
+                + " replicas, expected "
+                + config.partitionCount()
+                + " of "
+                + config.replicationFactor());
+      }
+    }
+    int activeCount = getActiveNodes(founders).size();
+    return activeCount < config.replicationFactor()
+        ? Optional.of(
+            "cannot create the cluster: "
+                + config.replicationFactor()
+                + " replicas need as many seeds that are not spares, but there are "
+                + activeCount)
+        : Optional.empty();
+  }
+
+  static ClusterState createState(
+      NodeConfig config, List<Announcement> founders, RandomGenerator secureRandom) {
+    List<StateRecord> records = new ArrayList<>();
+    records.add(
+        new ClusterSettings(
+            secureRandom.nextLong(1, Long.MAX_VALUE),
+            config.partitionCount(),
+            config.replicationFactor(),
+            founders.stream().map(Announcement::diskId).toList()));
+    records.add(CursorKeyRing.createInitial(secureRandom));
+    founders.forEach(founder -> records.add(NodeRecord.createJoined(founder.descriptor())));
+    records.addAll(
+        InitialPlacement.placeGroups(
+            getActiveNodes(founders),
+            config.partitionCount(),
+            config.replicationFactor(),
+            new SplittableRandom(secureRandom.nextLong())));
+    ClusterState state = new ClusterState();
+    state.appendRecords(records);
+    return state;
+  }
+
+  private static List<NodeDescriptor> getActiveNodes(List<Announcement> founders) {
+    return founders.stream().map(Announcement::descriptor).filter(node -> !node.isSpare()).toList();
+  }
+}

@@ -1,0 +1,225 @@
+package io.epochsync.cluster.control.planning;
+
+import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
+import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.NodeRecord;
+import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.cluster.control.state.Placement;
+import io.epochsync.cluster.control.state.StateRecord;
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.RaftGroup;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Plans one round of replica moves. In order of priority it advances or cancels the moves under
+ * way, evacuates nodes that are dead or not active, and improves zone spread and replica counts.
+ *
+ * <p>Every optional move lowers the {@linkplain ReplicaDistribution#computeCost cost} of its
+ * replica, so the moves end. A move counts against the limits of its destination and of the group's
+ * leader, which sends the snapshot.
+ */
+public final class ReplicaPlanner {
+  /**
+   * The outcome of a round.
+   *
+   * @param isSettled whether no move is under way, due, or waiting for its turn
+   */
+  public record Plan(List<StateRecord> placements, boolean isSettled) {}
+
+  /** A move is cancelled when its destination has missed this many heartbeats. */
+  private static final int CANCELLATION_HEARTBEATS = 20;
+
+  private static final int NO_NODE = -1;
+
+  private final ClusterState state;
+  private final Observation observation;
+  private final ControlConfig config;
+  private final ReplicaDistribution distribution;
+  private final List<Integer> destinations;
+  private final Map<String, List<Integer>> destinationsByZone = new TreeMap<>();
+  private final Map<Integer, Integer> incomingCounts = new HashMap<>();
+  private final Map<Integer, Integer> outgoingCounts = new HashMap<>();
+  private final List<StateRecord> changes = new ArrayList<>();
+  private boolean isSettled = true;
+
+  private ReplicaPlanner(ClusterState state, Observation observation, ControlConfig config) {
+    this.state = state;
+    this.observation = observation;
+    this.config = config;
+    distribution =
+        new ReplicaDistribution(state.getNodes().stream().map(NodeRecord::descriptor).toList());
+    destinations =
+        state.getNodes().stream()
+            .filter(NodeRecord::isActive)
+            .map(NodeRecord::getId)
+            .filter(observation::isUp)
+            .toList();
+    for (Placement placement : state.getPartitionPlacements()) {
+      placement.getFinalVoters().forEach(voter -> distribution.addReplicas(voter.node(), 1));
+    }
+    for (int node : destinations) {
+      destinationsByZone
+          .computeIfAbsent(distribution.getZone(node), _ -> new ArrayList<>())
+          .add(node);
+    }
+    sortDestinations();
+  }
+
+  public static Plan planMoves(ClusterState state, Observation observation, ControlConfig config) {
+    return new ReplicaPlanner(state, observation, config).planRound();
+  }
+
+  private Plan planRound() {
+    state.getPlacements().stream().filter(Placement::isMoving).forEach(this::continueMove);
+    List<Placement> stablePlacements = new ArrayList<>();
+    // The controller comes first, because every other repair depends on it.
+    for (Placement placement : List.copyOf(state.getPlacements()).reversed()) {
+      if (!placement.isMoving() && !evacuateVoter(placement)) {
+        stablePlacements.add(placement);
+      }
+    }
+    // After an election, nodes that have not reported yet would look like missing capacity.
+    if (state.getNodes().stream()
+        .anyMatch(
+            node -> node.isActive() && observation.getHealth(node.getId()) == NodeHealth.UNKNOWN)) {
+      isSettled = false;
+    } else {
+      stablePlacements.forEach(this::improvePlacement);
+    }
+    return new Plan(changes, isSettled);
+  }
+
+  private void continueMove(Placement placement) {
+    isSettled = false;
+    Member joining = placement.joining();
+    if (joining != null && !canFinishJoining(joining.node())) {
+      changes.add(placement.cancelMove());
+    } else if (observation.hasReached(placement)) {
+      changes.add(placement.advanceMove());
+    } else if (joining != null) {
+      countMove(placement, joining.node());
+    }
+  }
+
+  private boolean canFinishJoining(int node) {
+    return state.getNode(node).isActive()
+        && observation.getNode(node).silenceMillis()
+            < CANCELLATION_HEARTBEATS * config.heartbeatMillis();
+  }
+
+  /** Returns whether a voter of {@code placement} has to leave its node. */
+  private boolean evacuateVoter(Placement placement) {
+    int source =
+        placement.voters().stream()
+            .map(Member::node)
+            .filter(node -> isDead(node) || !state.getNode(node).isActive())
+            .min(Comparator.comparing(observation::isUp))
+            .orElse(NO_NODE);
+    if (source == NO_NODE) {
+      return false;
+    }
+    isSettled = false;
+    if (canSend(placement)) {
+      List<Integer> otherNodes = getOtherNodes(placement, source);
+      startMove(placement, source, findLowestCost(placement, otherNodes));
+    }
+    return true;
+  }
+
+  /**
+   * Moves the voter that gains most, if it reaches a better zone or a node with two replicas fewer.
+   */
+  private void improvePlacement(Placement placement) {
+    int source = NO_NODE;
+    long destinationCost = 0;
+    // The controller's replicas are small, so only their zones matter.
+    long highestGain = placement.isController() ? ReplicaDistribution.ZONE_COST / 2 : 1;
+    for (Member voter : placement.voters()) {
+      List<Integer> otherNodes = getOtherNodes(placement, voter.node());
+      long lowestCost = findLowestCost(placement, otherNodes);
+      long gain = distribution.computeCost(voter.node(), otherNodes) - lowestCost;
+      if (gain > highestGain) {
+        source = voter.node();
+        destinationCost = lowestCost;
+        highestGain = gain;
+      }
+    }
+    if (source != NO_NODE) {
+      isSettled = false;
+      if (observation.isHealthy(placement) && canSend(placement)) {
+        startMove(placement, source, destinationCost);
+      }
+    }
+  }
+
+  /**
+   * Returns the cost of the best destination. The nodes of a zone are sorted by replica count, so
+   * the search takes time in proportion to the number of zones, not of nodes.
+   */
+  private long findLowestCost(Placement placement, List<Integer> otherNodes) {
+    List<Integer> hostedNodes = placement.getHostedNodes();
+    long lowestCost = Long.MAX_VALUE;
+    for (List<Integer> zoneNodes : destinationsByZone.values()) {
+      for (int node : zoneNodes) {
+        if (!hostedNodes.contains(node)) {
+          lowestCost = Math.min(lowestCost, distribution.computeCost(node, otherNodes));
+          break;
+        }
+      }
+    }
+    return lowestCost;
+  }
+
+  private void sortDestinations() {
+    destinationsByZone
+        .values()
+        .forEach(nodes -> nodes.sort(Comparator.comparingInt(distribution::getReplicaCount)));
+  }
+
+  /** Starts a move to a node with {@code cost}, unless all such nodes are at their limit. */
+  private void startMove(Placement placement, int source, long cost) {
+    List<Integer> otherNodes = getOtherNodes(placement, source);
+    for (int node : destinations) {
+      if (distribution.computeCost(node, otherNodes) == cost
+          && placement.findMember(node) == null
+          && incomingCounts.getOrDefault(node, 0) < config.maxMovesPerNode()) {
+        changes.add(placement.startMove(source, node));
+        countMove(placement, node);
+        if (!placement.isController()) {
+          distribution.addReplicas(source, -1);
+          distribution.addReplicas(node, 1);
+          sortDestinations();
+        }
+        return;
+      }
+    }
+  }
+
+  private boolean canSend(Placement placement) {
+    int leader = observation.getLeaderNode(placement.group());
+    return leader != RaftGroup.NO_LEADER
+        && outgoingCounts.getOrDefault(leader, 0) < config.maxMovesPerNode();
+  }
+
+  private void countMove(Placement placement, int destination) {
+    incomingCounts.merge(destination, 1, Integer::sum);
+    outgoingCounts.merge(observation.getLeaderNode(placement.group()), 1, Integer::sum);
+  }
+
+  private boolean isDead(int node) {
+    return observation.getHealth(node) == NodeHealth.DEAD;
+  }
+
+  static List<Integer> getOtherNodes(Placement placement, int excludedNode) {
+    return placement.voters().stream()
+        .map(Member::node)
+        .filter(node -> node != excludedNode)
+        .toList();
+  }
+}

@@ -1,0 +1,227 @@
+package io.epochsync.cluster.control.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.control.rpc.RpcTypes;
+import io.epochsync.cluster.control.state.Placement;
+import io.epochsync.cluster.control.state.ReplicaReport;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.RaftReplica;
+import io.epochsync.consensus.ReplicaListener;
+import io.epochsync.consensus.ReplicatedStateMachine;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.core.store.CorruptStoreException;
+import io.epochsync.protocol.ByteWriter;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of one member of one group on this node. Runs on the event loop.
+ *
+ * <pre>
+ * OPENING --&gt; RUNNING --&gt; CLOSING --&gt; CLOSED      the placement drops the member, or the node stops
+ * OPENING, RUNNING --&gt; DAMAGED --&gt; CLOSING        the other replicas have a leader
+ * </pre>
+ *
+ * <p>Damaged data is deleted only after a leader has confirmed a majority without this replica, so
+ * a fault that stops every replica never deletes the last copy. The {@link ReplicaManager} then
+ * opens the member again, empty.
+ */
+final class HostedReplica implements ReplicaListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HostedReplica.class);
+  private static final long CONFIRMATION_INTERVAL_MILLIS = 1_000;
+
+  /** What the replicas of one node share. */
+  record Context(EventLoop loop, RaftHost host, StateCache cache, ControlConfig config) {}
+
+  private enum Phase {
+    OPENING,
+    RUNNING,
+    DAMAGED,
+    CLOSING,
+    CLOSED
+  }
+
+  private final Context context;
+  private final EventLoop loop;
+  private final RaftHost host;
+  private final int group;
+  private final Member member;
+  private final ReplicaStorage storage;
+  private Phase phase = Phase.OPENING;
+  private @Nullable RunningReplica running;
+  private String waitReason = "loading its data";
+
+  /** Completes when no earlier step uses the storage any more. */
+  private CompletableFuture<Void> storageRelease = completedFuture(null);
+
+  HostedReplica(Context context, int group, Member member, ReplicaStorage storage) {
+    this.context = context;
+    this.group = group;
+    this.member = member;
+    this.storage = storage;
+    loop = context.loop();
+    host = context.host();
+  }
+
+  int getGroup() {
+    return group;
+  }
+
+  Member getMember() {
+    return member;
+  }
+
+  boolean isClosed() {
+    return phase == Phase.CLOSED;
+  }
+
+  @Nullable RunningReplica findRunning() {
+    return running;
+  }
+
+  Placement getPlacement() {
+    return context.cache().getState().getPlacement(group);
+  }
+
+  @Nullable String findWaitReason() {
+    return running == null ? waitReason : running.findWaitReason();
+  }
+
+  ReplicaReport createReport() {
+    return running == null
+        ? ReplicaReport.createWaiting(group, waitReason)
+        : running.createReport(getPlacement(), loop.getMonotonicMillis());
+  }
+
+  void open() {
+    CompletableFuture<CompletableFuture<Void>> opening = new CompletableFuture<>();
+    storageRelease = opening.thenCompose(release -> release);
+    Failures.continueOnLoop(
+        loop,
+        storage.openReplica(this::handleCorruption),
+        data -> opening.complete(startReplica(data)),
+        failure -> {
+          if (failure instanceof CorruptStoreException corruption) {
+            handleCorruption(corruption);
+            opening.complete(completedFuture(null));
+          } else {
+            loop.halt(failure);
+          }
+        });
+  }
+
+  /** Stops the replica and keeps its data. */
+  CompletableFuture<Void> close() {
+    phase = Phase.CLOSING;
+    stopRunning();
+    return storageRelease;
+  }
+
+  /** Deletes the log last, so that a deletion that a crash interrupts is repeated. */
+  void delete() {
+    if (phase == Phase.CLOSING || phase == Phase.CLOSED) {
+      return;
+    }
+    LOGGER.info("Node {} deletes its replica of {}", member.node(), Placement.describeGroup(group));
+    waitReason = "deleting its data";
+    storageRelease =
+        close().thenCompose(_ -> storage.deleteState()).thenCompose(_ -> host.deleteGroup(group));
+    Failures.continueOnLoop(loop, storageRelease, _ -> phase = Phase.CLOSED, loop::halt);
+  }
+
+  @Override
+  public void onRebuildRequired(String reason) {
+    // The caller can be inside the replica that this closes.
+    loop.execute(
+        () -> {
+          if (phase == Phase.OPENING || phase == Phase.RUNNING) {
+            LOGGER.error(
+                "The replica of {} on node {} is damaged, and is rebuilt once its peers have a leader: {}",
+                Placement.describeGroup(group),
+                member.node(),
+                reason);
+            phase = Phase.DAMAGED;
+            waitReason =
+                "damaged, and waiting for a leader on another node to rebuild it: " + reason;
+            stopRunning();
+            requestRebuild();
+          }
+        });
+  }
+
+  @Override
+  public void onRemoved() {
+    waitReason = "removed from its group, and waiting for the controller to record that";
+    loop.execute(this::stopRunning);
+  }
+
+  private void handleCorruption(RuntimeException corruption) {
+    onRebuildRequired(String.valueOf(corruption.getMessage()));
+  }
+
+  /** Starts the Raft replica, or closes {@code data} if it must not run. */
+  private CompletableFuture<Void> startReplica(DataPlane.Replica data) {
+    if (phase != Phase.OPENING) {
+      return data.close();
+    }
+    ReplicatedStateMachine stateMachine = data.getStateMachine();
+    boolean hasLog = host.getStoredGroups().containsKey(group);
+    if (!hasLog && stateMachine.getAppliedIndex() > 0) {
+      onRebuildRequired(
+          "its store is at index " + stateMachine.getAppliedIndex() + ", but its log is missing");
+      return data.close();
+    }
+    RaftReplica raft =
+        hasLog ? host.reopenGroup(group, stateMachine, this) : createRaftReplica(stateMachine);
+    phase = Phase.RUNNING;
+    running =
+        new RunningReplica(
+            raft,
+            data,
+            new LoadMeter(context.config().loadWindowMillis(), loop.getMonotonicMillis()));
+    data.start(raft);
+    return completedFuture(null);
+  }
+
+  private RaftReplica createRaftReplica(ReplicatedStateMachine stateMachine) {
+    Placement placement = getPlacement();
+    return placement.revision() == 0 && context.cache().canBootstrap()
+        ? host.bootstrapGroup(group, placement.voters(), stateMachine, this)
+        : host.joinGroup(group, member, stateMachine, this);
+  }
+
+  private void stopRunning() {
+    RunningReplica stopped = running;
+    running = null;
+    if (stopped != null) {
+      storageRelease = stopped.close();
+    }
+  }
+
+  private void requestRebuild() {
+    if (phase != Phase.DAMAGED) {
+      return;
+    }
+    byte[] request = new ByteWriter().writeVarint(group).toByteArray();
+    for (int node : getPlacement().getHostedNodes()) {
+      Failures.continueOnLoop(
+          loop,
+          host.getRpc().call(node, RpcTypes.CONFIRM_LEADER, request, CONFIRMATION_INTERVAL_MILLIS),
+          _ -> {
+            if (phase == Phase.DAMAGED) {
+              delete();
+            }
+          },
+          _ -> {});
+    }
+    loop.schedule(CONFIRMATION_INTERVAL_MILLIS, this::requestRebuild);
+  }
+}

@@ -1,0 +1,237 @@
+package io.epochsync.cluster.control.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.control.planning.LeaderTransfer;
+import io.epochsync.cluster.control.rpc.RpcTypes;
+import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.Placement;
+import io.epochsync.cluster.control.state.ReplicaReport;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.RaftReplica;
+import io.epochsync.consensus.ReplicaStatus;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes this node's replicas, and the membership of the groups that it leads, match the cached
+ * placements. It needs no controller to start them. Runs on the event loop.
+ */
+public final class ReplicaManager {
+  /** Deletions within this time share one rewrite of the write-ahead log. */
+  private static final long LOG_ERASURE_DELAY_MILLIS = 60_000;
+
+  private final HostedReplica.Context context;
+  private final EventLoop loop;
+  private final RaftHost host;
+  private final StateCache cache;
+  private final NavigableMap<Integer, HostedReplica> replicas = new TreeMap<>();
+  private final Set<Integer> unerasedGroups = new TreeSet<>();
+  private final IntFunction<ReplicaStorage> storageFactory;
+  private long reconciledTopologyVersion;
+  private boolean isClosed;
+
+  public ReplicaManager(
+      EventLoop loop,
+      RaftHost host,
+      StateCache cache,
+      ControlConfig config,
+      IntFunction<ReplicaStorage> storageFactory) {
+    context = new HostedReplica.Context(loop, host, cache, config);
+    this.loop = loop;
+    this.host = host;
+    this.cache = cache;
+    this.storageFactory = storageFactory;
+    cache.addTopologyListener(this::reconcileReplicas);
+    host.getRpc()
+        .registerHandler(
+            RpcTypes.CONFIRM_LEADER,
+            (_, request) -> confirmLeadership(new ByteReader(request).readVarintAsInt()));
+    host.getRpc()
+        .registerHandler(
+            RpcTypes.CONFIRM_DISK,
+            (_, _) -> completedFuture(new ByteWriter().writeVarint(confirmDisk()).toByteArray()));
+  }
+
+  /** Takes every step that is due. Call it periodically. */
+  public void reconcileReplicas() {
+    if (isClosed) {
+      return;
+    }
+    List<Integer> deletedGroups =
+        replicas.values().stream()
+            .filter(HostedReplica::isClosed)
+            .map(HostedReplica::getGroup)
+            .toList();
+    for (int group : deletedGroups) {
+      replicas.remove(group);
+      scheduleLogErasure(group);
+    }
+    ClusterState state = cache.getState();
+    if (!deletedGroups.isEmpty() || state.getTopologyVersion() != reconciledTopologyVersion) {
+      reconciledTopologyVersion = state.getTopologyVersion();
+      Map<Integer, Member> storedMembers = host.getStoredGroups();
+      state
+          .getPlacements()
+          .forEach(placement -> reconcileGroup(placement, storedMembers.get(placement.group())));
+    }
+    for (HostedReplica replica : replicas.values()) {
+      RunningReplica running = replica.findRunning();
+      if (running != null) {
+        running.reconcileMembers(replica.getPlacement());
+      }
+    }
+    if (cache.getDiskId() != StateCache.NO_DISK_ID
+        && replicas.values().stream().allMatch(replica -> replica.findWaitReason() == null)) {
+      cache.finishBootstrap();
+    }
+  }
+
+  /** Returns the leader that the local replica knows, or {@link RaftGroup#NO_LEADER}. */
+  public int getLeaderNode(int group) {
+    RunningReplica running = findRunning(group);
+    return running == null ? RaftGroup.NO_LEADER : running.getRaft().getLeaderNode();
+  }
+
+  public List<ReplicaReport> createReports() {
+    return replicas.values().stream().map(HostedReplica::createReport).toList();
+  }
+
+  /** Records that the controller has answered a heartbeat with {@code reports}. */
+  public void acknowledgeReports(List<ReplicaReport> reports) {
+    for (ReplicaReport report : reports) {
+      RunningReplica running = findRunning(report.group());
+      if (running != null && report.leadership() != null) {
+        running.acknowledgeTerm(report.leadership().term());
+      }
+    }
+  }
+
+  /** Attempts {@code transfer} once. The controller plans again if it fails. */
+  public void transferLeadership(LeaderTransfer transfer) {
+    RunningReplica running = findRunning(transfer.group());
+    if (running != null && running.getRaft().isLeader()) {
+      running.getRaft().transferLeadership(transfer.destinationNode());
+    }
+  }
+
+  /**
+   * The condition of the partition replicas that should vote.
+   *
+   * @param waitReasons what each one that does not serve waits for, by partition
+   */
+  public record VoterSummary(int voterCount, NavigableMap<Integer, String> waitReasons) {}
+
+  public VoterSummary summarizeVoters() {
+    int voterCount = 0;
+    NavigableMap<Integer, String> waitReasons = new TreeMap<>();
+    for (HostedReplica replica : replicas.headMap(RaftHost.CONTROLLER_GROUP).values()) {
+      if (replica.getPlacement().voters().contains(replica.getMember())) {
+        voterCount++;
+        String reason = replica.findWaitReason();
+        if (reason != null) {
+          waitReasons.put(replica.getGroup(), reason);
+        }
+      }
+    }
+    return new VoterSummary(voterCount, waitReasons);
+  }
+
+  /** Stops every replica and keeps its data. */
+  public CompletableFuture<Void> close() {
+    isClosed = true;
+    return CompletableFuture.allOf(
+        replicas.values().stream().map(HostedReplica::close).toArray(CompletableFuture<?>[]::new));
+  }
+
+  List<RunningReplica> getRunningReplicas() {
+    return replicas.values().stream()
+        .flatMap(replica -> Stream.ofNullable(replica.findRunning()))
+        .toList();
+  }
+
+  private @Nullable RunningReplica findRunning(int group) {
+    HostedReplica replica = replicas.get(group);
+    return replica == null ? null : replica.findRunning();
+  }
+
+  private void reconcileGroup(Placement placement, @Nullable Member storedMember) {
+    int group = placement.group();
+    Member placedMember = placement.findMember(cache.getLocalNode());
+    HostedReplica existing = replicas.get(group);
+    Member member =
+        existing != null
+            ? existing.getMember()
+            : storedMember != null ? storedMember : placedMember;
+    if (member == null) {
+      return;
+    }
+    HostedReplica replica =
+        replicas.computeIfAbsent(
+            group, _ -> new HostedReplica(context, group, member, storageFactory.apply(group)));
+    // After a power loss, the log can hold a member that the cached placement does not have yet.
+    if (!member.equals(placedMember) && !placement.isOlderThan(member)) {
+      replica.delete();
+    } else if (existing == null) {
+      replica.open();
+    }
+  }
+
+  private CompletableFuture<byte[]> confirmLeadership(int group) {
+    RunningReplica running = findRunning(group);
+    return running == null
+        ? Failures.createUnavailable(
+            "node "
+                + cache.getLocalNode()
+                + " runs no replica of "
+                + Placement.describeGroup(group))
+        : running.getRaft().confirmLeadership().thenApply(_ -> new byte[0]);
+  }
+
+  private int confirmDisk() {
+    List<RaftReplica> recovering =
+        getRunningReplicas().stream()
+            .map(RunningReplica::getRaft)
+            .filter(raft -> raft.getStatus().role() == ReplicaStatus.Role.RECOVERING)
+            .toList();
+    recovering.forEach(RaftReplica::confirmDisk);
+    return recovering.size();
+  }
+
+  /**
+   * A deleted replica's entries stay in the shared log files, where no later purge reaches them.
+   */
+  private void scheduleLogErasure(int group) {
+    if (unerasedGroups.isEmpty()) {
+      loop.schedule(LOG_ERASURE_DELAY_MILLIS, this::eraseLogs);
+    }
+    unerasedGroups.add(group);
+  }
+
+  private void eraseLogs() {
+    List<Integer> groups = List.copyOf(unerasedGroups);
+    unerasedGroups.clear();
+    if (!isClosed) {
+      groups.forEach(
+          group ->
+              Failures.continueOnLoop(
+                  loop, host.eraseLog(group, 0), _ -> {}, _ -> scheduleLogErasure(group)));
+    }
+  }
+}

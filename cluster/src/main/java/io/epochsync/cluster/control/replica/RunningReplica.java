@@ -1,0 +1,96 @@
+package io.epochsync.cluster.control.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.control.state.Placement;
+import io.epochsync.cluster.control.state.ReplicaReport;
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.RaftReplica;
+import io.epochsync.consensus.ReplicaStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A replica from its start until it is closed. Runs on the event loop. */
+final class RunningReplica {
+  private final RaftReplica raft;
+  private final DataPlane.Replica data;
+  private final LoadMeter loadMeter;
+  private CompletableFuture<Void> membershipChange = completedFuture(null);
+  private int reportedTerm = -1;
+
+  RunningReplica(RaftReplica raft, DataPlane.Replica data, LoadMeter loadMeter) {
+    this.raft = raft;
+    this.data = data;
+    this.loadMeter = loadMeter;
+  }
+
+  RaftReplica getRaft() {
+    return raft;
+  }
+
+  /**
+   * Records that the controller has answered a report of leadership in {@code term}. The cached
+   * placement is then at least as new as the one on which any earlier leader acted.
+   */
+  void acknowledgeTerm(int term) {
+    reportedTerm = term;
+  }
+
+  /** Takes the next step toward {@code placement}, if this replica leads. */
+  void reconcileMembers(Placement placement) {
+    if (raft.isLeader() && membershipChange.isDone()) {
+      ReplicaStatus status = raft.getStatus();
+      if (status.term() == reportedTerm) {
+        MembershipStep.findNext(status, placement)
+            .ifPresent(step -> membershipChange = step.applyTo(raft));
+      }
+    }
+  }
+
+  /** Returns what the replica waits for before it serves, or null. */
+  @Nullable String findWaitReason() {
+    if (!raft.isServing()) {
+      return raft.getStatus().waitReason();
+    }
+    return raft.getLeaderNode() == RaftGroup.NO_LEADER
+        ? "waiting for a majority of nodes " + raft.getMemberNodes() + " to elect a leader"
+        : null;
+  }
+
+  /** Returns the nodes that can take over leadership now. It is empty unless this replica leads. */
+  List<Integer> getSuccessorNodes() {
+    return getSuccessorNodes(raft.getStatus());
+  }
+
+  private static List<Integer> getSuccessorNodes(ReplicaStatus status) {
+    return status.voters().stream()
+        .filter(voter -> MembershipStep.isCaughtUp(status, voter))
+        .map(Member::node)
+        .toList();
+  }
+
+  ReplicaReport createReport(Placement placement, long nowMillis) {
+    ReplicaStatus status = raft.getStatus();
+    ReplicaReport.Leadership leadership =
+        raft.isLeader()
+            ? new ReplicaReport.Leadership(
+                status.term(),
+                MembershipStep.hasReached(status, placement) ? placement.revision() : -1,
+                getSuccessorNodes(status))
+            : null;
+    return new ReplicaReport(
+        placement.group(),
+        status.appliedIndex(),
+        findWaitReason(),
+        loadMeter.measureLoad(data.getLoadCounter(), raft.isLeader(), nowMillis),
+        leadership);
+  }
+
+  CompletableFuture<Void> close() {
+    raft.close();
+    return data.close();
+  }
+}

@@ -1,0 +1,169 @@
+package io.epochsync.cluster.control.rpc;
+
+import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.control.state.NodeDescriptor;
+import io.epochsync.cluster.control.state.NodeReport;
+import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.ErrorCode;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds the controller's leader and sends requests to it. Each success updates the node's {@link
+ * StateCache} before its future completes. Futures fail with {@link UnavailableException}, or with
+ * {@link ApiException} for a refusal. Runs on the event loop.
+ */
+public final class ControllerClient {
+  /** The controller's view of the cluster. */
+  public record Status(boolean isSettled, Observation observation) {}
+
+  private record Call(
+      ControllerRequest.Type type,
+      byte[] body,
+      long deadlineMillis,
+      CompletableFuture<ByteReader> result) {}
+
+  private static final long ATTEMPT_TIMEOUT_MILLIS = 1_500;
+
+  /** Longer than an election, so that callers do not notice a change of leader. */
+  private static final long CALL_TIMEOUT_MILLIS = 5_000;
+
+  private static final long STATUS_TIMEOUT_MILLIS = 2_000;
+  private static final long RETRY_MILLIS = 50;
+
+  private final EventLoop loop;
+  private final PeerRpc rpc;
+  private final StateCache cache;
+  private int leaderNode = RaftGroup.NO_LEADER;
+  private int memberIndex;
+
+  public ControllerClient(EventLoop loop, PeerRpc rpc, StateCache cache) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.cache = cache;
+  }
+
+  /** Sends {@code report} once, because a repeated report would be out of date. */
+  public CompletableFuture<HeartbeatResponse> sendHeartbeat(
+      NodeReport report, int leaderTableChecksum) {
+    ByteWriter body = new ByteWriter();
+    report.write(body);
+    return startCall(ControllerRequest.Type.HEARTBEAT, body.writeInt(leaderTableChecksum), 0)
+        .thenApply(HeartbeatResponse::read);
+  }
+
+  public CompletableFuture<Void> synchronizeCache() {
+    return runCommand(ControllerRequest.Type.SYNCHRONIZE, new ByteWriter());
+  }
+
+  public CompletableFuture<Void> createTeams(Collection<String> teams) {
+    return runCommand(ControllerRequest.Type.CREATE_TEAMS, new ByteWriter().writeStrings(teams));
+  }
+
+  public CompletableFuture<Void> registerNode(NodeDescriptor descriptor) {
+    ByteWriter body = new ByteWriter();
+    descriptor.write(body);
+    return runCommand(ControllerRequest.Type.REGISTER_NODE, body);
+  }
+
+  public CompletableFuture<Void> changeModes(Map<Integer, ClusterStatus.NodeMode> modes) {
+    return runCommand(
+        ControllerRequest.Type.CHANGE_MODES,
+        new ByteWriter()
+            .writeList(
+                new TreeMap<>(modes).entrySet(),
+                (entry, writer) -> writer.writeVarint(entry.getKey()).writeEnum(entry.getValue())));
+  }
+
+  public CompletableFuture<Integer> rotateCursorKey() {
+    return startCall(
+            ControllerRequest.Type.ROTATE_CURSOR_KEY, new ByteWriter(), CALL_TIMEOUT_MILLIS)
+        .thenApply(ByteReader::readVarintAsInt);
+  }
+
+  public CompletableFuture<Status> getStatus() {
+    return startCall(ControllerRequest.Type.GET_STATUS, new ByteWriter(), STATUS_TIMEOUT_MILLIS)
+        .thenApply(reader -> new Status(reader.readBoolean(), Observation.read(reader)));
+  }
+
+  private CompletableFuture<Void> runCommand(ControllerRequest.Type type, ByteWriter body) {
+    return startCall(type, body, CALL_TIMEOUT_MILLIS).thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<ByteReader> startCall(
+      ControllerRequest.Type type, ByteWriter body, long timeoutMillis) {
+    Call call =
+        new Call(
+            type,
+            body.toByteArray(),
+            loop.getMonotonicMillis() + timeoutMillis,
+            new CompletableFuture<>());
+    attemptCall(call);
+    return call.result();
+  }
+
+  private void attemptCall(Call call) {
+    int node = chooseNode();
+    byte[] request =
+        new ControllerRequest(call.type(), cache.getState().getVersion(), call.body()).encode();
+    Failures.continueOnLoop(
+        loop,
+        rpc.call(node, RpcTypes.CONTROLLER, request, ATTEMPT_TIMEOUT_MILLIS)
+            .thenApply(ControllerResponse::decode),
+        response -> handleResponse(call, node, response),
+        _ -> retryCall(call, node, RaftGroup.NO_LEADER));
+  }
+
+  private int chooseNode() {
+    if (leaderNode != RaftGroup.NO_LEADER) {
+      return leaderNode;
+    }
+    List<Integer> nodes = getControllerNodes();
+    return nodes.get(Math.floorMod(memberIndex++, nodes.size()));
+  }
+
+  private List<Integer> getControllerNodes() {
+    return cache.getState().getPlacement(RaftHost.CONTROLLER_GROUP).getHostedNodes();
+  }
+
+  private void handleResponse(Call call, int node, ControllerResponse response) {
+    switch (response) {
+      case ControllerResponse.Success(byte[] changes, byte[] body) -> {
+        leaderNode = node;
+        cache.applyChanges(changes);
+        call.result().complete(new ByteReader(body));
+      }
+      case ControllerResponse.Refusal(ErrorCode code, String detail) ->
+          call.result().completeExceptionally(new ApiException(code, detail));
+      case ControllerResponse.Redirect(int suggestedNode) -> retryCall(call, node, suggestedNode);
+    }
+  }
+
+  private void retryCall(Call call, int failedNode, int suggestedNode) {
+    if (leaderNode == failedNode || leaderNode == RaftGroup.NO_LEADER) {
+      leaderNode = suggestedNode;
+    }
+    if (loop.getMonotonicMillis() < call.deadlineMillis()) {
+      loop.schedule(RETRY_MILLIS, () -> attemptCall(call));
+    } else {
+      call.result()
+          .completeExceptionally(
+              new UnavailableException(
+                  "the controller is unavailable: it needs a majority of nodes "
+                      + getControllerNodes()));
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.epochsync.cluster.control.rpc;
+
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+
+/**
+ * A request to the controller's leader. Every request can be repeated.
+ *
+ * @param knownVersion the version of the sender's {@link StateCache}
+ */
+public record ControllerRequest(Type type, long knownVersion, byte[] body) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** The ordinals are part of the format, so new types go last. */
+  public enum Type {
+    /** A {@link NodeReport} and a leader table's checksum; returns a {@link HeartbeatResponse}. */
+    HEARTBEAT,
+    /** Brings the sender's cache up to every change that was committed before the request. */
+    SYNCHRONIZE,
+    /** A list of team IDs. */
+    CREATE_TEAMS,
+    /** The {@link NodeDescriptor} of a node that has no data yet. */
+    REGISTER_NODE,
+    /** A list of node IDs with their new modes. */
+    CHANGE_MODES,
+    /** Returns the ID of the new key. */
+    ROTATE_CURSOR_KEY,
+    /** Returns whether the cluster is settled, and an {@link Observation}. */
+    GET_STATUS
+  }
+
+  public static ControllerRequest decode(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.readFormatVersion("the controller request", FORMAT_VERSION);
+    return new ControllerRequest(
+        reader.readEnum(Type.values()), reader.readVarint(), reader.readBytes());
+  }
+
+  public byte[] encode() {
+    return new ByteWriter()
+        .writeByte(FORMAT_VERSION)
+        .writeEnum(type)
+        .writeVarint(knownVersion)
+        .writeBytes(body)
+        .toByteArray();
+  }
+}

@@ -1,0 +1,174 @@
+package io.epochsync.cluster.control.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.consensus.RaftHost;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's replicated state, and each node's copy of it. Not thread-safe.
+ *
+ * <p>The state is a compacted log of {@link StateRecord}s: each record takes the next version and
+ * supersedes the earlier one with its key. The changes since any version are therefore a suffix of
+ * that log, and heartbeats, snapshots and the cache file all use the same encoding.
+ */
+public final class ClusterState {
+  private record RecordId(StateRecord.Type type, String key) {}
+
+  private final NavigableMap<Long, StateRecord> recordsByVersion = new TreeMap<>();
+  private final Map<RecordId, Long> versionsById = new HashMap<>();
+  private final NavigableMap<Integer, NodeRecord> nodes = new TreeMap<>();
+  private final NavigableMap<Integer, Placement> placements = new TreeMap<>();
+  private final Map<String, TeamRef> teams = new HashMap<>();
+  private final NavigableMap<String, TeamRef> sortedTeams = new TreeMap<>();
+  private final int[] teamCounts = new int[RaftHost.CONTROLLER_GROUP + 1];
+  private @Nullable ClusterSettings settings;
+  private @Nullable CursorKeyRing cursorKeys;
+  private long version;
+  private long topologyVersion;
+
+  /** Returns the version of the latest record, or 0 if the state is empty. */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns the version of the latest node or placement record. */
+  public long getTopologyVersion() {
+    return topologyVersion;
+  }
+
+  /** Returns the version of {@code record}, which must be a current one. */
+  public long getVersionOf(StateRecord record) {
+    return requireNonNull(versionsById.get(new RecordId(record.getType(), record.getKey())));
+  }
+
+  public boolean isEmpty() {
+    return version == 0;
+  }
+
+  public ClusterSettings getSettings() {
+    return requireNonNull(settings, "the cluster state is empty");
+  }
+
+  public CursorKeyRing getCursorKeys() {
+    return requireNonNull(cursorKeys, "the cluster state is empty");
+  }
+
+  /** Returns the nodes in ID order, removed ones included. */
+  public Collection<NodeRecord> getNodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
+  public @Nullable NodeRecord findNode(int node) {
+    return nodes.get(node);
+  }
+
+  public NodeRecord getNode(int node) {
+    return requireNonNull(nodes.get(node), () -> "node " + node + " is unknown");
+  }
+
+  /** Returns the placements of the partitions in order, and then that of the controller. */
+  public Collection<Placement> getPlacements() {
+    return Collections.unmodifiableCollection(placements.values());
+  }
+
+  public Collection<Placement> getPartitionPlacements() {
+    return Collections.unmodifiableCollection(
+        placements.headMap(RaftHost.CONTROLLER_GROUP).values());
+  }
+
+  public Placement getPlacement(int group) {
+    return requireNonNull(placements.get(group), () -> "group " + group + " is unknown");
+  }
+
+  public @Nullable TeamRef findTeam(String team) {
+    return teams.get(team);
+  }
+
+  public int getTeamCount() {
+    return teams.size();
+  }
+
+  public int getTeamCount(int group) {
+    return teamCounts[group];
+  }
+
+  /** Returns up to {@code limit} teams whose IDs follow {@code after}, in ID order. */
+  public List<TeamRef> listTeams(String after, long limit) {
+    return sortedTeams.tailMap(after, false).values().stream().limit(limit).toList();
+  }
+
+  /** Returns the current records in version order. */
+  public List<StateRecord> getRecords() {
+    return List.copyOf(recordsByVersion.values());
+  }
+
+  /** Adds {@code records}, each with the next version. */
+  public void appendRecords(List<StateRecord> records) {
+    for (StateRecord record : records) {
+      putRecord(version + 1, record);
+    }
+  }
+
+  /** Returns what a copy at {@code knownVersion} lacks. */
+  public byte[] encodeChanges(long knownVersion) {
+    return new ByteWriter()
+        .writeList(
+            recordsByVersion.tailMap(knownVersion, false).entrySet(),
+            (entry, output) -> entry.getValue().write(output.writeVarint(entry.getKey())))
+        .toByteArray();
+  }
+
+  /**
+   * Applies the output of {@link #encodeChanges} for this version or an earlier one, and returns
+   * whether anything was new. Malformed input changes nothing.
+   */
+  public boolean applyChanges(byte[] changes) {
+    long oldVersion = version;
+    for (Map.Entry<Long, StateRecord> change :
+        new ByteReader(changes)
+            .readList(input -> Map.entry(input.readVarint(), StateRecord.read(input)))) {
+      if (change.getKey() > version) {
+        putRecord(change.getKey(), change.getValue());
+      }
+    }
+    return version != oldVersion;
+  }
+
+  private void putRecord(long recordVersion, StateRecord record) {
+    Long supersededVersion =
+        versionsById.put(new RecordId(record.getType(), record.getKey()), recordVersion);
+    if (supersededVersion != null) {
+      recordsByVersion.remove(supersededVersion);
+    }
+    recordsByVersion.put(recordVersion, record);
+    version = recordVersion;
+    switch (record) {
+      case ClusterSettings newSettings -> settings = newSettings;
+      case CursorKeyRing ring -> cursorKeys = ring;
+      case NodeRecord node -> {
+        nodes.put(node.getId(), node);
+        topologyVersion = version;
+      }
+      case Placement placement -> {
+        placements.put(placement.group(), placement);
+        topologyVersion = version;
+      }
+      case TeamRecord(TeamRef team) -> {
+        teams.put(team.name(), team);
+        sortedTeams.put(team.name(), team);
+        teamCounts[team.partition()]++;
+      }
+    }
+  }
+}

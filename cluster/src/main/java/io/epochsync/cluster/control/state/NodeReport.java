@@ -1,0 +1,32 @@
+package io.epochsync.cluster.control.state;
+
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import java.util.List;
+
+/**
+ * The content of a heartbeat. The controller's leader keeps the latest one of each node in memory.
+ *
+ * @param durableVersion the version of the {@link ClusterState} on the node's disk
+ */
+public record NodeReport(
+    NodeDescriptor descriptor,
+    boolean isStopping,
+    long durableVersion,
+    List<ReplicaReport> replicas) {
+  public static NodeReport read(ByteReader reader) {
+    return new NodeReport(
+        NodeDescriptor.read(reader),
+        reader.readBoolean(),
+        reader.readVarint(),
+        reader.readList(ReplicaReport::read));
+  }
+
+  public void write(ByteWriter writer) {
+    descriptor.write(writer);
+    writer
+        .writeBoolean(isStopping)
+        .writeVarint(durableVersion)
+        .writeList(replicas, ReplicaReport::write);
+  }
+}

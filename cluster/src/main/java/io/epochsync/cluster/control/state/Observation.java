@@ -1,0 +1,133 @@
+package io.epochsync.cluster.control.state;
+
+import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the latest heartbeats say about nodes and replicas, at one instant. Immutable. */
+public final class Observation {
+  /**
+   * One node.
+   *
+   * @param silenceMillis the time since its last heartbeat or, without one, since the election
+   * @param replicas empty unless the node is running
+   */
+  public record Node(int id, NodeHealth health, long silenceMillis, List<ReplicaReport> replicas) {}
+
+  private record ReplicaId(int group, int node) {}
+
+  private record Leader(int node, ReplicaReport.Leadership leadership) {}
+
+  private final Map<Integer, Node> nodes = new TreeMap<>();
+  private final Map<ReplicaId, ReplicaReport> replicas = new HashMap<>();
+  private final Map<Integer, Leader> leaders = new HashMap<>();
+
+  public Observation(List<Node> observedNodes) {
+    for (Node node : observedNodes) {
+      nodes.put(node.id(), node);
+      for (ReplicaReport replica : node.replicas()) {
+        replicas.put(new ReplicaId(replica.group(), node.id()), replica);
+        ReplicaReport.Leadership leadership = replica.leadership();
+        if (leadership != null) {
+          leaders.merge(
+              replica.group(),
+              new Leader(node.id(), leadership),
+              (first, second) ->
+                  first.leadership().term() >= second.leadership().term() ? first : second);
+        }
+      }
+    }
+  }
+
+  public static Observation read(ByteReader reader) {
+    return new Observation(
+        reader.readList(
+            input ->
+                new Node(
+                    input.readVarintAsInt(),
+                    input.readEnum(NodeHealth.values()),
+                    input.readVarint(),
+                    input.readList(ReplicaReport::read))));
+  }
+
+  public void write(ByteWriter writer) {
+    writer.writeList(
+        nodes.values(),
+        (node, output) ->
+            output
+                .writeVarint(node.id())
+                .writeEnum(node.health())
+                .writeVarint(node.silenceMillis())
+                .writeList(node.replicas(), ReplicaReport::write));
+  }
+
+  public Node getNode(int node) {
+    Node observed = nodes.get(node);
+    return observed != null ? observed : new Node(node, NodeHealth.UNKNOWN, 0, List.of());
+  }
+
+  public NodeHealth getHealth(int node) {
+    return getNode(node).health();
+  }
+
+  public boolean isUp(int node) {
+    return getHealth(node) == NodeHealth.UP;
+  }
+
+  public @Nullable ReplicaReport findReplica(int group, int node) {
+    return replicas.get(new ReplicaId(group, node));
+  }
+
+  public ReplicaReport.Load getLoad(int group, int node) {
+    ReplicaReport replica = findReplica(group, node);
+    return replica == null ? ReplicaReport.Load.NONE : replica.load();
+  }
+
+  /** Returns the running node that claims the highest term, or {@link RaftGroup#NO_LEADER}. */
+  public int getLeaderNode(int group) {
+    Leader leader = leaders.get(group);
+    return leader == null ? RaftGroup.NO_LEADER : leader.node();
+  }
+
+  /** Returns whether the group's leader reports that its configuration equals {@code placement}. */
+  public boolean hasReached(Placement placement) {
+    Leader leader = leaders.get(placement.group());
+    return leader != null && leader.leadership().reachedRevision() == placement.revision();
+  }
+
+  /** Returns whether {@code node} is up and its replica of {@code group} serves. */
+  public boolean isServing(int group, int node) {
+    ReplicaReport replica = findReplica(group, node);
+    return replica != null && replica.waitingFor() == null && isUp(node);
+  }
+
+  /** Returns whether the group has a leader and no move, and all its voters serve. */
+  public boolean isHealthy(Placement placement) {
+    if (placement.isMoving() || !hasReached(placement)) {
+      return false;
+    }
+    for (Member voter : placement.voters()) {
+      if (!isServing(placement.group(), voter.node())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the nodes to which the group's leadership can be transferred now. */
+  public List<Integer> getSuccessorNodes(int group) {
+    Leader leader = leaders.get(group);
+    return leader == null
+        ? List.of()
+        : leader.leadership().successorNodes().stream()
+            .filter(node -> isServing(group, node))
+            .toList();
+  }
+}

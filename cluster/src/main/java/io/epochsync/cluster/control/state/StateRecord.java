@@ -1,0 +1,41 @@
+package io.epochsync.cluster.control.state;
+
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+
+/**
+ * One immutable part of the {@link ClusterState}. A record replaces the earlier one of the same
+ * {@link Type} and key, and is never deleted.
+ */
+public sealed interface StateRecord
+    permits ClusterSettings, NodeRecord, Placement, TeamRecord, CursorKeyRing {
+  /** The ordinals are part of the format, so new types go last. */
+  enum Type {
+    SETTINGS,
+    NODE,
+    PLACEMENT,
+    TEAM,
+    CURSOR_KEYS
+  }
+
+  Type getType();
+
+  /** Returns what distinguishes this record from the others of its type. */
+  String getKey();
+
+  void writeContent(ByteWriter writer);
+
+  default void write(ByteWriter writer) {
+    writeContent(writer.writeEnum(getType()));
+  }
+
+  static StateRecord read(ByteReader reader) {
+    return switch (reader.readEnum(Type.values())) {
+      case SETTINGS -> ClusterSettings.readContent(reader);
+      case NODE -> NodeRecord.readContent(reader);
+      case PLACEMENT -> Placement.readContent(reader);
+      case TEAM -> TeamRecord.readContent(reader);
+      case CURSOR_KEYS -> CursorKeyRing.readContent(reader);
+    };
+  }
+}

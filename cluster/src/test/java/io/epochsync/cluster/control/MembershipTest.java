@@ -1,0 +1,109 @@
+package io.epochsync.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.api.ClusterStatus.Node;
+import io.epochsync.cluster.api.ClusterStatus.NodeMode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+  private static final int PARTITION_COUNT = 12;
+
+  private final TestCluster cluster = TestCluster.createRunning(3, PARTITION_COUNT);
+
+  @Test
+  void newNodesTakeTheirShareWithinTheMoveLimit() {
+    IntStream.range(0, 3).forEach(_ -> cluster.startNewNode(false));
+    List<Long> learnerCounts = new ArrayList<>();
+    cluster.waitForStatus(
+        status -> {
+          learnerCounts.addAll(
+              status.partitions().stream()
+                  .flatMap(group -> group.replicas().stream())
+                  .filter(replica -> replica.role() == ClusterStatus.ReplicaRole.LEARNER)
+                  .collect(
+                      Collectors.groupingBy(ClusterStatus.Replica::node, Collectors.counting()))
+                  .values());
+          return status.nodes().size() == 6 && status.isSettled();
+        });
+
+    assertThat(Collections.max(learnerCounts)).isEqualTo(TestCluster.CONTROL.maxMovesPerNode());
+    List<Node> nodes = cluster.assertFullyReplicated().nodes();
+    assertThat(nodes).extracting(Node::replicaCount).containsOnly(6);
+    assertThat(nodes).extracting(Node::leaderCount).containsOnly(2);
+  }
+
+  @Test
+  void drainedNodeDeletesItsData() {
+    TestNode node = cluster.getNode(0);
+    IntStream.range(0, PARTITION_COUNT)
+        .forEach(partition -> node.getReplica(partition).makeDurable());
+    cluster.startNewNode(false);
+    cluster.waitUntilSettled();
+    cluster.awaitResult(cluster.getService().drainNode(0));
+
+    assertThat(cluster.assertFullyReplicated().controller().replicas())
+        .extracting(ClusterStatus.Replica::node)
+        .containsExactlyInAnyOrder(1, 2, 3);
+    assertThat(IntStream.range(0, PARTITION_COUNT)).noneMatch(node::hasStoredState);
+    assertThat(node.isReady()).isTrue();
+  }
+
+  @Test
+  void everyFounderCanBeReplaced() {
+    IntStream.range(0, 3).forEach(_ -> cluster.startNewNode(true));
+    cluster.waitUntilSettled();
+    IntStream.range(0, 3)
+        .forEach(node -> cluster.awaitResult(cluster.getService().replaceNode(node, node + 3)));
+
+    ClusterStatus status = cluster.assertFullyReplicated();
+    assertThat(status.nodes().subList(0, 3)).extracting(Node::mode).containsOnly(NodeMode.REMOVED);
+    assertThat(status.controller().replicas())
+        .extracting(ClusterStatus.Replica::node)
+        .containsExactlyInAnyOrder(3, 4, 5);
+    assertThat(cluster.getNode(0).getWaitReason()).contains("was removed from the cluster");
+  }
+
+  @Test
+  void spareReplacesANodeOnlyAfterTheReplacementTimeout() {
+    cluster.startNewNode(true);
+    cluster.waitUntilSettled();
+    cluster.getNode(0).killProcess();
+    cluster.runFor(TestCluster.CONTROL.replacementTimeoutMillis() / 2);
+    assertThat(cluster.getStatus().nodes().get(3).replicaCount()).isZero();
+
+    assertThat(cluster.waitUntilSettled().nodes())
+        .extracting(Node::replicaCount)
+        .containsExactly(0, 12, 12, 12);
+    cluster.getNode(0).startProcess(false);
+    assertThat(cluster.assertFullyReplicated().nodes().getFirst().mode()).isEqualTo(NodeMode.SPARE);
+  }
+
+  @Test
+  void movesToANodeThatFailsAreUndone() {
+    TestNode node = cluster.startNewNode(false);
+    cluster.waitForStatus(
+        status -> status.nodes().size() == 4 && status.nodes().get(3).replicaCount() > 0);
+    node.killProcess();
+    assertThat(cluster.assertFullyReplicated().nodes())
+        .extracting(Node::replicaCount)
+        .containsExactly(12, 12, 12, 0);
+  }
+
+  @Test
+  void replicasSpreadOverNewZones() {
+    cluster.addNode(3, "zone-1", false).startProcess(false);
+    cluster.addNode(4, "zone-2", false).startProcess(false);
+    ClusterStatus status = cluster.assertFullyReplicated();
+    assertThat(status.nodes()).extracting(Node::replicaCount).containsExactly(4, 4, 4, 12, 12);
+    assertThat(status.controller().replicas())
+        .extracting(ClusterStatus.Replica::node)
+        .contains(3, 4);
+  }
+}

@@ -1,0 +1,92 @@
+package io.epochsync.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest {
+  private final TestCluster cluster = TestCluster.createRunning(3, 6);
+
+  @Test
+  void stoppingNodeHandsOverEveryLeader() {
+    for (TestNode node : cluster.getNodes()) {
+      cluster.waitForStatus(
+          status ->
+              status.isSettled()
+                  && status.nodes().stream().allMatch(entry -> entry.leaderCount() == 2));
+      cluster.stopNode(node);
+      cluster.assertWritable();
+      cluster.runFor(5_000);
+      node.startProcess(false);
+      cluster.waitUntilSettled();
+    }
+    cluster.assertFullyReplicated();
+  }
+
+  @Test
+  void nodeWithDiskFromBeforeReplicaMovesRejoins() {
+    TestNode node = cluster.getNode(1);
+    TestNode.DiskCopy oldDisk = node.copyDisk();
+    cluster.startNewNode(false);
+    cluster.waitUntilSettled();
+    cluster.awaitResult(cluster.getService().drainNode(1));
+    cluster.waitUntilSettled();
+    cluster.awaitResult(cluster.getService().addNode(1));
+    cluster.waitUntilSettled();
+
+    node.killProcess();
+    node.restoreDisk(oldDisk);
+    node.startProcess(false);
+    assertThat(cluster.assertFullyReplicated().nodes().get(1).replicaCount()).isBetween(4, 5);
+  }
+
+  @Test
+  void corruptReplicaIsRebuiltFromItsPeers() {
+    TestNode node = cluster.findLeader(0).orElseThrow();
+    CounterReplica damaged = node.getReplica(0);
+    damaged.reportCorruption();
+    cluster.assertFullyReplicated();
+    assertThat(node.getReplica(0)).isNotSameAs(damaged);
+  }
+
+  @Test
+  void damagedMajorityKeepsItsDataAndSaysWhy() {
+    List<TestNode> damagedNodes = cluster.getNodes().subList(0, 2);
+    for (TestNode node : damagedNodes) {
+      node.getReplica(0).makeDurable();
+      node.getReplica(0).reportCorruption();
+    }
+    cluster.runFor(30_000);
+    assertThat(damagedNodes).allMatch(node -> node.hasStoredState(0) && node.isReady());
+    assertThat(cluster.getStatus().partitions().getFirst().replicas())
+        .filteredOn(replica -> replica.node() < 2)
+        .hasSize(2)
+        .allSatisfy(
+            replica -> assertThat(replica.waitingFor()).contains("injected checksum mismatch"));
+  }
+
+  @Test
+  void corruptCacheIsFetchedFromTheSeeds() {
+    TestNode node = cluster.getNode(2);
+    node.killProcess();
+    node.getMachine().getDisk().flipBit("cluster-view", 20);
+    node.startProcess(false);
+    cluster.assertFullyReplicated();
+  }
+
+  @Test
+  void confirmDiskResumesServiceWithoutTheThirdNode() {
+    cluster.getNode(1).killProcess();
+    cluster.getNode(2).killProcess();
+    cluster.runFor(5_000);
+    cluster.getNode(1).startProcess(false);
+    cluster.runFor(10_000);
+    assertThat(cluster.findLeader(0)).isEmpty();
+    assertThat(cluster.getNode(1).getWaitReason()).startsWith("6 of 6 replicas do not serve");
+
+    assertThat(cluster.awaitResult(cluster.getNode(0).getService().confirmDisk(1))).isEqualTo(7);
+    cluster.runFor(15_000);
+    cluster.assertWritable();
+  }
+}

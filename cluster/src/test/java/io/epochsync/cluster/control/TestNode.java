@@ -1,0 +1,131 @@
+package io.epochsync.cluster.control;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.ClusterNode;
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.NodeConfig;
+import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.consensus.simulated.SimulatedDisk;
+import io.epochsync.consensus.simulated.SimulatedMachine;
+import io.epochsync.core.store.InMemoryStoreProvider;
+import io.epochsync.core.store.Store;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated machine that runs the production control plane over {@link CounterReplica}s. */
+final class TestNode implements DataPlane {
+  /** A copy of everything that a node stores. */
+  record DiskCopy(SimulatedDisk disk, InMemoryStoreProvider stores) {}
+
+  private final NodeConfig config;
+  private final SimulatedMachine machine;
+  private final Map<Integer, CounterReplica> replicas = new TreeMap<>();
+  private InMemoryStoreProvider stores = new InMemoryStoreProvider();
+  private @Nullable ClusterNode node;
+  private @Nullable ClusterView view;
+
+  TestNode(NodeConfig config, SimulatedMachine machine) {
+    this.config = config;
+    this.machine = machine;
+  }
+
+  void startProcess(boolean createCluster) {
+    machine.startProcess();
+    node =
+        ClusterNode.start(
+            config,
+            new NodeRuntime(
+                machine.getLoop(), machine.getDisk(), machine.getNetwork(), stores, 1L << 30),
+            createCluster,
+            (_, clusterView) -> {
+              view = clusterView;
+              return this;
+            });
+  }
+
+  void killProcess() {
+    machine.killProcess();
+    replicas.clear();
+  }
+
+  void wipeDisk() {
+    machine.getDisk().wipe();
+    stores.wipe();
+  }
+
+  DiskCopy copyDisk() {
+    return new DiskCopy(machine.getDisk().copy(), stores.copy());
+  }
+
+  void restoreDisk(DiskCopy copy) {
+    machine.getDisk().restoreFrom(copy.disk());
+    stores = copy.stores().copy();
+  }
+
+  int getId() {
+    return config.nodeId();
+  }
+
+  SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  ClusterNode getClusterNode() {
+    return requireNonNull(node);
+  }
+
+  ClusterService getService() {
+    return getClusterNode().getClusterService();
+  }
+
+  ClusterView getView() {
+    return requireNonNull(view);
+  }
+
+  boolean isReady() {
+    return machine.isRunning() && getClusterNode().getReadiness().isReady();
+  }
+
+  String getWaitReason() {
+    return getClusterNode().getReadiness().reason();
+  }
+
+  boolean isLeader(int partition) {
+    return replicas.containsKey(partition) && getReplica(partition).isLeader();
+  }
+
+  CounterReplica getReplica(int partition) {
+    return requireNonNull(replicas.get(partition));
+  }
+
+  boolean hasStoredState(int partition) {
+    return stores.openStore(partition).get(CounterReplica.STATE_KEY) != null;
+  }
+
+  @Override
+  public CompletableFuture<Replica> openReplica(
+      int partition, Store store, Consumer<RuntimeException> corruptionHandler) {
+    CounterReplica replica = new CounterReplica(store, corruptionHandler);
+    replicas.put(partition, replica);
+    return completedFuture(replica);
+  }
+
+  @Override
+  public SyncService getSyncService() {
+    throw new AssertionError("the control plane must not use the sync service");
+  }
+
+  @Override
+  public AdminService getAdminService() {
+    throw new AssertionError("the control plane must not use the admin service");
+  }
+}
