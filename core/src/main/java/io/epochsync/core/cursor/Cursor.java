@@ -31,10 +31,10 @@ public record Cursor(
    * A state of which the tablet has some chunks.
    *
    * @param version the version of the first chunk
-   * @param readOffset the feed head when the last chunk was read; later chunks must not be older
+   * @param readVersion the version of the latest chunk; later chunks must not be older
    */
   public record PartialState(
-      String patient, long admissionEpoch, long version, String afterRecord, long readOffset) {}
+      String patient, long admissionEpoch, long version, String afterRecord, long readVersion) {}
 
   Cursor withPartialState(PartialState state) {
     return new Cursor(

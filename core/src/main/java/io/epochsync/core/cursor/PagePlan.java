@@ -78,7 +78,7 @@ public record PagePlan(
                       admission.epoch(),
                       version,
                       resumeAfter,
-                      built.stamp())));
+                      source.getVersion())));
     }
   }
 

@@ -272,12 +272,9 @@ public final class PagePlanner {
     statePatients.add(copy.getPatient());
     partialState = null;
     if (previous == null && stateBytes <= budget.maxBytes) {
-      parts.add(
-          new PagePlan.SharedFrame(Frame.Type.STATE, 0, StateBuild.ofFrame(team, copy, offset)));
+      parts.add(new PagePlan.SharedFrame(Frame.Type.STATE, 0, new StateBuild(team, copy, offset)));
     } else {
-      SharedBuild<PatientImage> image =
-          StateBuild.ofImage(
-              team, copy, previous == null ? offset : Math.max(offset, previous.readOffset()));
+      SharedBuild<PatientImage> image = new ImageBuild(copy, offset, previous);
       chunk =
           new PagePlan.StateChunk(
               copy.getAdmission(),

@@ -7,48 +7,19 @@ import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.FrameCodec;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The current records of a patient copy, converted by {@code converter}. The stamp is the feed head
- * at which they were read.
+ * The payload of the frame that holds the whole state of a patient copy. The stamp is a feed offset
+ * below which the state includes every change.
  *
  * @param resumeOffset the reader's feed continues here, so the records must include every earlier
  *     change, but need not include later ones
  */
-record StateBuild<T>(
-    Object getKey,
-    Team team,
-    PatientCopy copy,
-    long resumeOffset,
-    Function<PatientImage, T> converter)
-    implements SharedBuild<T> {
-  private record ImageKey(PatientCopy copy) {}
-
-  /** Returns the build of the payload of the frame that holds the whole state. */
-  static SharedBuild<byte[]> ofFrame(Team team, PatientCopy copy, long resumeOffset) {
-    String patient = copy.getPatient();
-    return new StateBuild<>(
-        copy,
-        team,
-        copy,
-        resumeOffset,
-        image ->
-            FrameCodec.encodeState(
-                    new Event.State(
-                        patient,
-                        image.getVersion(),
-                        true,
-                        true,
-                        image.getVersion(),
-                        image.getRecords().encodeAll()))
-                .payload());
-  }
-
-  /** Returns the build of the image from which chunks are cut. Nothing may modify it. */
-  static SharedBuild<PatientImage> ofImage(Team team, PatientCopy copy, long resumeOffset) {
-    return new StateBuild<>(new ImageKey(copy), team, copy, resumeOffset, image -> image);
+record StateBuild(Team team, PatientCopy copy, long resumeOffset) implements SharedBuild<byte[]> {
+  @Override
+  public Object getKey() {
+    return copy;
   }
 
   @Override
@@ -62,13 +33,21 @@ record StateBuild<T>(
   }
 
   @Override
-  public Job<T> createJob(@Nullable Stamped<T> outdated) {
+  public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
     ContentSnapshot snapshot = copy.createSnapshot();
     return new Job<>(
         team.getFeed().getHeadOffset(),
         store -> {
           PatientImage image = snapshot.loadImage(store, PatientImage.Scope.RECORDS);
-          return image == null ? null : converter.apply(image);
+          return image == null ? null : encodePayload(image);
         });
+  }
+
+  private byte[] encodePayload(PatientImage image) {
+    long version = image.getVersion();
+    return FrameCodec.encodeState(
+            new Event.State(
+                copy.getPatient(), version, true, true, version, image.getRecords().encodeAll()))
+        .payload();
   }
 }

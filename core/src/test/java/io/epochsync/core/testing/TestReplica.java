@@ -1,0 +1,176 @@
+package io.epochsync.core.testing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.cursor.Cursor;
+import io.epochsync.core.cursor.PagePlan;
+import io.epochsync.core.cursor.PagePlanner;
+import io.epochsync.core.cursor.PageScope;
+import io.epochsync.core.cursor.StartPosition;
+import io.epochsync.core.directory.AccessOutcome;
+import io.epochsync.core.directory.Directory;
+import io.epochsync.core.message.Outbox;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.partition.PartitionConfig;
+import io.epochsync.core.partition.PartitionListener;
+import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.InMemoryStore;
+import io.epochsync.core.team.BuildCache;
+import io.epochsync.core.team.Removal;
+import io.epochsync.core.team.SharedBuild;
+import io.epochsync.core.team.SizeEstimator;
+import io.epochsync.core.team.Team;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameCodec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * One replica of a partition over a given log. It caches every shared build for as long as {@link
+ * SharedBuild} allows, which is the worst case for staleness.
+ */
+public final class TestReplica implements BuildCache, PartitionListener {
+  private final PartitionConfig config;
+  private final List<byte[]> log;
+  private final InMemoryStore store = new InMemoryStore();
+  private final Map<Object, SharedBuild.Stamped<?>> cache = new HashMap<>();
+  private final Map<Long, AccessOutcome> outcomes = new HashMap<>();
+  private Partition partition;
+
+  public record BuiltPage(List<Event> events, Cursor cursor, boolean hasMore, PageScope scope) {}
+
+  TestReplica(PartitionConfig config, List<byte[]> log) {
+    this.config = config;
+    this.log = log;
+    reloadPartition();
+  }
+
+  public Partition getPartition() {
+    return partition;
+  }
+
+  public InMemoryStore getStore() {
+    return store;
+  }
+
+  /** Applies the entries that this replica lacks, and returns the results of the last one. */
+  public List<CommandResult> applyLog() {
+    List<CommandResult> results = List.of();
+    for (int index = (int) partition.getAppliedIndex(); index < log.size(); index++) {
+      results = partition.applyEntry(index + 1, log.get(index));
+    }
+    return results;
+  }
+
+  public void writeCheckpoint() {
+    Checkpoint checkpoint = partition.captureCheckpoint();
+    checkpoint.write(store);
+    checkpoint.finish();
+  }
+
+  /** Restarts from the last checkpoint and the log. */
+  public void reloadPartition() {
+    cache.clear();
+    partition = Partition.load(config, store, this, this);
+    applyLog();
+  }
+
+  AccessOutcome findOutcome(long requestId) {
+    return outcomes.get(requestId);
+  }
+
+  /** Plans a page and creates its jobs. The result runs them, as a worker does later. */
+  Supplier<BuiltPage> planPage(String team, Author reader, StartPosition start, int pageBytes) {
+    applyLog();
+    PagePlan plan =
+        new PagePlanner(
+                partition,
+                partition.findTeam(team),
+                reader,
+                new PagePlanner.Budget(pageBytes, pageBytes, SizeEstimator.BINARY))
+            .planPage(start);
+    List<Supplier<Frame>> frames = plan.parts().stream().map(this::prepareFrame).toList();
+    var image = plan.chunk() == null ? null : prepareBuild(plan.chunk().image());
+    return () -> {
+      List<Event> events = new ArrayList<>();
+      frames.forEach(frame -> events.addAll(FrameCodec.decodeEvents(frame.get())));
+      Cursor cursor = plan.cursor();
+      if (image != null) {
+        PagePlan.StateChunk.Result chunk = plan.chunk().cut(image.get());
+        events.addAll(FrameCodec.decodeEvents(chunk.frame()));
+        cursor = Objects.requireNonNullElse(chunk.unfinishedCursor(), cursor);
+      }
+      return new BuiltPage(events, cursor, plan.hasMore(), plan.scope());
+    };
+  }
+
+  private Supplier<Frame> prepareFrame(PagePlan.Part part) {
+    return switch (part) {
+      case PagePlan.Notices notices -> () -> FrameCodec.encodeNotices(notices.events());
+      case PagePlan.SharedFrame frame -> {
+        var payload = prepareBuild(frame.payload());
+        yield () -> new Frame(frame.type(), frame.fromOffset(), payload.get().value());
+      }
+    };
+  }
+
+  private <T> Supplier<SharedBuild.Stamped<T>> prepareBuild(SharedBuild<T> build) {
+    SharedBuild.Stamped<T> cached = findCached(build);
+    if (cached != null && cached.stamp() >= build.getRequiredStamp()) {
+      return () -> cached;
+    }
+    SharedBuild.Job<T> job = build.createJob(cached);
+    return () -> {
+      var built = new SharedBuild.Stamped<>(job.stamp(), requireNonNull(job.work().apply(store)));
+      cache.put(build.getKey(), built);
+      return built;
+    };
+  }
+
+  @SuppressWarnings("unchecked") // A key determines the type of its value.
+  private <T> SharedBuild.Stamped<T> findCached(SharedBuild<T> build) {
+    return (SharedBuild.Stamped<T>) cache.get(build.getKey());
+  }
+
+  @Override
+  public SharedBuild.Stamped<byte[]> findValue(SharedBuild<byte[]> build) {
+    return findCached(build);
+  }
+
+  @Override
+  public void offerValue(SharedBuild<byte[]> build, SharedBuild.Stamped<byte[]> value) {
+    cache.put(build.getKey(), value);
+  }
+
+  @Override
+  public void discardValue(SharedBuild<byte[]> build) {
+    cache.remove(build.getKey());
+  }
+
+  @Override
+  public void onRequestFinished(long requestId, AccessOutcome outcome) {
+    outcomes.put(requestId, outcome);
+  }
+
+  @Override
+  public void onFenceRequired(Directory.PendingFence fence) {}
+
+  @Override
+  public void onTeamChanged(Team team) {}
+
+  @Override
+  public void onRemoval(Team team, Removal removal) {}
+
+  @Override
+  public void onAccessRevoked(Team team, String user) {}
+
+  @Override
+  public void onMessageQueued(Outbox outbox) {}
+}
