@@ -46,6 +46,9 @@ public final class FrameCodec {
 
   /** Decodes the frames of one page, the last of which must be its only {@code PAGE_END}. */
   public static Page decodePage(List<Frame> frames) {
+    if (frames.isEmpty()) {
+      throw new MalformedDataException("page has no frames");
+    }
     List<Event> events = new ArrayList<>();
     for (Frame frame : frames.subList(0, frames.size() - 1)) {
       events.addAll(decodeEvents(frame));
@@ -96,7 +99,7 @@ public final class FrameCodec {
   private static Operations readRecords(ByteReader reader) {
     Operations records =
         Operations.read(new ByteReader(Compression.readSection(reader, Limits.MAX_FRAME_BYTES)));
-    records.scan().skipAll();
+    records.scan().validateAll();
     return records;
   }
 
@@ -118,6 +121,18 @@ public final class FrameCodec {
     }
   }
 
+  private static Event.Resync readResync(ByteReader reader) {
+    Event.ResyncReason reason = reader.readEnum(Event.ResyncReason.values());
+    String patient = reader.readOptionalString();
+    if ((patient != null) != (reason.getScope() == Event.ResyncScope.PATIENT)) {
+      throw new MalformedDataException(
+          "resync of scope "
+              + reason.getScope()
+              + (patient == null ? " has no patient" : " has a patient"));
+    }
+    return new Event.Resync(reason, patient, reader.readString());
+  }
+
   private static Event readNotice(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
@@ -126,11 +141,7 @@ public final class FrameCodec {
           new Event.RemovePatient(
               reader.readString(), reader.readEnum(Event.RemoveReason.values()));
       case REMOVE_RECORD -> new Event.RemoveRecord(reader.readString(), reader.readString());
-      case RESYNC ->
-          new Event.Resync(
-              reader.readEnum(Event.ResyncReason.values()),
-              reader.readOptionalString(),
-              reader.readString());
+      case RESYNC -> readResync(reader);
       default -> throw new MalformedDataException("unknown notice tag " + tag);
     };
   }

@@ -1,5 +1,6 @@
 package io.epochsync.protocol;
 
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,8 @@ public final class FrameReader {
         return null;
       }
       header = Frame.Header.read(new ByteReader(headerBuffer.array()));
-      headerBuffer.clear();
+      // Android 8 lacks the override in ByteBuffer.
+      ((Buffer) headerBuffer).clear();
       payload = new byte[header.payloadLength()];
       payloadPosition = 0;
     }

@@ -83,6 +83,20 @@ public final class OperationScanner {
     }
   }
 
+  /** Like {@link #skipAll}, and requires that each value can be encoded again. */
+  void validateAll() {
+    while (nextOperation()) {
+      while (nextField()) {
+        if (!isUnset && !isString && (valueLength == 0 || values.getArray()[valueStart] == '"')) {
+          throw new MalformedDataException(
+              "value at position "
+                  + valueStart
+                  + " is not tagged as a string, but is empty or starts with a quote");
+        }
+      }
+    }
+  }
+
   public Operation.Kind getKind() {
     return kind;
   }

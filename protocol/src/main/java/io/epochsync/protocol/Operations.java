@@ -70,7 +70,7 @@ public final class Operations {
   static Operations read(ByteReader structure, ByteReader values) {
     int structureStart = structure.getPosition();
     int valuesStart = values.getPosition();
-    new OperationScanner(structure, values).skipAll();
+    new OperationScanner(structure, values).validateAll();
     return join(
         structure.getArray(),
         structureStart,
