@@ -97,13 +97,6 @@ abstract class RequestLoop {
     }
   }
 
-  final void updateReplicas(List<String> replicas) {
-    route.updateReplicas(replicas);
-    if (context.runtime.scheduler().getMonotonicMillis() - lastFailureMillis >= FAILOVER_MILLIS) {
-      route.returnToLeader();
-    }
-  }
-
   final void cancel() {
     if (exchange != null && exchange.request != null) {
       exchange.request.cancel();
@@ -116,6 +109,9 @@ abstract class RequestLoop {
   }
 
   final void send(String path, String accept, byte @Nullable [] body) {
+    if (context.runtime.scheduler().getMonotonicMillis() - lastFailureMillis >= FAILOVER_MILLIS) {
+      route.returnToLeader();
+    }
     requestGeneration = context.generation;
     Exchange started =
         new Exchange(

@@ -248,8 +248,8 @@ final class SyncEngine implements RequestLoop.Observer {
           unused ->
               new TeamPuller(context, this, team, directory.getReplicas(team), pageProcessor));
     }
-    pullers.forEach((key, puller) -> puller.updateReplicas(directory.getReplicas(key)));
-    uploaders.forEach((key, uploader) -> uploader.updateReplicas(directory.getReplicas(key)));
+    pullers.forEach((key, puller) -> puller.route.updateReplicas(directory.getReplicas(key)));
+    uploaders.forEach((key, uploader) -> uploader.route.updateReplicas(directory.getReplicas(key)));
   }
 
   private void cancelRequests() {

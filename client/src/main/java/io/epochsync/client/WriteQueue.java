@@ -13,6 +13,7 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
@@ -58,9 +59,11 @@ final class WriteQueue {
 
   /** Stores {@code edit} durably. The result is already rejected if its target is purged. */
   LocalWrite enqueue(Edit edit) {
-    PatientCopy copy = patientReader.findNewestCopy(edit.patient());
+    PatientCopy copy = findBaseCopy(edit.patient());
     String team =
-        edit.newPatientTeam() != null ? edit.newPatientTeam() : findRoutingHint(edit.patient());
+        edit.newPatientTeam() != null
+            ? edit.newPatientTeam()
+            : copy != null ? copy.getTeam() : findTeamOfLastWrite(edit.patient());
     Mutation mutation =
         new Mutation(
             createKey(),
@@ -174,16 +177,17 @@ final class WriteQueue {
     return false;
   }
 
-  /** Returns null only if this device knows of no current or former team of {@code patient}. */
-  private @Nullable String findRoutingHint(String patient) {
+  /** Falls back to a hidden copy, because an edit can be saved after its team has expired. */
+  private @Nullable PatientCopy findBaseCopy(String patient) {
     PatientCopy newest = patientReader.findNewestCopy(patient);
-    if (newest != null) {
-      return newest.getTeam();
-    }
-    List<PatientCopy> expiredCopies = store.getCopies(patient);
-    if (!expiredCopies.isEmpty()) {
-      return expiredCopies.get(0).getTeam();
-    }
+    return newest != null
+        ? newest
+        : store.getCopies(patient).stream()
+            .max(Comparator.comparingLong(PatientCopy::getVersion))
+            .orElse(null);
+  }
+
+  private @Nullable String findTeamOfLastWrite(String patient) {
     List<LocalWrite> writes = store.getWrites().listWrites(patient);
     return writes.isEmpty() ? null : writes.get(writes.size() - 1).mutation().team();
   }

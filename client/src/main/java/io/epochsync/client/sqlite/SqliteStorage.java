@@ -3,7 +3,10 @@ package io.epochsync.client.sqlite;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -57,9 +60,10 @@ public final class SqliteStorage implements Storage {
     config.setBusyTimeout(0);
     SqliteStorage storage;
     try {
+      createPrivateFile(file);
       storage = new SqliteStorage(file, config.createConnection("jdbc:sqlite:" + file.toUri()));
-    } catch (SQLException e) {
-      throw new StorageException("cannot open database " + file + ": " + e.getMessage(), e);
+    } catch (SQLException | IOException e) {
+      throw new StorageException("cannot open database " + file + ": " + e, e);
     }
     try {
       storage.initialize();
@@ -68,6 +72,15 @@ public final class SqliteStorage implements Storage {
       throw e;
     }
     return storage;
+  }
+
+  /** SQLite gives the write-ahead log the permissions of the database file. */
+  private static void createPrivateFile(Path file) throws IOException {
+    if (!Files.exists(file)
+        && file.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      Files.createFile(
+          file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
   }
 
   private void initialize() {

@@ -116,8 +116,13 @@ public final class ResponseDecoder {
         default -> parser.skipChildren();
       }
     }
-    if (status != MutationResult.Status.APPLIED) {
-      requireMember(reason, "reason");
+    boolean isConsistent =
+        requireMember(status, "status") == MutationResult.Status.APPLIED
+            ? version > 0 && reason == null
+            : requireMember(reason, "reason").getStatus() == status;
+    if (!isConsistent) {
+      throw new MalformedDataException(
+          "result with status " + status + " has reason " + reason + " and version " + version);
     }
     return new MutationResult(
         requireMember(status, "status"), reason, version, duplicate, conflicts, detail);

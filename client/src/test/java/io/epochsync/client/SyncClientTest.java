@@ -1,0 +1,406 @@
+package io.epochsync.client;
+
+import static io.epochsync.client.Pages.INITIAL_SYNC;
+import static io.epochsync.client.Pages.createChange;
+import static io.epochsync.client.Pages.createPage;
+import static io.epochsync.client.Pages.createState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.MemoryStorage;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Field;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import io.epochsync.protocol.Page;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Tests the request loops against scripted responses, on a manual clock. */
+final class SyncClientTest {
+  private static final String TEAMS = "/v1/teams";
+  private static final String PULL = "/north/pull";
+  private static final String PUSH = "/v1/push";
+  private static final String NORTH =
+      "{'teams':[{'team':'north','replicas':['leader','follower']}]}";
+  private static final Page REMOVAL =
+      createPage(null, new Event.RemoveTeam(Event.RemoveReason.MEMBERSHIP_REVOKED));
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final ManualTransport transport = new ManualTransport();
+  private final MemoryStorage storage = new MemoryStorage();
+  private final Random random = new Random(1);
+  private final List<String> notifications = new ArrayList<>();
+  private SyncClient client;
+
+  @BeforeEach
+  void runFirstSync() {
+    openClient();
+    CompletableFuture<Void> sync = startSync();
+    transport
+        .getOpen(PULL)
+        .respond(
+            createPage(
+                "c1",
+                INITIAL_SYNC,
+                createState(
+                    "p1",
+                    3,
+                    Operation.create("chart", Field.of("pulse", "60")),
+                    Operation.create("visit"))));
+    assertSucceeded(sync);
+  }
+
+  @Test
+  void notifiesOfNoticesChangesAndProgress() {
+    assertThat(notifications)
+        .containsExactly("notice Resync", "changed [p1]", "progress north 2 true");
+  }
+
+  @Test
+  void pushesToLeaderWithRoutingHintAndPullsAfterwards() {
+    writePulse(72);
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c1"));
+    ManualTransport.Exchange push = transport.getOpen(PUSH);
+    assertThat(push.request.baseUrl()).isEqualTo("leader");
+    assertThat(push.getBody()).contains("\"team\":\"north\"", "\"baseVersion\":3");
+    push.respond(200, "{'results':[{'status':'applied','version':4}]}");
+    scheduler.advance(0);
+    assertThat(sync).isNotDone();
+    assertThat(getPulse()).isEqualTo("72");
+    transport
+        .getOpen(PULL)
+        .respond(createPage("c2", createPulseChange(4, 72), createPulseChange(5, 80)));
+    assertSucceeded(sync);
+    assertThat(getPulse()).isEqualTo("80");
+    assertThat(storage.load().writes()).isEmpty();
+    assertThat(notifications).contains("resolved APPLIED");
+  }
+
+  @Test
+  void repeatsUnansweredPushWithSameKeysAfterRestart() {
+    writePulse(72);
+    startSync();
+    String body = transport.getOpen(PUSH).getBody();
+    client.close();
+    openClient();
+    startSync();
+    assertThat(transport.getOpen(PUSH).getBody()).isEqualTo(body);
+  }
+
+  @Test
+  void followsFirstRedirectAtOnceAndDelaysSecond() {
+    startSync();
+    transport.getOpen(PULL).respond(421, "{'code':'wrong_node','replicas':['other']}");
+    scheduler.advance(0);
+    assertThat(transport.getOpen(PULL).request.baseUrl()).isEqualTo("other");
+    transport.getOpen(PULL).respond(421, "{'code':'wrong_node','replicas':['leader']}");
+    assertThat(measureDelayMillis(PULL)).isPositive();
+  }
+
+  @Test
+  void waitsForRetryAfterPlusJitter() {
+    startSync();
+    Set<Long> delays = new HashSet<>();
+    for (int attempt = 0; attempt < 3; attempt++) {
+      transport.getOpen(PULL).respond(503, "2", new byte[0]);
+      delays.add(measureDelayMillis(PULL));
+      transport.getOpen(PULL).respond(new Page(List.of(), "c1", true));
+    }
+    assertThat(delays).hasSize(3).allMatch(delay -> delay > 2000 && delay <= 3050);
+  }
+
+  @Test
+  void failsOverAfterTimeoutAndIgnoresLateResponse() {
+    CompletableFuture<Void> sync = startSync();
+    ManualTransport.Exchange stalled = transport.getOpen(PULL);
+    scheduler.advance(20_100);
+    assertThat(transport.getOpen(PULL).request.baseUrl()).isEqualTo("follower");
+    transport
+        .getOpen(PULL)
+        .respond(
+            createPage("c2", new Event.RemovePatient("p1", Event.RemoveReason.ACCESS_REVOKED)));
+    stalled.respond(createPage("c9", createState("p1", 4)));
+    assertSucceeded(sync);
+    assertThat(client.getPatient("p1")).isEmpty();
+    scheduler.advance(Duration.ofMinutes(5).toMillis());
+    startSync();
+    assertThat(transport.getOpen(PULL).request.baseUrl()).isEqualTo("leader");
+  }
+
+  @Test
+  void appliesOnlyWholePagesAndResumesAfterLastOne() {
+    startSync();
+    ManualTransport.Exchange pull = transport.getOpen(PULL);
+    pull.streamPage(new Page(List.of(createPulseChange(4, 64)), "c2", true));
+    byte[] nextPage = Pages.encode(createPage("c3", createPulseChange(5, 65)));
+    pull.handler.onData(ByteBuffer.wrap(nextPage, 0, nextPage.length - 1));
+    pull.resetConnection();
+    measureDelayMillis(PULL);
+    assertThat(getPulse()).isEqualTo("64");
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"c2\"");
+  }
+
+  @Test
+  void keepsWritesAfterMalformedPushResponse() {
+    writePulse(72);
+    startSync();
+    for (String body :
+        List.of(
+            "<html>",
+            "{'results':[]}",
+            "{'results':[{'status':'ok'}]}",
+            "{'results':[{'status':'applied'}]}",
+            "{'results':[{'status':'held','reason':'unavailable'}]}")) {
+      transport.getOpen(PUSH).respond(200, body);
+      assertThat(client.listWrites()).as(body).singleElement().matches(LocalWrite::isQueued);
+      measureDelayMillis(PUSH);
+    }
+  }
+
+  @Test
+  void reportsGapAndRepairsItWithoutCursor() {
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c2", createPulseChange(5, 65)));
+    scheduler.advance(0);
+    assertThat(notifications).contains("gap p1: change has version 5, expected 4");
+    assertThat(sync).isNotDone();
+    assertThat(transport.getOpen(PULL).getBody()).doesNotContain("cursor");
+    transport
+        .getOpen(PULL)
+        .respond(
+            createPage(
+                "c3",
+                INITIAL_SYNC,
+                createState("p1", 5, Operation.create("chart", Field.of("pulse", "65")))));
+    assertSucceeded(sync);
+    assertThat(getPulse()).isEqualTo("65");
+  }
+
+  @Test
+  void dropsTeamIfRepairIsForbidden() {
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c2", createPulseChange(5, 65)));
+    scheduler.advance(0);
+    transport.getOpen(PULL).respond(403, "{'code':'forbidden'}");
+    assertSucceeded(sync);
+    assertThat(storage.load().copies()).isEmpty();
+  }
+
+  @Test
+  void receivesTeamRemovalWithExpiredTokenAndKeepsWrites() {
+    writePulse(72);
+    CompletableFuture<Void> sync = client.sync(Duration.ofMinutes(1));
+    transport.getOpen(TEAMS).respond(401, "{'code':'unauthenticated'}");
+    transport.getOpen(PUSH).respond(401, "{'code':'unauthenticated'}");
+    transport.getOpen(PULL).respond(REMOVAL);
+    transport.getOpen(PULL).respond(401, "{'code':'unauthenticated'}");
+    assertFailed(sync, "HTTP 401");
+    assertThat(client.listTeams()).isEmpty();
+    assertThat(client.listWrites()).singleElement().matches(LocalWrite::isQueued);
+  }
+
+  @Test
+  void removalFromEarlierRequestDoesNotHideNewMembership() {
+    startFollowing();
+    ManualTransport.Exchange earlierPull = transport.getOpen(PULL);
+    CompletableFuture<Void> sync = startSync();
+    earlierPull.respond(REMOVAL);
+    transport.getOpen(PULL).streamPage(createPage("c2", INITIAL_SYNC, createState("p2", 1)));
+    assertSucceeded(sync);
+    assertThat(client.listPatients("north")).containsExactly("p2");
+  }
+
+  @Test
+  void timeoutNamesLastProblemAndStopsRequests() {
+    CompletableFuture<Void> sync = client.sync(Duration.ofSeconds(5));
+    transport.getOpen(TEAMS).resetConnection();
+    scheduler.advance(5000);
+    assertFailed(sync, "within 5000 ms: connection reset");
+    assertThat(transport.listOpen("")).isEmpty();
+  }
+
+  @Test
+  void isolatesWriteThatMakesWholePushFail() {
+    String refusedKey = writePulse(1);
+    String validKey = writePulse(2);
+    startSync();
+    transport.getOpen(PUSH).respond(413, "{'code':'too_large'}");
+    assertThat(transport.getOpen(PUSH).getBody()).contains(refusedKey).doesNotContain(validKey);
+    transport.getOpen(PUSH).respond(413, "{'code':'too_large'}");
+    assertThat(transport.getOpen(PUSH).getBody()).contains(validKey).doesNotContain(refusedKey);
+    assertThat(client.listWrites().get(0).result().reason())
+        .isEqualTo(MutationResult.Reason.TOO_LARGE);
+    assertThat(client.dismissWrite(validKey)).isFalse();
+    assertThat(client.dismissWrite(refusedKey)).isTrue();
+  }
+
+  @Test
+  void erasesHeldWriteWhenRecheckRevealsPurge() {
+    writePulse(72);
+    CompletableFuture<Void> sync = startSync();
+    transport
+        .getOpen(PULL)
+        .respond(
+            createPage("c2", new Event.RemovePatient("p1", Event.RemoveReason.ACCESS_REVOKED)));
+    transport
+        .getOpen(PUSH)
+        .respond(200, "{'results':[{'status':'held','reason':'access_revoked'}]}");
+    transport.getOpen(PULL).respond(createPage("c2"));
+    assertSucceeded(sync);
+    scheduler.advance(Duration.ofHours(1).toMillis());
+    startSync();
+    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'rejected','reason':'purged'}]}");
+    assertThat(client.listWrites().get(0).mutation().operations()).isEqualTo(Operations.EMPTY);
+  }
+
+  @Test
+  void keepsOtherOperationsWhenPurgedResultPrecedesNotice() {
+    Operation kept = Operation.update("chart", Field.of("pulse", "72"));
+    client.write(Edit.of("p1", kept, Operation.update("visit", Field.of("size", "2"))));
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c1"));
+    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'rejected','reason':'purged'}]}");
+    transport
+        .getOpen(PULL)
+        .respond(createPage("c2", new Event.RemoveRecord("p1", "visit"), createChange("p1", 4)));
+    assertSucceeded(sync);
+    assertThat(client.listWrites().get(0).mutation().operations().decode()).containsExactly(kept);
+  }
+
+  @Test
+  void followingPushesAtOnceAndReopensSilentStream() {
+    startFollowing();
+    ManualTransport.Exchange stream = transport.getOpen(PULL);
+    assertThat(stream.getBody()).contains("\"follow\":true");
+    stream.streamPage(createPage("c2", createPulseChange(4, 64)));
+    stream.streamPage(createPage("c3", createPulseChange(5, 65)));
+    assertThat(getPulse()).isEqualTo("65");
+    scheduler.advance(60_100);
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"c3\"");
+    transport.getOpen(TEAMS).respond(200, "{'teams':[{'team':'south','replicas':['other']}]}");
+    assertThat(transport.getOpen("/south/pull").request.baseUrl()).isEqualTo("other");
+    String key = writePulse(72);
+    assertThat(transport.getOpen(PUSH).getBody()).contains(key);
+    client.stopFollowing();
+    assertThat(transport.listOpen("")).isEmpty();
+  }
+
+  @Test
+  void notifiesOfExpiryAndStillQueuesWritesWithRoutingHint() {
+    notifications.clear();
+    scheduler.advance(Duration.ofDays(7).plusMinutes(2).toMillis());
+    assertThat(notifications).containsExactly("changed [p1]");
+    assertThat(client.listPatients("north")).isEmpty();
+    writePulse(72);
+    assertThat(client.listWrites().get(0).mutation().team()).isEqualTo("north");
+    assertThat(client.listWrites().get(0).mutation().baseVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void clockSetFarBackHidesTeam() {
+    scheduler.shiftWallClock(-Duration.ofDays(8).toMillis());
+    assertThat(client.listTeams()).isEmpty();
+  }
+
+  @Test
+  void showsPatientCreatedOffline() {
+    client.write(Edit.of("p2", Operation.create("chart")).createPatientIn("north"));
+    assertThat(client.listPatients("north")).containsExactly("p1", "p2");
+    assertThat(client.getPatient("p2").orElseThrow().records()).containsOnlyKeys("chart");
+  }
+
+  private void openClient() {
+    client =
+        SyncClient.open(
+            ClientConfig.of(List.of("seed"), () -> "token"),
+            storage,
+            new ClientRuntime(transport, scheduler, random));
+    client.addListener(
+        new SyncListener() {
+          @Override
+          public void onPatientsChanged(Set<String> patients) {
+            notifications.add("changed " + patients);
+          }
+
+          @Override
+          public void onProgress(String team, long eventCount, boolean isCurrent) {
+            notifications.add("progress " + team + " " + eventCount + " " + isCurrent);
+          }
+
+          @Override
+          public void onNotice(String team, Event notice) {
+            notifications.add("notice " + notice.getClass().getSimpleName());
+          }
+
+          @Override
+          public void onWriteResolved(LocalWrite write) {
+            notifications.add("resolved " + write.result().status());
+          }
+
+          @Override
+          public void onGap(String team, String patient, String detail) {
+            notifications.add("gap " + patient + ": " + detail);
+          }
+        });
+  }
+
+  private CompletableFuture<Void> startSync() {
+    CompletableFuture<Void> sync = client.sync(Duration.ofMinutes(1));
+    transport.getOpen(TEAMS).respond(200, NORTH);
+    return sync;
+  }
+
+  private void startFollowing() {
+    client.startFollowing();
+    transport.getOpen(TEAMS).respond(200, NORTH);
+  }
+
+  private long measureDelayMillis(String path) {
+    long delayMillis = 0;
+    for (scheduler.advance(0); transport.listOpen(path).isEmpty(); scheduler.advance(1)) {
+      assertThat(++delayMillis).isLessThan(20_000);
+    }
+    return delayMillis;
+  }
+
+  private void assertSucceeded(CompletableFuture<Void> sync) {
+    scheduler.advance(0);
+    assertThat(sync).isCompleted();
+  }
+
+  private void assertFailed(CompletableFuture<Void> sync, String expectedMessage) {
+    scheduler.advance(0);
+    assertThatThrownBy(() -> sync.getNow(null))
+        .cause()
+        .isInstanceOf(SyncException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private String writePulse(int pulse) {
+    return client.write(Edit.of("p1", createPulseUpdate(pulse)));
+  }
+
+  private String getPulse() {
+    return client.getPatient("p1").orElseThrow().records().get("chart").get("pulse");
+  }
+
+  private static Event.Change createPulseChange(long version, int pulse) {
+    return createChange("p1", version, createPulseUpdate(pulse));
+  }
+
+  private static Operation createPulseUpdate(int pulse) {
+    return Operation.update("chart", Field.of("pulse", Integer.toString(pulse)));
+  }
+}

@@ -1,0 +1,118 @@
+package io.epochsync.client;
+
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import io.epochsync.protocol.Page;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Generates the pages of an average team of the reference workload: 1,500 patients with 30 records
+ * of about 400 bytes, and its mix of writes. It keeps the expected records in plain maps.
+ */
+final class SyntheticTeam {
+  static final int PATIENT_COUNT = 1500;
+  static final int RECORDS_PER_PATIENT = 30;
+  private static final int FIELD_COUNT = 32;
+  private static final int BLOCK_CHANGE_COUNT = 2000;
+  private static final int STATES_PER_PAGE = 150;
+
+  final Map<String, Map<String, Map<String, String>>> expectedRecords = new HashMap<>();
+  private final long[] versions = new long[PATIENT_COUNT];
+  private final int[] recordCounts = new int[PATIENT_COUNT];
+  private final Random random = new Random(1);
+  private int pageCount;
+
+  byte[] generateFirstSync() {
+    ByteWriter stream = new ByteWriter();
+    List<Event> events = new ArrayList<>(List.of(Pages.INITIAL_SYNC));
+    for (int patient = 0; patient < PATIENT_COUNT; patient++) {
+      Operation[] records = new Operation[RECORDS_PER_PATIENT];
+      for (int index = 0; index < records.length; index++) {
+        records[index] = createRecord(patient, FIELD_COUNT);
+      }
+      events.add(Pages.createState("p" + patient, ++versions[patient], records));
+      if ((patient + 1) % STATES_PER_PAGE == 0) {
+        flushPage(events, stream);
+      }
+    }
+    return stream.toByteArray();
+  }
+
+  byte[] generateBacklog(int changeCount, int changesPerPage) {
+    ByteWriter stream = new ByteWriter();
+    List<Event> events = new ArrayList<>();
+    for (int index = 1; index <= changeCount; index++) {
+      // The square of a uniform value approximates a Zipf distribution with exponent 0.5.
+      int patient = (int) (PATIENT_COUNT * Math.pow(random.nextDouble(), 2));
+      events.add(
+          new Event.Change(
+              "p" + patient,
+              ++versions[patient],
+              "nurse-" + patient % 190,
+              index,
+              Operations.of(createOperation(patient)),
+              index % BLOCK_CHANGE_COUNT));
+      if (index % changesPerPage == 0 || index == changeCount) {
+        flushPage(events, stream);
+      }
+    }
+    return stream.toByteArray();
+  }
+
+  private void flushPage(List<Event> events, ByteWriter stream) {
+    stream.writeRaw(Pages.encode(new Page(events, "c" + ++pageCount, false)));
+    events.clear();
+  }
+
+  private Operation createOperation(int patient) {
+    double kind = random.nextDouble();
+    if (kind < 0.015) {
+      return createRecord(patient, FIELD_COUNT / 2);
+    }
+    String record =
+        "visit-"
+            + (random.nextDouble() < 0.75
+                ? recordCounts[patient] - 1
+                : random.nextInt(recordCounts[patient]));
+    Field field =
+        Field.of(
+            "field-" + random.nextInt(FIELD_COUNT),
+            kind < 0.045
+                ? createText(800)
+                : kind < 0.345 ? createText(50) : Integer.toString(random.nextInt()));
+    expectedRecords.get("p" + patient).get(record).put(field.name(), field.getJsonText());
+    return Operation.update(record, field);
+  }
+
+  private Operation createRecord(int patient, int fieldCount) {
+    String record = "visit-" + recordCounts[patient]++;
+    Field[] fields =
+        IntStream.range(0, fieldCount)
+            .mapToObj(index -> Field.of("field-" + index, createText(12)))
+            .toArray(Field[]::new);
+    expectedRecords
+        .computeIfAbsent("p" + patient, unused -> new HashMap<>())
+        .put(
+            record,
+            Arrays.stream(fields).collect(Collectors.toMap(Field::name, Field::getJsonText)));
+    return Operation.create(record, fields);
+  }
+
+  private String createText(int length) {
+    StringBuilder text = new StringBuilder();
+    while (text.length() < length) {
+      text.append(Integer.toString(random.nextInt(500) * 7919, 36)).append(' ');
+    }
+    return '"' + text.substring(0, length) + '"';
+  }
+}
