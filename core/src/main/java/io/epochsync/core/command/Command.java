@@ -2,10 +2,12 @@ package io.epochsync.core.command;
 
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Directory;
+import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.Mutation;
 import java.util.List;
 
@@ -38,4 +40,10 @@ public sealed interface Command {
 
   /** Moves the tombstone horizon of {@code team} forward to {@code offset}. */
   record Truncate(String team, long offset) implements Command {}
+
+  /** Moves the directory's first {@code purgeCount} purges to {@code stage}, unless erased. */
+  record AdvancePurges(long purgeCount, Purge.Stage stage) implements Command {}
+
+  /** Records the pulls that a replica has served recently. */
+  record RecordSyncs(List<DeviceSync> syncs) implements Command {}
 }

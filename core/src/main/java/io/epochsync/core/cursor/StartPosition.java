@@ -13,4 +13,9 @@ public sealed interface StartPosition {
 
   /** The request has an authentic cursor. */
   record At(Cursor cursor) implements StartPosition {}
+
+  /** Returns whether the request has a cursor, authentic or not. */
+  default boolean hasCursor() {
+    return this instanceof At || this instanceof Invalid;
+  }
 }

@@ -1,21 +1,19 @@
 package io.epochsync.core.directory;
 
+import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.message.MessageSender;
 import io.epochsync.core.model.Lists;
-import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Store;
-import io.epochsync.core.store.Table;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +25,14 @@ public final class Directory {
   /** A delayed copy of a submission is recognized until this many later ones have started. */
   private static final int REMEMBERED_REQUEST_COUNT = 32;
 
-  private static final RecordCodec<Purge> PURGE_CODEC = RecordCodec.of(Purge.class);
-
   private final ChangeTracker changes;
   private final MessageSender sender;
   private final Listener listener;
   private final AccessRules rules;
   private final Map<Target, DirectoryEntry> entries = new HashMap<>();
   private final Map<Target, PendingFence> pendingFences = new LinkedHashMap<>();
-  private final NavigableMap<String, Purge> purges = new TreeMap<>();
+  private final PurgeLedger purges;
+  private final AuditLog auditLog;
 
   /** Receives events while entries are applied, on every replica. */
   public interface Listener {
@@ -48,11 +45,18 @@ public final class Directory {
   /** A request that only awaits the fences of {@code partitions}. */
   public record PendingFence(Target target, long requestId, List<Integer> partitions) {}
 
-  public Directory(int partition, ChangeTracker changes, MessageSender sender, Listener listener) {
+  public Directory(
+      int partition,
+      ChangeTracker changes,
+      MessageSender sender,
+      Listener listener,
+      AuditLog auditLog) {
     this.changes = changes;
     this.sender = sender;
     this.listener = listener;
-    rules = new AccessRules(partition, sender, purges::containsKey);
+    this.auditLog = auditLog;
+    purges = new PurgeLedger(changes);
+    rules = new AccessRules(partition, sender, purges.getPurgesById()::containsKey);
   }
 
   public void load(Store store) {
@@ -69,7 +73,7 @@ public final class Directory {
                 }
               });
     }
-    Table.PURGE.loadRows(store, PURGE_CODEC, purge -> purges.put(purge.id(), purge));
+    purges.load(store);
   }
 
   public @Nullable PatientEntry findPatient(String patient) {
@@ -84,7 +88,11 @@ public final class Directory {
 
   /** Returns the completed purges by ID. */
   public NavigableMap<String, Purge> getPurges() {
-    return Collections.unmodifiableNavigableMap(purges);
+    return purges.getPurgesById();
+  }
+
+  public PurgeLedger getPurgeLedger() {
+    return purges;
   }
 
   public List<PendingFence> listPendingFences() {
@@ -164,20 +172,11 @@ public final class Directory {
 
   private void finishHead(DirectoryEntry entry, AccessOutcome outcome, long timeMillis) {
     AccessRequest request = entry.queue.getFirst();
-    if (request.operation() instanceof AccessOperation.PurgePatient operation
-        && outcome.status() == AccessOutcome.Status.CHANGED) {
-      PatientEntry patient = Objects.requireNonNull(entry.patient);
-      Purge purge =
-          new Purge(
-              operation.purge(),
-              entry.target.id(),
-              operation.records(),
-              request.actor(),
-              operation.reference(),
-              timeMillis,
-              Lists.union(patient.assignment().teams(), patient.formerTeams()));
-      purges.put(purge.id(), purge);
-      changes.getNextCheckpoint().putRow(Table.PURGE.createKey(purge.id()), PURGE_CODEC, purge);
+    if (outcome.status() == AccessOutcome.Status.CHANGED) {
+      auditLog.append(AuditEvent.ofRequest(entry.target, request, timeMillis));
+      if (request.operation() instanceof AccessOperation.PurgePatient operation) {
+        purges.addPurge(entry, request.actor(), operation, timeMillis);
+      }
     }
     entry.queue = List.copyOf(entry.queue.subList(1, entry.queue.size()));
     entry.progress = null;

@@ -1,5 +1,6 @@
 package io.epochsync.core.directory;
 
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Assignment;
 import java.util.List;
@@ -23,5 +24,9 @@ public record PatientEntry(
   /** Returns whether {@code team} is a current or former team of the patient. */
   public boolean hasEverHadTeam(TeamRef team) {
     return assignment.teams().contains(team) || formerTeams.contains(team);
+  }
+
+  public List<TeamRef> getCurrentAndFormerTeams() {
+    return Lists.union(assignment.teams(), formerTeams);
   }
 }

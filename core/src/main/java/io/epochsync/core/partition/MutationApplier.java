@@ -1,5 +1,6 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
@@ -116,6 +117,9 @@ final class MutationApplier {
           JournalEntry.of(
               JournalEntry.Kind.DISCARDED, resolve.key(), copy.getVersion(), Operations.EMPTY));
       result = MutationResult.refused(Reason.DISCARDED);
+    }
+    if (!copy.getHeldWrites().containsKey(resolve.key())) {
+      partition.getAuditLog().append(AuditEvent.ofDecision(resolve, timeMillis));
     }
     partition.updateHeldListing(copy);
     partition.listener.onTeamChanged(team);

@@ -1,5 +1,6 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
@@ -45,6 +46,7 @@ public final class Partition {
   final PatientStorage storage;
   private final BuildCache cache;
   private final Timeline timeline = new Timeline();
+  private final AuditLog auditLog = new AuditLog(changes);
   private final Directory directory;
   private final NavigableMap<String, Team> teams = new TreeMap<>();
   private final NavigableMap<String, PatientCopy> homesWithHeldWrites = new TreeMap<>();
@@ -61,7 +63,7 @@ public final class Partition {
     this.cache = cache;
     this.listener = listener;
     storage = new PatientStorage(store, config.hashes(), changes);
-    directory = new Directory(config.partition(), changes, this::sendMessage, listener);
+    directory = new Directory(config.partition(), changes, this::sendMessage, listener, auditLog);
     mutationApplier = new MutationApplier(this);
     messageApplier = new MessageApplier(this);
   }
@@ -79,6 +81,7 @@ public final class Partition {
     }
     partition.timeline.load(store);
     partition.directory.load(store);
+    partition.auditLog.load(store);
     Outbox.loadOutboxes(store, partition::getOutbox);
     Inbox.loadInboxes(store, partition::getInbox);
     Team.loadTeams(store, partition.storage, partition::getOrCreateTeam);
@@ -101,6 +104,10 @@ public final class Partition {
   public boolean hasInHistory(Timeline.Position position) {
     return position.index() <= appliedIndex
         && timeline.getPosition(position.index()).equals(position);
+  }
+
+  public AuditLog getAuditLog() {
+    return auditLog;
   }
 
   public Directory getDirectory() {
@@ -219,6 +226,14 @@ public final class Partition {
               .forEach(position -> getOutbox(position.destination()).trim(position.sequence()));
       case Command.Submit submit -> directory.submit(submit.target(), submit.request(), timeMillis);
       case Command.CompleteFence complete -> directory.completeFence(complete.fence(), timeMillis);
+      case Command.AdvancePurges advance ->
+          directory
+              .getPurgeLedger()
+              .advancePurges(advance.purgeCount(), advance.stage(), timeMillis);
+      case Command.RecordSyncs batch ->
+          batch
+              .syncs()
+              .forEach(sync -> getOrCreateTeam(sync.team()).getDeviceRegistry().recordSync(sync));
       case Command.Truncate truncate ->
           getOrCreateTeam(truncate.team()).getFeed().truncate(truncate.offset());
     }

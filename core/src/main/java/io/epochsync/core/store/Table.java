@@ -21,7 +21,11 @@ public enum Table {
   BLOCK_HEADER,
   BLOCK,
   PATIENT_HEADER,
-  PATIENT_CONTENT;
+  PATIENT_CONTENT,
+  DEVICE,
+  AUDIT_HEAD,
+  AUDIT_ENTRY,
+  AUDIT_INDEX;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

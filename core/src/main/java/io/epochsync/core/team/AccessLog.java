@@ -2,6 +2,7 @@ package io.epochsync.core.team;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A team's removals in epoch order. It is never truncated. Owned by the state thread. */
 public final class AccessLog {
@@ -28,6 +29,24 @@ public final class AccessLog {
       }
     }
     return removals.subList(low, removals.size());
+  }
+
+  /**
+   * Returns the epoch of the last removal that covers {@code record} of {@code patient}, or the
+   * whole patient if {@code record} is null. Returns 0 if there is none.
+   */
+  public long findRemovalEpoch(String patient, @Nullable String record) {
+    long evictionEpoch = 0;
+    for (Removal removal : removals) {
+      if (removal.patient().equals(patient)) {
+        if (removal.record() == null) {
+          evictionEpoch = removal.epoch();
+        } else if (removal.record().equals(record)) {
+          return removal.epoch(); // A purged record never returns, so later evictions lack it.
+        }
+      }
+    }
+    return evictionEpoch;
   }
 
   void add(Removal removal) {

@@ -184,13 +184,13 @@ public final class Feed extends Persistent {
     }
   }
 
-  /** Makes the next checkpoint rewrite every block that may contain removed data. */
-  public void scheduleErasure() {
+  /** Returns the scrub of every block that contains data which has been removed by now. */
+  public FeedScrub startScrub() {
     if (tail.hasRemovedData()) {
       sealTail();
+      changes.markDirty(this);
     }
-    sealedBlocks.values().stream().filter(FeedBlock::hasRemovedData).forEach(blocksToWrite::add);
-    changes.markDirty(this);
+    return new FeedScrub(sealedBlocks, tail.getStartOffset(), cache);
   }
 
   void append(Event.Change change) {

@@ -13,6 +13,7 @@ import io.epochsync.core.store.Table;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Operations;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class Team extends Persistent {
   private final ChangeTracker changes;
   private final AccessLog accessLog = new AccessLog();
   private final Feed feed;
+  private final DeviceRegistry deviceRegistry;
   private final Map<String, Member> members = new HashMap<>();
   private final Map<String, PatientCopy> copies = new HashMap<>();
   private final NavigableMap<String, PatientCopy> copiesById = new TreeMap<>();
@@ -56,6 +58,7 @@ public final class Team extends Persistent {
     this.name = name;
     this.changes = changes;
     feed = new Feed(name, accessLog, changes, cache);
+    deviceRegistry = new DeviceRegistry(name, changes);
   }
 
   /** Loads the rows of every team into the object that {@code teams} returns for its name. */
@@ -79,6 +82,7 @@ public final class Team extends Persistent {
         PatientCopy.ROW_CODEC,
         row -> teams.apply(row.admission().team()).addCopy(new PatientCopy(storage, row)));
     Feed.loadFeeds(store, teamName -> teams.apply(teamName).feed);
+    DeviceRegistry.loadRegistries(store, teamName -> teams.apply(teamName).deviceRegistry);
   }
 
   public String getName() {
@@ -91,6 +95,15 @@ public final class Team extends Persistent {
 
   public AccessLog getAccessLog() {
     return accessLog;
+  }
+
+  public DeviceRegistry getDeviceRegistry() {
+    return deviceRegistry;
+  }
+
+  /** Returns the members in no particular order. */
+  public Collection<Member> getMembers() {
+    return Collections.unmodifiableCollection(members.values());
   }
 
   public long getAccessEpoch() {

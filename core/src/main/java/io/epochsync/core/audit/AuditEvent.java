@@ -1,0 +1,84 @@
+package io.epochsync.core.audit;
+
+import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.AccessRequest;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.WireName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Who changed access, purged data or decided a held write, and when. It holds only IDs. */
+public record AuditEvent(
+    long timeMillis,
+    String actor,
+    Action action,
+    Target target,
+    List<String> teams,
+    List<String> records,
+    @Nullable String device,
+    @Nullable String key,
+    @Nullable String purge) {
+  /** The order of the constants is part of the storage format. */
+  public enum Action implements WireName {
+    PATIENT_CREATED,
+    PATIENT_ASSIGNED,
+    PATIENT_PURGED,
+    RECORDS_PURGED,
+    MEMBERSHIP_GRANTED,
+    MEMBERSHIP_REVOKED,
+    DEVICE_REVOKED,
+    HELD_WRITE_RELEASED,
+    HELD_WRITE_DISCARDED
+  }
+
+  /** Returns the event of a request that has finished and has changed {@code target}. */
+  public static AuditEvent ofRequest(Target target, AccessRequest request, long timeMillis) {
+    List<TeamRef> teams = List.of();
+    List<String> records = List.of();
+    String device = null;
+    String purge = null;
+    Action action =
+        switch (request.operation()) {
+          case AccessOperation.CreatePatient creation -> {
+            teams = creation.teams();
+            yield Action.PATIENT_CREATED;
+          }
+          case AccessOperation.AssignPatient assignment -> {
+            teams = assignment.teams();
+            yield Action.PATIENT_ASSIGNED;
+          }
+          case AccessOperation.PurgePatient operation -> {
+            records = operation.records();
+            purge = operation.purge();
+            yield records.isEmpty() ? Action.PATIENT_PURGED : Action.RECORDS_PURGED;
+          }
+          case AccessOperation.SetMembership membership -> {
+            teams = List.of(membership.team());
+            yield membership.isMember() ? Action.MEMBERSHIP_GRANTED : Action.MEMBERSHIP_REVOKED;
+          }
+          case AccessOperation.RevokeDevice revocation -> {
+            device = revocation.device();
+            yield Action.DEVICE_REVOKED;
+          }
+        };
+    List<String> teamNames = teams.stream().map(TeamRef::name).toList();
+    return new AuditEvent(
+        timeMillis, request.actor(), action, target, teamNames, records, device, null, purge);
+  }
+
+  /** Returns the event of a command that has released or discarded a held write. */
+  public static AuditEvent ofDecision(Command.ResolveHeld decision, long timeMillis) {
+    return new AuditEvent(
+        timeMillis,
+        decision.actor(),
+        decision.release() ? Action.HELD_WRITE_RELEASED : Action.HELD_WRITE_DISCARDED,
+        Target.ofPatient(decision.patient()),
+        List.of(),
+        List.of(),
+        null,
+        decision.key(),
+        null);
+  }
+}
