@@ -2,6 +2,7 @@ package io.epochsync.cluster;
 
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.control.JoinedNode;
 import io.epochsync.cluster.control.ReadinessMonitor;
@@ -57,10 +58,7 @@ public final class ClusterNode {
         createCluster,
         (host, view) ->
             new NodeDataPlane(
-                runtime.loop(),
-                host.getRpc(),
-                view,
-                DataPlaneConfig.createDefault(runtime.heapBytes())));
+                runtime.loop(), host, view, DataPlaneConfig.createDefault(runtime.heapBytes())));
   }
 
   /** Starts a node with the data plane that {@code dataPlaneFactory} creates. */
@@ -90,6 +88,10 @@ public final class ClusterNode {
 
   public AdminService getAdminService() {
     return getJoinedNode().getDataPlane().getAdminService();
+  }
+
+  public ReportService getReportService() {
+    return getJoinedNode().getDataPlane().getReportService();
   }
 
   public ClusterService getClusterService() {

@@ -26,6 +26,12 @@ public interface ClusterView {
   /** Returns the nodes that hold {@code partition}, starting with its last known leader. */
   List<Integer> getReplicaNodes(int partition);
 
+  /** Returns the nodes of the cluster in ID order, without the removed ones. */
+  List<Integer> getNodes();
+
+  /** Completes when the cache has everything that the controller committed before the call. */
+  CompletableFuture<Void> synchronize();
+
   /** Returns the base URL at which clients reach {@code node}. */
   String getClientUrl(int node);
 

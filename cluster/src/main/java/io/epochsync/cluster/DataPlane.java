@@ -1,6 +1,7 @@
 package io.epochsync.cluster;
 
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;
@@ -17,7 +18,10 @@ public interface DataPlane {
   /** Peer request types from this value up to {@link #LAST_RPC_TYPE} belong to the data plane. */
   int FIRST_RPC_TYPE = 32;
 
-  int LAST_RPC_TYPE = 63;
+  /** The first of the types that erasure and reports use. */
+  int FIRST_ERASURE_RPC_TYPE = 64;
+
+  int LAST_RPC_TYPE = 79;
 
   /** Creates the data plane of a node that has joined a cluster. */
   interface Factory {
@@ -52,4 +56,7 @@ public interface DataPlane {
 
   /** Any thread may call this method. */
   AdminService getAdminService();
+
+  /** Any thread may call this method. */
+  ReportService getReportService();
 }

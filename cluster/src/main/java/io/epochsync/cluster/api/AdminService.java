@@ -1,5 +1,6 @@
 package io.epochsync.cluster.api;
 
+import io.epochsync.core.directory.Purge;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
@@ -41,18 +42,12 @@ public interface AdminService {
    */
   record PurgeRequest(String patient, List<String> records, @Nullable String reference) {}
 
-  /** A device that has not confirmed a removal. {@code lastSyncMillis} is 0 if it is unknown. */
+  /** A device that has not confirmed a removal, and the time of its last pull. */
   record PendingDevice(String team, String user, String device, long lastSyncMillis) {}
 
-  /** The progress of a purge. {@code erasedAtMillis} is 0 until it is erased. */
+  /** A purge, the nodes that have not erased it, and the devices that have not confirmed it. */
   record PurgeStatus(
-      String purge,
-      String actor,
-      @Nullable String reference,
-      long fencedAtMillis,
-      long erasedAtMillis,
-      List<Integer> pendingReplicas,
-      List<PendingDevice> pendingDevices) {}
+      Purge purge, List<Integer> pendingReplicas, List<PendingDevice> pendingDevices) {}
 
   /** A held mutation without its operations. */
   record HeldSummary(
@@ -93,6 +88,9 @@ public interface AdminService {
   CompletableFuture<String> purge(String actor, PurgeRequest request);
 
   CompletableFuture<PurgeStatus> getPurge(String purge);
+
+  /** Starts a sweep that survives crashes, and returns the number of purges that it will erase. */
+  CompletableFuture<Long> startErasureSweep();
 
   CompletableFuture<Listing<HeldSummary>> listHeldWrites(
       @Nullable String team, @Nullable String patient, @Nullable String after, int limit);

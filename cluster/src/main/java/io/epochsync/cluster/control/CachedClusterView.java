@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -28,6 +30,7 @@ final class CachedClusterView implements ClusterView {
   private final int localNode;
   private final ClusterState state;
   private final ReplicaManager replicas;
+  private final ControllerClient controller;
   private final RequestBatcher lookups;
   private final RequestBatcher creations;
   private final int[] leaderHints;
@@ -36,6 +39,7 @@ final class CachedClusterView implements ClusterView {
   CachedClusterView(
       EventLoop loop, StateCache cache, ControllerClient controller, ReplicaManager replicas) {
     this.replicas = replicas;
+    this.controller = controller;
     localNode = cache.getLocalNode();
     state = cache.getState();
     lookups = new RequestBatcher(loop, _ -> controller.synchronizeCache());
@@ -93,6 +97,19 @@ final class CachedClusterView implements ClusterView {
       routes[partition] = route;
     }
     return route.nodes();
+  }
+
+  @Override
+  public List<Integer> getNodes() {
+    return state.getNodes().stream()
+        .filter(node -> node.mode() != ClusterStatus.NodeMode.REMOVED)
+        .map(NodeRecord::getId)
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<Void> synchronize() {
+    return controller.synchronizeCache();
   }
 
   @Override

@@ -2,15 +2,18 @@ package io.epochsync.cluster.data;
 
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Lists;
+import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** What all partitions and requests of one node share. Owned by the event loop. */
 final class DataContext {
@@ -21,6 +24,7 @@ final class DataContext {
   private static final int MAX_WAITING_PAGES = 200_000;
 
   final EventLoop loop;
+  final RaftHost host;
   final PeerRpc rpc;
   final ClusterView view;
   final DataPlaneConfig config;
@@ -33,14 +37,17 @@ final class DataContext {
   final AdmissionQueue bulkWrites;
   final AdmissionQueue changePages;
   final AdmissionQueue resyncPages;
+  final DeviceConfirmations devices;
+  final NodeEraser eraser;
   final NavigableMap<Integer, PartitionReplica> replicas = new TreeMap<>();
 
   /** The pulls on this node that wait for news. */
   int waitingPullCount;
 
-  DataContext(EventLoop loop, PeerRpc rpc, ClusterView view, DataPlaneConfig config) {
+  DataContext(EventLoop loop, RaftHost host, ClusterView view, DataPlaneConfig config) {
     this.loop = loop;
-    this.rpc = rpc;
+    this.host = host;
+    rpc = host.getRpc();
     this.view = view;
     this.config = config;
     hashes = new Hashes(view.getClusterId());
@@ -54,6 +61,18 @@ final class DataContext {
     bulkWrites = new AdmissionQueue(loop, "writes", BULK_WRITE_WINDOW_BYTES, config.pushBytes());
     changePages = new AdmissionQueue(loop, "pages", MAX_BUILDING_PAGES, MAX_WAITING_PAGES);
     resyncPages = new AdmissionQueue(loop, "resync pages", MAX_BUILDING_PAGES, MAX_WAITING_PAGES);
+    devices = new DeviceConfirmations(this);
+    eraser = new NodeEraser(this);
+  }
+
+  /** Returns the team, or fails with 404. */
+  CompletableFuture<TeamRef> requireTeam(String team) {
+    return view.resolveTeam(team)
+        .thenApply(
+            found ->
+                found.orElseThrow(
+                    () ->
+                        new ApiException(ErrorCode.NOT_FOUND, "team " + team + " does not exist")));
   }
 
   /** Returns the base URLs of the replicas of {@code partition}, leader first. */

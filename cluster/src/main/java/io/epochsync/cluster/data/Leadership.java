@@ -7,6 +7,7 @@ import io.epochsync.consensus.UnavailableException;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The work of a partition's leader during one term. Owned by the event loop. */
 final class Leadership {
@@ -22,11 +23,13 @@ final class Leadership {
   final OutboxShipper shipper;
   final LeaseGrantor leases;
   final AccessDriver access;
+  final @Nullable SweepCoordinator sweeps;
 
   Leadership(DataContext context, PartitionReplica replica) {
     commands = new CommandQueue(context, replica);
     shipper = new OutboxShipper(context, replica.partition, commands);
     leases = new LeaseGrantor(context, replica);
+    sweeps = replica.partition == SweepCoordinator.PARTITION ? new SweepCoordinator(context) : null;
     access = new AccessDriver(context, replica.getState().getDirectory(), commands);
     replica.getState().getOutboxes().forEach(shipper::scheduleDelivery);
     replica.getState().getDirectory().listPendingFences().forEach(access::scheduleFence);
@@ -39,6 +42,9 @@ final class Leadership {
     shipper.close(failure);
     leases.close();
     access.close(failure);
+    if (sweeps != null) {
+      sweeps.close();
+    }
   }
 
   private CompletableFuture<CommandResult> execute(Command command) {

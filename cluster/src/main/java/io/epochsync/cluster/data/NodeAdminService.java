@@ -6,7 +6,6 @@ import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.Target;
-import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.MutationResult;
@@ -37,7 +36,8 @@ final class NodeAdminService implements AdminService {
       Origin origin, String team, String user, boolean isMember) {
     return runOnLoop(
         () ->
-            requireTeam(team)
+            context
+                .requireTeam(team)
                 .thenCompose(
                     found ->
                         context.directories.runOperation(
@@ -62,7 +62,7 @@ final class NodeAdminService implements AdminService {
   public CompletableFuture<Long> assignPatient(Origin origin, String patient, List<String> teams) {
     return runOnLoop(
         () ->
-            Futures.callAll(teams, this::requireTeam)
+            Futures.callAll(teams, context::requireTeam)
                 .thenCompose(
                     found ->
                         context.directories.runOperation(
@@ -112,11 +112,16 @@ final class NodeAdminService implements AdminService {
   }
 
   @Override
+  public CompletableFuture<Long> startErasureSweep() {
+    return runOnLoop(purges::startSweep);
+  }
+
+  @Override
   public CompletableFuture<Listing<HeldSummary>> listHeldWrites(
       @Nullable String team, @Nullable String patient, @Nullable String after, int limit) {
     return runOnLoop(
         () ->
-            Futures.callAll(team == null ? List.<String>of() : List.of(team), this::requireTeam)
+            Futures.callAll(team == null ? List.<String>of() : List.of(team), context::requireTeam)
                 .thenCompose(_ -> heldWrites.list(team, patient, after, limit)));
   }
 
@@ -146,17 +151,6 @@ final class NodeAdminService implements AdminService {
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> call) {
     return Futures.runApiCall(context.loop, call);
-  }
-
-  private CompletableFuture<TeamRef> requireTeam(String team) {
-    return context
-        .view
-        .resolveTeam(team)
-        .thenApply(
-            found ->
-                found.orElseThrow(
-                    () ->
-                        new ApiException(ErrorCode.NOT_FOUND, "team " + team + " does not exist")));
   }
 
   private static @Nullable Long getSourceVersion(Origin origin) {

@@ -3,8 +3,9 @@ package io.epochsync.cluster.data;
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
-import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.store.Store;
 import java.util.List;
@@ -23,21 +24,32 @@ public final class NodeDataPlane implements DataPlane {
           Directories.READ_USER,
           HeldWrites.LIST,
           Retention.TRUNCATE,
-          Purges.READ);
+          Purges.READ,
+          PurgeListing.LIST,
+          AuditTrail.LIST,
+          DeviceConfirmations.LIST_PENDING,
+          SweepPreparation.READ_BACKLOG,
+          SweepPreparation.SELECT_PURGES,
+          SweepPreparation.DRAIN_OUTBOXES,
+          SweepCoordinator.REQUEST_SWEEP,
+          SweepCoordinator.LIST_PENDING_NODES);
 
   private final DataContext context;
   private final SyncService syncService;
   private final AdminService adminService;
+  private final ReportService reportService;
 
-  public NodeDataPlane(EventLoop loop, PeerRpc rpc, ClusterView view, DataPlaneConfig config) {
-    context = new DataContext(loop, rpc, view, config);
+  public NodeDataPlane(EventLoop loop, RaftHost host, ClusterView view, DataPlaneConfig config) {
+    context = new DataContext(loop, host, view, config);
     syncService = new NodeSyncService(context);
     adminService = new NodeAdminService(context);
+    reportService = new NodeReportService(context);
     CALLS.forEach(context.router::register);
     GateRequest.registerHandler(context);
     new CheckpointScheduler(context).schedule();
     new IndexKeeper(context).schedule();
     Retention.schedule(context);
+    LogExpiry.schedule(context);
   }
 
   @Override
@@ -69,5 +81,10 @@ public final class NodeDataPlane implements DataPlane {
   @Override
   public AdminService getAdminService() {
     return adminService;
+  }
+
+  @Override
+  public ReportService getReportService() {
+    return reportService;
   }
 }

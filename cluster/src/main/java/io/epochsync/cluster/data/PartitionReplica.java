@@ -54,6 +54,7 @@ final class PartitionReplica implements DataPlane.Replica, PartitionListener {
   public void start(RaftGroup raftGroup) {
     group = raftGroup;
     context.replicas.put(partition, this);
+    context.eraser.invalidatePartition(partition);
     setLeader(raftGroup.isLeader());
   }
 
@@ -65,6 +66,7 @@ final class PartitionReplica implements DataPlane.Replica, PartitionListener {
   @Override
   public CompletableFuture<Void> close() {
     isClosed = true;
+    context.eraser.invalidatePartition(partition);
     setLeader(false);
     // The replica answers fences until its gate is empty.
     return CompletableFuture.allOf(store.close(), interruptReads())

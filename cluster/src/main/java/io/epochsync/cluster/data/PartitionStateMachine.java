@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
@@ -32,6 +33,8 @@ final class PartitionStateMachine implements ReplicatedStateMachine {
   private long durableIndex;
   private long checkpointingBytes;
   private boolean isInstalling;
+  private int openSinkCount;
+  private int exportGeneration;
 
   PartitionStateMachine(DataContext context, PartitionReplica replica, StoreJobs store) {
     this.context = context;
@@ -76,6 +79,34 @@ final class PartitionStateMachine implements ReplicatedStateMachine {
   /** Writes the changes up to now to the store, without syncing it, and returns their log index. */
   CompletableFuture<Long> checkpoint() {
     return runExclusively(this::writeCheckpoint);
+  }
+
+  /**
+   * Writes the rows that {@code capture} returns, if any, between two checkpoints. Fails if a
+   * snapshot has replaced {@code expectedState}.
+   */
+  CompletableFuture<Void> rewriteRows(
+      Partition expectedState, Supplier<@Nullable Checkpoint> capture) {
+    return runExclusively(
+        () -> {
+          if (!getState().equals(expectedState)) {
+            return Failures.createUnavailable("a snapshot has replaced the replica's state");
+          }
+          Checkpoint rows = capture.get();
+          return rows == null
+              ? completedFuture(null)
+              : store.runTask(rows::write).thenRun(rows::finish);
+        });
+  }
+
+  /** Returns whether the store may hold rows of a snapshot that is not installed yet. */
+  boolean isReceivingSnapshot() {
+    return openSinkCount > 0;
+  }
+
+  /** Makes the open snapshots fail, because they can hold rows that have been deleted since. */
+  void cancelExports() {
+    exportGeneration++;
   }
 
   @Override
@@ -123,13 +154,15 @@ final class PartitionStateMachine implements ReplicatedStateMachine {
             writeCheckpoint()
                 .thenCompose(
                     index ->
-                        store.runJob(
-                            EventLoop.Priority.MAINTENANCE,
-                            rows -> new Source(index, rows.openExport()))));
+                        store
+                            .runJob(EventLoop.Priority.MAINTENANCE, Store::openExport)
+                            .<SnapshotSource>thenApply(export -> new Source(index, export))));
   }
 
   @Override
   public SnapshotSink receiveSnapshot() {
+    openSinkCount++;
+    context.eraser.invalidatePartition(replica.partition);
     return new Sink();
   }
 
@@ -175,6 +208,7 @@ final class PartitionStateMachine implements ReplicatedStateMachine {
   private final class Source implements SnapshotSource {
     private final long index;
     private final Store.Export export;
+    private final int generation = exportGeneration;
     private CompletableFuture<byte[]> lastRead = completedFuture(new byte[0]);
 
     Source(long index, Store.Export export) {
@@ -189,8 +223,22 @@ final class PartitionStateMachine implements ReplicatedStateMachine {
 
     @Override
     public CompletableFuture<byte[]> readChunk() {
-      lastRead = store.runJob(EventLoop.Priority.MAINTENANCE, _ -> export.readChunk());
+      if (generation != exportGeneration) {
+        return Failures.createUnavailable("an erasure sweep has cancelled the snapshot");
+      }
+      lastRead =
+          store
+              .runJob(EventLoop.Priority.MAINTENANCE, _ -> readExport())
+              .thenCompose(chunk -> chunk);
       return lastRead;
+    }
+
+    private CompletableFuture<byte[]> readExport() {
+      try {
+        return completedFuture(export.readChunk());
+      } catch (IllegalStateException e) {
+        return Failures.createUnavailable(String.valueOf(e.getMessage()));
+      }
     }
 
     @Override
@@ -213,7 +261,8 @@ final class PartitionStateMachine implements ReplicatedStateMachine {
 
     @Override
     public CompletableFuture<Void> install() {
-      return rows.thenCompose(target -> runExclusively(() -> installSnapshot(target)));
+      return rows.thenCompose(target -> runExclusively(() -> installSnapshot(target)))
+          .thenRun(() -> openSinkCount--);
     }
 
     @Override
@@ -221,7 +270,7 @@ final class PartitionStateMachine implements ReplicatedStateMachine {
       Futures.onComplete(
           context.loop,
           rows.thenCompose(target -> store.runTask(_ -> target.abort())),
-          _ -> {},
+          _ -> openSinkCount--,
           _ -> {});
     }
   }

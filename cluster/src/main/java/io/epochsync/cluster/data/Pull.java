@@ -45,7 +45,7 @@ record Pull(
             .thenApply(team -> team.map(found -> context.getReadableReplica(found.partition()))),
         replica ->
             replica.ifPresentOrElse(
-                found -> new PullSession(context, found, this, position).synchronize(),
+                found -> new PullSession(context, found, this, position).start(),
                 () -> deny(context, Event.RemoveReason.MEMBERSHIP_REVOKED, position)),
         failure -> channel.fail(Futures.toApiException(failure)));
   }
@@ -64,7 +64,7 @@ record Pull(
 
   /** Removes the team from a tablet that has a cursor, and refuses any other. */
   void deny(DataContext context, Event.RemoveReason reason, StartPosition position) {
-    if (position instanceof StartPosition.At || position instanceof StartPosition.Invalid) {
+    if (position.hasCursor()) {
       List<Frame> frames =
           List.of(
               FrameCodec.encodeNotices(List.of(new Event.RemoveTeam(reason))),

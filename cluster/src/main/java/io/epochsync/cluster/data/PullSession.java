@@ -66,8 +66,20 @@ final class PullSession implements GatedTransmission.Sender {
     quietUntilMillis = context.loop.getMonotonicMillis() + pull.request().waitSeconds() * 1000L;
   }
 
+  /** Records the pull and sends its first page, once the replica is current. */
+  void start() {
+    Futures.onComplete(
+        context.loop,
+        replica.leases.acquire(),
+        _ -> {
+          context.devices.recordPull(replica, teamName, reader, position);
+          advance();
+        },
+        this::fail);
+  }
+
   /** Continues when the replica has everything that is committed now, and a lease. */
-  void synchronize() {
+  private void synchronize() {
     Futures.onComplete(context.loop, replica.leases.acquire(), _ -> advance(), this::fail);
   }
 

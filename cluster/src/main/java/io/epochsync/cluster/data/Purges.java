@@ -64,20 +64,46 @@ final class Purges {
 
   CompletableFuture<AdminService.PurgeStatus> getStatus(String id) {
     return readPurge(id)
-        .thenApply(
+        .thenCompose(
             purge ->
-                new AdminService.PurgeStatus(
-                    purge.id(),
-                    purge.actor(),
-                    purge.reference(),
-                    purge.fencedAtMillis(),
-                    0,
-                    purge.teams().stream()
-                        .flatMap(team -> context.view.getReplicaNodes(team.partition()).stream())
-                        .distinct()
-                        .sorted()
-                        .toList(),
-                    List.of()));
+                listPendingNodes(purge)
+                    .thenCombine(
+                        context.devices.listPendingDevices(
+                            purge.teams(), purge.patient(), purge.records()),
+                        (nodes, devices) -> new AdminService.PurgeStatus(purge, nodes, devices)));
+  }
+
+  /** Marks the purges first, so that a coordinator that takes over resumes the sweep. */
+  CompletableFuture<Long> startSweep() {
+    return context
+        .router
+        .callAllLeaders(SweepPreparation.SELECT_PURGES, PartitionCall.EMPTY)
+        .thenCompose(
+            selections ->
+                context
+                    .router
+                    .callLeader(
+                        SweepCoordinator.PARTITION,
+                        SweepCoordinator.REQUEST_SWEEP,
+                        PartitionCall.EMPTY)
+                    .thenApply(
+                        _ ->
+                            selections.stream()
+                                .mapToLong(SweepPreparation.Selection::unerasedCount)
+                                .sum()));
+  }
+
+  private CompletableFuture<List<Integer>> listPendingNodes(Purge purge) {
+    if (purge.stage() == Purge.Stage.ERASED) {
+      return completedFuture(List.of());
+    }
+    var position =
+        new SweepCoordinator.PurgePosition(
+            context.directories.getPartition(purge.patient()), purge.sequence());
+    return context
+        .router
+        .callLeader(SweepCoordinator.PARTITION, SweepCoordinator.LIST_PENDING_NODES, position)
+        .thenApply(SweepCoordinator.PendingNodes::nodes);
   }
 
   private CompletableFuture<Purge> readPurge(String id) {

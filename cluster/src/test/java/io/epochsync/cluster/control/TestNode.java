@@ -10,6 +10,7 @@ import io.epochsync.cluster.NodeConfig;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.consensus.simulated.SimulatedDisk;
 import io.epochsync.consensus.simulated.SimulatedMachine;
@@ -127,5 +128,10 @@ final class TestNode implements DataPlane {
   @Override
   public AdminService getAdminService() {
     throw new AssertionError("the control plane must not use the admin service");
+  }
+
+  @Override
+  public ReportService getReportService() {
+    throw new AssertionError("the control plane must not use the report service");
   }
 }

@@ -48,9 +48,7 @@ public final class DeviceRegistry extends Persistent {
   /** Returns whether {@code sync} differs enough from the registry to be worth a log entry. */
   public boolean isSignificant(DeviceSync sync) {
     DeviceSync known = devices.get(sync.reader());
-    if (sync.kind() == DeviceSync.Kind.TEAM_REMOVED) {
-      return known != null;
-    }
+
     return known == null
         || computeEpoch(known, sync) > known.accessEpoch()
         || sync.timeMillis() - known.timeMillis() >= SYNC_TIME_RESOLUTION_MILLIS;

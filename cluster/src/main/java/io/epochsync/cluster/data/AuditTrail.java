@@ -1,0 +1,112 @@
+package io.epochsync.cluster.data;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ReportService;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.audit.AuditLog;
+import io.epochsync.core.directory.Target;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the audit logs of all partitions, in order of time, partition and sequence number. */
+final class AuditTrail {
+  static final PartitionCall<Query, Answer> LIST =
+      PartitionCall.create(
+          DataPlane.FIRST_ERASURE_RPC_TYPE + 7,
+          Query.class,
+          Answer.class,
+          AuditTrail::listInPartition);
+
+  private static final Pattern POSITION =
+      Pattern.compile("([0-9]{1,18})-([0-9]{1,4})-([0-9]{1,18})");
+  private static final Comparator<Position> ORDER =
+      Comparator.comparingLong(Position::orderMillis)
+          .thenComparingInt(Position::partition)
+          .thenComparingLong(Position::sequence);
+
+  record Position(long orderMillis, int partition, long sequence) {}
+
+  record Item(Position position, AuditEvent event) {}
+
+  /** Selects the events at or after {@code start}. */
+  record Query(Position start, @Nullable Target target, int limit) {}
+
+  record Answer(List<Item> items) {}
+
+  private AuditTrail() {}
+
+  static CompletableFuture<AdminService.Listing<AuditEvent>> listEvents(
+      PartitionRouter router, ReportService.AuditFilter filter, @Nullable String after, int limit) {
+    Position start =
+        after == null
+            ? new Position(Math.max(0, filter.sinceMillis()), 0, 0)
+            : parseSuccessor(after);
+    return router
+        .callAllLeaders(LIST, new Query(start, filter.target(), limit + 1))
+        .thenApply(
+            answers -> {
+              List<Item> items =
+                  answers.stream()
+                      .flatMap(answer -> answer.items.stream())
+                      .sorted(Comparator.comparing(Item::position, ORDER))
+                      .toList();
+              AdminService.Listing<Item> page =
+                  AdminService.Listing.cut(items, limit, last -> formatPosition(last.position));
+              return new AdminService.Listing<>(
+                  page.items().stream().map(Item::event).toList(), page.next());
+            });
+  }
+
+  private static String formatPosition(Position position) {
+    return position.orderMillis + "-" + position.partition + "-" + position.sequence;
+  }
+
+  private static Position parseSuccessor(String after) {
+    Matcher matcher = POSITION.matcher(after);
+    if (!matcher.matches()) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "after must be the next of an earlier response");
+    }
+    return new Position(
+        Long.parseLong(matcher.group(1)),
+        Integer.parseInt(matcher.group(2)),
+        Long.parseLong(matcher.group(3)) + 1);
+  }
+
+  private static CompletableFuture<Answer> listInPartition(PartitionReplica replica, Query query) {
+    int partition = replica.partition;
+    Position start = query.start;
+    AuditLog.Query localQuery =
+        new AuditLog.Query(
+            partition < start.partition ? start.orderMillis + 1 : start.orderMillis,
+            partition == start.partition ? start.sequence : 0,
+            query.target,
+            query.limit);
+    return replica
+        .getGroup()
+        .confirmLeadership()
+        .thenCompose(
+            _ ->
+                replica.store.runJob(
+                    EventLoop.Priority.BULK_READ,
+                    replica.getState().getAuditLog().createSearch(localQuery)))
+        .thenApply(
+            entries ->
+                new Answer(
+                    entries.stream()
+                        .map(
+                            entry ->
+                                new Item(
+                                    new Position(entry.orderMillis(), partition, entry.sequence()),
+                                    entry.event()))
+                        .toList()));
+  }
+}
