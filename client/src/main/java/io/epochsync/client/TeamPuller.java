@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pulls one team. It pulls until it has reached the head of the feed with a request of the current
  * generation, and keeps the stream open if the client is following.
+ *
+ * <p>After a purge it erases the files and pulls once more, because presenting the new cursor is
+ * what confirms the purge to the server.
  */
 final class TeamPuller extends RequestLoop {
   /** How long a followed stream may be silent before it is reopened in case the peer is gone. */
@@ -32,6 +35,8 @@ final class TeamPuller extends RequestLoop {
   private boolean isFollowStream;
   private boolean hasReceivedPage;
   private boolean isAtHead;
+  private boolean hasUnconfirmedPurge;
+  private boolean isConfirmingPurge;
   private int consecutiveGapCount;
   private long eventCount;
 
@@ -50,7 +55,9 @@ final class TeamPuller extends RequestLoop {
   void poll() {
     if (isFollowStream
         && isAtHead
-        && (requestGeneration < context.generation || !context.isFollowing)) {
+        && (requestGeneration < context.generation
+            || !context.isFollowing
+            || hasUnconfirmedPurge)) {
       // An open stream cannot prove that it has everything acknowledged before now; a new one can.
       isAtHead = false;
       cancel();
@@ -61,6 +68,11 @@ final class TeamPuller extends RequestLoop {
   @Override
   void sendIfNeeded() {
     if (context.isFollowing || settledGeneration < context.generation) {
+      if (hasUnconfirmedPurge) {
+        context.storage.completeErasure();
+      }
+      isConfirmingPurge = hasUnconfirmedPurge;
+      hasUnconfirmedPurge = false;
       answeredCursor = context.store.getCursor(team);
       isFollowStream = context.isFollowing;
       hasReceivedPage = false;
@@ -105,7 +117,7 @@ final class TeamPuller extends RequestLoop {
       // The token expired or the node is stopping. The jitter spreads the reconnections.
       isAtHead = false;
       pause((long) (context.runtime.random().nextDouble() * 1000));
-    } else if (isAtHead) {
+    } else if (isAtHead && (!hasUnconfirmedPurge || isConfirmingPurge)) {
       markCurrent();
     }
   }
@@ -140,6 +152,7 @@ final class TeamPuller extends RequestLoop {
     route.recordSuccess();
     answeredCursor = page.cursor();
     hasReceivedPage = true;
+    hasUnconfirmedPurge |= page.events().stream().anyMatch(TeamPuller::isPurge);
     isAtHead = !page.hasMore();
     long totalEventCount = eventCount + page.events().size();
     eventCount = isAtHead ? 0 : totalEventCount;
@@ -157,6 +170,12 @@ final class TeamPuller extends RequestLoop {
   private void recordTeamRemoval() {
     isTeamRemoved = requestGeneration == context.generation;
     isAtHead = false;
+  }
+
+  private static boolean isPurge(Event event) {
+    return event instanceof Event.RemoveRecord
+        || (event instanceof Event.RemovePatient removal
+            && removal.reason() == Event.RemoveReason.PURGED);
   }
 
   private void markCurrent() {

@@ -20,8 +20,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +93,36 @@ final class SqliteStorageTest {
     client.queue.enqueue(Edit.of("p5", createMarker("p5", "queued", 1)));
     assertErased("<p5 r", new Event.RemovePatient("p5", Event.RemoveReason.ACCESS_REVOKED));
     assertThat(containsMarker("<p5 queued>")).isTrue();
+  }
+
+  /** {@code PRAGMA secure_delete} instead of {@code VACUUM} fails this test. */
+  @Test
+  void erasesRowsThatMovedBetweenPages() throws IOException {
+    Random random = new Random(2);
+    List<String> patients =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "q" + index)
+            .collect(Collectors.toCollection(ArrayList::new));
+    for (long version : LongStream.rangeClosed(1, 10).toArray()) {
+      client.applyPage(
+          "north",
+          new Page(
+              patients.stream()
+                  .<Event>map(
+                      patient ->
+                          createChange(
+                              patient,
+                              version,
+                              createMarker(patient, "r1", random.nextInt(1, 100))))
+                  .toList(),
+              "added",
+              false));
+    }
+    Collections.shuffle(patients, random);
+    for (String patient : patients) {
+      assertErased(
+          "<" + patient + " ", new Event.RemovePatient(patient, Event.RemoveReason.PURGED));
+    }
   }
 
   @Test

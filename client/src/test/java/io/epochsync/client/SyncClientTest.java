@@ -275,6 +275,7 @@ final class SyncClientTest {
     transport
         .getOpen(PULL)
         .respond(createPage("c2", new Event.RemoveRecord("p1", "visit"), createChange("p1", 4)));
+    transport.getOpen(PULL).respond(createPage("c2"));
     assertSucceeded(sync);
     assertThat(client.listWrites().get(0).mutation().operations().decode()).containsExactly(kept);
   }
@@ -306,6 +307,20 @@ final class SyncClientTest {
     writePulse(72);
     assertThat(client.listWrites().get(0).mutation().team()).isEqualTo("north");
     assertThat(client.listWrites().get(0).mutation().baseVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void confirmsPurgeByPresentingNextCursor() {
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c2", new Event.RemoveRecord("p1", "visit")));
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"c2\"");
+    transport.getOpen(PULL).respond(createPage("c2"));
+    assertSucceeded(sync);
+    startFollowing();
+    transport
+        .getOpen(PULL)
+        .streamPage(createPage("c3", new Event.RemovePatient("p1", Event.RemoveReason.PURGED)));
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"c3\"");
   }
 
   @Test
