@@ -14,8 +14,8 @@ import picocli.CommandLine.Spec;
 /** Runs a {@link LocalCluster} in the foreground until a signal ends this process. */
 @Command(name = "dev", description = "Start a development cluster on loopback, with one process per node.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-final class DevCommand implements Callable<Integer> {
-  static final String DEFAULT_DIRECTORY = ".epochsync";
+public final class DevCommand implements Callable<Integer> {
+  public static final String DEFAULT_DIRECTORY = ".epochsync";
 
   @Spec private CommandSpec spec;
 

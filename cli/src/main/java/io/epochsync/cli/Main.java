@@ -1,5 +1,7 @@
 package io.epochsync.cli;
 
+import io.epochsync.cli.admin.AdminCommand;
+
 import io.epochsync.cli.demo.DemoCommand;
 import io.epochsync.server.config.ConfigException;
 import java.io.IOException;
@@ -21,7 +23,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       ServerCommand.class,
       TokenCommand.class,
-      CertificatesCommand.class,
+      CertificatesCommand.class, AdminCommand.class,
     })
 public final class Main {
   private Main() {}

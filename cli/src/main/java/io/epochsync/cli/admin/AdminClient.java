@@ -1,0 +1,131 @@
+package io.epochsync.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.client.routing.Backoff;
+import io.epochsync.client.routing.Route;
+import io.epochsync.client.runtime.BaseUrls;
+import io.epochsync.client.wire.Problem;
+import io.epochsync.client.wire.ResponseDecoder;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Calls the administrator API. Every call can be repeated, so it follows a 421 and retries
+ * transient failures on the other nodes until its timeout. Thread-safe.
+ */
+final class AdminClient {
+  private static final String PATH_PREFIX = "/v1/admin";
+
+  private final HttpClient httpClient;
+  private final List<String> baseUrls;
+  private final String token;
+  private final Duration timeout;
+
+  /** The index in {@link #baseUrls} of the node that answered last. */
+  private volatile int preferredIndex;
+
+  AdminClient(HttpClient httpClient, List<String> baseUrls, String token, Duration timeout) {
+    this.httpClient = httpClient;
+    this.baseUrls = baseUrls.stream().map(BaseUrls::requireSecure).toList();
+    this.token = token;
+    this.timeout = timeout;
+  }
+
+  /** Sends a request without a body. {@code path} is relative to {@code /v1/admin}. */
+  JsonNode send(String method, String path) throws IOException {
+    return send(method, path, "application/json", new byte[0]);
+  }
+
+  JsonNode send(String method, String path, Object body) throws IOException {
+    return send(method, path, "application/json", Json.MAPPER.writeValueAsBytes(body));
+  }
+
+  JsonNode send(String method, String path, String contentType, byte[] body) throws IOException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .header("Authorization", "Bearer " + token)
+            .header("Content-Type", contentType)
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+    List<String> nodes = new ArrayList<>(baseUrls);
+    Collections.rotate(nodes, -preferredIndex);
+    Route route = new Route(nodes, new Backoff(new Backoff.Policy(100, 2000), Math::random));
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      String baseUrl = route.getBaseUrl();
+      URI uri = URI.create(BaseUrls.requireSecure(baseUrl) + PATH_PREFIX + path);
+      // A node that accepts the connection and never answers must leave time for another one.
+      long attemptNanos =
+          Math.clamp(
+              deadlineNanos - System.nanoTime(), 1, timeout.toNanos() / Math.min(nodes.size(), 2));
+      Problem problem;
+      try {
+        HttpResponse<byte[]> response =
+            httpClient
+                .sendAsync(request.uri(uri).build(), HttpResponse.BodyHandlers.ofByteArray())
+                .orTimeout(attemptNanos, TimeUnit.NANOSECONDS)
+                .join();
+        if (response.statusCode() == 200) {
+          preferredIndex = Math.max(0, baseUrls.indexOf(baseUrl));
+          return Json.MAPPER.readTree(response.body());
+        }
+        problem =
+            ResponseDecoder.decodeProblem(
+                response.statusCode(),
+                response.headers().firstValue("Retry-After").orElse(null),
+                response.body());
+      } catch (CompletionException e) {
+        problem = describeFailure(baseUrl, requireNonNull(e.getCause()));
+      }
+      long delayMillis = route.recordFailure(baseUrl, problem);
+      if (!problem.isTransient()
+          || deadlineNanos - System.nanoTime() < TimeUnit.MILLISECONDS.toNanos(delayMillis)) {
+        throw new IOException(
+            method
+                + " "
+                + uri
+                + " failed: "
+                + problem
+                + (problem.isTransient()
+                    ? "; the outcome is unknown, and repeating the command is safe"
+                    : ""));
+      }
+      sleepMillis(delayMillis);
+    }
+  }
+
+  static void sleepMillis(long millis) throws InterruptedIOException {
+    try {
+      Thread.sleep(millis);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the command was interrupted");
+    }
+  }
+
+  private static Problem describeFailure(String baseUrl, Throwable failure) throws IOException {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        throw new IOException(
+            "the certificate of "
+                + baseUrl
+                + " is not trusted (see --authority-file): "
+                + cause.getMessage(),
+            failure);
+      }
+    }
+    return Problem.withoutResponse("no response (" + failure + ")");
+  }
+}

@@ -1,0 +1,83 @@
+package io.epochsync.cli.admin;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The {@code admin batch} command. Requests are sequential, which keeps each target's order. */
+@Command(
+    name = "batch",
+    description = "Run team, member, assignment and purge calls from a JSON Lines file.")
+final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
+  private static final int BATCH_LINE_COUNT = 1000;
+
+  @Parameters(paramLabel = "FILE", description = "Lines of {\"method\", \"path\", \"body\"}.")
+  private Path file;
+
+  /** One line. Binding it here keeps a misspelled member from failing its whole batch. */
+  record Call(@Nullable String method, @Nullable String path, @Nullable ObjectNode body) {}
+
+  private long succeededCount;
+
+  @Override
+  public Integer call() throws IOException {
+    LineErrors errors = new LineErrors(file, getOutput());
+    try (JsonLinesReader reader = new JsonLinesReader(file, errors)) {
+      for (List<JsonLinesReader.Line> lines = reader.readBatch(BATCH_LINE_COUNT);
+          !lines.isEmpty();
+          lines = reader.readBatch(BATCH_LINE_COUNT)) {
+        sendCalls(parseCalls(lines, errors), errors);
+        getOutput()
+            .printProgress(
+                "Line " + lines.getLast().number() + ": " + succeededCount + " calls succeeded.");
+      }
+    }
+    return errors.printSummary(Json.MAPPER.createObjectNode().put("succeeded", succeededCount));
+  }
+
+  private static Map<Long, Call> parseCalls(List<JsonLinesReader.Line> lines, LineErrors errors)
+      throws IOException {
+    Map<Long, Call> callsByLine = new LinkedHashMap<>();
+    for (JsonLinesReader.Line line : lines) {
+      try {
+        Call call = Json.MAPPER.readValue(line.content(), Call.class);
+        if (call == null || call.method() == null || call.path() == null) {
+          errors.report(line.number(), "method and path are required");
+        } else {
+          callsByLine.put(line.number(), call);
+        }
+      } catch (JsonProcessingException e) {
+        errors.report(
+            line.number(), "expected one JSON object with only the members method, path and body");
+      }
+    }
+    return callsByLine;
+  }
+
+  private void sendCalls(Map<Long, Call> callsByLine, LineErrors errors) throws IOException {
+    JsonNode responses =
+        getClient()
+            .send("POST", "/batch", Map.of("requests", callsByLine.values()))
+            .path("responses");
+    int index = 0;
+    for (long lineNumber : callsByLine.keySet()) {
+      JsonNode response = responses.path(index++);
+      if (response.path("status").asInt() == 200) {
+        succeededCount++;
+      } else {
+        errors.report(
+            lineNumber,
+            "HTTP " + response.path("status") + ": " + response.at("/body/detail").asText());
+      }
+    }
+  }
+}

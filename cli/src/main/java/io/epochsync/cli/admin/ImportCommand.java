@@ -1,0 +1,146 @@
+package io.epochsync.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.protocol.ByteWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code admin import} command. Only its requests run on other threads. */
+@Command(
+    name = "import",
+    description =
+        "Create patients from a JSON Lines file. After an interruption, run it again to resume.")
+final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
+  private static final int BATCH_LINE_COUNT = 1000;
+  private static final int CONCURRENT_REQUEST_COUNT = 4;
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "Lines of {\"patient\", \"teams\", \"records\": [{\"record\", \"fields\"}]}.")
+  private Path file;
+
+  @Option(
+      names = "--checkpoint-file",
+      paramLabel = "FILE",
+      description = "Where to record progress. Default: the input's path plus .checkpoint.")
+  private @Nullable Path checkpointFile;
+
+  private record Upload(
+      List<JsonLinesReader.Line> lines, String digest, Future<JsonNode> response) {}
+
+  private final Deque<Upload> uploads = new ArrayDeque<>();
+  private long createdCount;
+  private long existingCount;
+  private boolean isCheckpointVerified;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    AdminClient client = getClient();
+    LineErrors errors = new LineErrors(file, getOutput());
+    try (JsonLinesReader reader = new JsonLinesReader(file, errors);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      ImportCheckpoint checkpoint =
+          new ImportCheckpoint(
+              checkpointFile != null ? checkpointFile : Path.of(file + ".checkpoint"));
+      for (List<JsonLinesReader.Line> lines = reader.readBatch(BATCH_LINE_COUNT);
+          !lines.isEmpty();
+          lines = reader.readBatch(BATCH_LINE_COUNT)) {
+        byte[] body = joinLines(lines);
+        String digest = ImportCheckpoint.computeDigest(body);
+        if (checkpoint.contains(digest) && isCheckpointVerified) {
+          existingCount += lines.size();
+          continue;
+        }
+        Upload upload =
+            new Upload(
+                lines,
+                digest,
+                executor.submit(
+                    () -> client.send("POST", "/import", "application/x-ndjson", body)));
+        if (checkpoint.contains(digest)) {
+          verifyCheckpoint(upload, checkpoint);
+        }
+        uploads.add(upload);
+        finishUploads(CONCURRENT_REQUEST_COUNT - 1, checkpoint, errors);
+      }
+      finishUploads(0, checkpoint, errors);
+      checkpoint.delete();
+    }
+    return errors.printSummary(
+        Json.MAPPER.createObjectNode().put("created", createdCount).put("existing", existingCount));
+  }
+
+  /** Repeats one completed batch, which shows whether the checkpoint is for another cluster. */
+  private void verifyCheckpoint(Upload upload, ImportCheckpoint checkpoint)
+      throws IOException, InterruptedException {
+    isCheckpointVerified = true;
+    if (awaitResponse(upload).path("existing").asInt() == upload.lines().size()) {
+      getOutput().printDiagnostic("Resuming an interrupted import.");
+    } else {
+      getOutput()
+          .printDiagnostic(
+              "The cluster lacks patients that the checkpoint lists, so every line is sent.");
+      checkpoint.clear();
+    }
+  }
+
+  private void finishUploads(int maxRemainingCount, ImportCheckpoint checkpoint, LineErrors errors)
+      throws IOException, InterruptedException {
+    while (uploads.size() > maxRemainingCount) {
+      Upload upload = uploads.remove();
+      JsonNode response = awaitResponse(upload);
+      createdCount += response.path("created").asLong();
+      existingCount += response.path("existing").asLong();
+      for (JsonNode error : response.path("errors")) {
+        errors.report(
+            upload.lines().get(error.path("line").asInt() - 1).number(),
+            error.path("detail").asText());
+      }
+      if (response.path("errors").isEmpty()) {
+        checkpoint.add(upload.digest());
+      }
+      getOutput()
+          .printProgress(
+              "Line "
+                  + upload.lines().getLast().number()
+                  + ": "
+                  + createdCount
+                  + " patients created, "
+                  + existingCount
+                  + " existing.");
+    }
+  }
+
+  private static JsonNode awaitResponse(Upload upload) throws IOException, InterruptedException {
+    try {
+      return upload.response().get();
+    } catch (ExecutionException e) {
+      throw new IOException(
+          "import stopped at line "
+              + upload.lines().getFirst().number()
+              + " and resumes when it is run again: "
+              + requireNonNull(e.getCause()).getMessage(),
+          e);
+    }
+  }
+
+  private static byte[] joinLines(List<JsonLinesReader.Line> lines) {
+    ByteWriter body = new ByteWriter();
+    lines.forEach(line -> body.writeRaw(line.content()).writeByte('\n'));
+    return body.toByteArray();
+  }
+}

@@ -1,0 +1,27 @@
+package io.epochsync.cli.admin;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The {@code --source-version} option of member and assignment commands. */
+final class SourceVersionOption {
+  @Option(
+      names = "--source-version",
+      paramLabel = "N",
+      description = "Change nothing unless N is above the target's last source version.")
+  private @Nullable Long sourceVersion;
+
+  /** Returns a request body with the option's value, if it was given. */
+  ObjectNode createBody() {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    return sourceVersion == null ? body : body.put("sourceVersion", sourceVersion);
+  }
+
+  /** Ends a summary. The response does not say whether the source version was high enough. */
+  String describeCondition() {
+    return sourceVersion == null
+        ? "."
+        : ", unless source version " + sourceVersion + " was outdated.";
+  }
+}

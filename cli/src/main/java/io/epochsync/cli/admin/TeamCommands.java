@@ -1,0 +1,49 @@
+package io.epochsync.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The {@code admin team} commands. */
+@Command(name = "team", description = "Create teams, and grant or revoke memberships.")
+final class TeamCommands extends AdminSubcommand {
+  @Command(name = "create", description = "Create a team.")
+  void createTeam(@Parameters(paramLabel = "TEAM") String team) throws IOException {
+    getOutput()
+        .printResult(
+            getClient().send("PUT", buildPath("/teams/{}", team)), "Team " + team + " exists.");
+  }
+
+  @Command(name = "grant", description = "Make a user a member of a team.")
+  void grantMembership(
+      @Parameters(paramLabel = "TEAM") String team,
+      @Parameters(paramLabel = "USER") String user,
+      @Mixin SourceVersionOption sourceVersion)
+      throws IOException {
+    JsonNode response =
+        getClient()
+            .send("PUT", buildPath("/teams/{}/members/{}", team, user), sourceVersion.createBody());
+    getOutput()
+        .printResult(
+            response, user + " is a member of " + team + sourceVersion.describeCondition());
+  }
+
+  @Command(name = "revoke", description = "End a user's membership of a team.")
+  void revokeMembership(
+      @Parameters(paramLabel = "TEAM") String team,
+      @Parameters(paramLabel = "USER") String user,
+      @Mixin SourceVersionOption sourceVersion)
+      throws IOException {
+    JsonNode response =
+        getClient()
+            .send(
+                "DELETE",
+                buildPath("/teams/{}/members/{}", team, user),
+                sourceVersion.createBody());
+    getOutput()
+        .printResult(
+            response, user + " is not a member of " + team + sourceVersion.describeCondition());
+  }
+}

@@ -1,0 +1,176 @@
+package io.epochsync.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests the commands against a stub server that fails at chosen points. */
+final class AdminCommandTest {
+  @TempDir private Path directory;
+  private final Set<String> importedLines = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private volatile String failingLine = "";
+  private HttpServer server;
+  private String baseUrl;
+  private AdminRunner admin;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext("/v1/admin/import", this::handleImport);
+    server.start();
+    baseUrl = "http://127.0.0.1:" + server.getAddress().getPort();
+    admin =
+        new AdminRunner(
+            "--url",
+            baseUrl,
+            "--token-file",
+            Files.writeString(directory.resolve("token"), "a.b.c\n").toString());
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+  void importAcceptsByteOrderMarkCrlfAndBlankLines(Charset charset) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("in.jsonl"),
+            "\uFEFFé🩺\r\n\r\n \t\r\ninvalid\r\n" + "x".repeat(9 << 20) + "\r\nlast",
+            charset);
+    assertThat(admin.runUnsuccessfully("import", file))
+        .contains("in.jsonl:4: not JSON", "in.jsonl:5: line exceeds");
+    assertThat(importedLines).containsOnly("é🩺", "last");
+  }
+
+  @Test
+  void importResumesAfterInterruption() throws IOException {
+    Path file = interruptImport();
+    assertThat(admin.runSuccessfully("import", file)).contains("created: 1000", "existing: 9000");
+    assertThat(importedLines).hasSize(10_000);
+    assertThat(requestCount).hasValue(2);
+    assertThat(Path.of(file + ".checkpoint")).doesNotExist();
+  }
+
+  @Test
+  void resumedImportSendsEditedLines() throws IOException {
+    Path file = interruptImport();
+    Files.writeString(file, Files.readString(file).replace("p4500\n", "invalid\n"));
+    assertThat(admin.runUnsuccessfully("import", file)).contains("in.jsonl:4500: not JSON");
+  }
+
+  @Test
+  void importIgnoresCheckpointOfAnotherCluster() throws IOException {
+    Path file = interruptImport();
+    importedLines.clear();
+    assertThat(admin.runSuccessfully("import", file)).contains("created: 10000");
+  }
+
+  @Test
+  void importDoesNotOverwriteAnotherFileWithCheckpoint() throws IOException {
+    Path file = Files.writeString(directory.resolve("in.jsonl"), "p1");
+    assertThat(admin.runUnsuccessfully("import --checkpoint-file", file, file))
+        .contains("not an import checkpoint");
+    assertThat(file).hasContent("p1");
+  }
+
+  @Test
+  void listingRetriesFollowsPagesAndEscapesText() throws IOException {
+    server.createContext(
+        "/v1/admin/held",
+        exchange -> {
+          boolean isSecondPage =
+              exchange.getRequestURI().getRawQuery().endsWith("&team=a%26b&after=p1%2Fk");
+          sendResponse(
+              exchange,
+              requestCount.incrementAndGet() == 1 ? 503 : 200,
+              isSecondPage
+                  ? "{\"held\":[{\"patient\":\"p2\"}],\"next\":null}"
+                  : "{\"held\":[{\"patient\":\"p1\",\"heldAt\":\"\\u001b[2J\"}],\"next\":\"p1/k\"}");
+        });
+    assertThat(admin.runSuccessfully("held list --team a&b").lines())
+        .containsExactly("PATIENT  HELD AT", "p1       \\u001b[2J", "p2       -");
+    assertThat(admin.readJson("held list --team a&b").findValuesAsText("patient"))
+        .containsExactly("p1", "p2");
+  }
+
+  @Test
+  void namesCauseOfBadArguments() {
+    assertThat(admin.runUnsuccessfully("team create ../purges"))
+        .contains("ID '../purges' does not match");
+    assertThat(admin.runUnsuccessfully("import", directory)).contains("is not a file");
+    assertThat(new AdminRunner("--data-dir", directory.toString()).runUnsuccessfully("status"))
+        .contains("holds no development cluster");
+    assertThat(admin.run("purge records p1").exitCode()).isEqualTo(2);
+  }
+
+  private Path interruptImport() throws IOException {
+    Path file =
+        Files.write(
+            directory.resolve("in.jsonl"),
+            IntStream.rangeClosed(1, 10_000).mapToObj(line -> "p" + line).toList());
+    failingLine = "p9500";
+    assertThat(admin.runUnsuccessfully("import", file))
+        .contains("stopped at line 9001", baseUrl, "HTTP 401");
+    failingLine = "";
+    requestCount.set(0);
+    return file;
+  }
+
+  private void handleImport(HttpExchange exchange) throws IOException {
+    requestCount.incrementAndGet();
+    List<String> lines =
+        List.of(
+            new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)
+                .split("\n"));
+    if (lines.contains(failingLine)) {
+      sendResponse(exchange, 401, "{\"code\":\"unauthenticated\"}");
+      return;
+    }
+    long createdCount =
+        lines.stream().filter(line -> !line.equals("invalid") && importedLines.add(line)).count();
+    ObjectNode response =
+        Json.MAPPER
+            .createObjectNode()
+            .put("created", createdCount)
+            .put("existing", lines.size() - createdCount);
+    if (lines.contains("invalid")) {
+      response
+          .putArray("errors")
+          .addObject()
+          .put("line", lines.indexOf("invalid") + 1)
+          .put("detail", "not JSON");
+    }
+    sendResponse(exchange, 200, response.toString());
+  }
+
+  private static void sendResponse(HttpExchange exchange, int status, String body)
+      throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+}
