@@ -218,7 +218,7 @@ public final class LocalCluster implements AutoCloseable {
       config.put("tls", Map.of("certificateFile", "../tls/node.pem", "keyFile", "../tls/node-key.pem", "authorityFile", "../tls/" + TestAuthority.CERTIFICATE_FILE));
     }
     Files.createDirectories(getNodeDirectory(node));
-    ConfigLoader.write(getConfigFile(node), config, options.configOverrides());
+    ConfigLoader.write(getConfigFile(node), config, options.configOverrides().apply(node));
   }
 
   private synchronized void startProcess(int node, boolean createsCluster) throws IOException {
@@ -263,7 +263,8 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private IOException createFailure(int node, String description) throws IOException {
+  /** Returns an error about {@code node} that includes the end of its log. */
+  public IOException createFailure(int node, String description) throws IOException {
     List<String> lines = Files.readAllLines(getLogFile(node));
     return new IOException("node " + node + " " + description + "; the end of " + getLogFile(node) + " is:\n"
         + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size())));

@@ -17,11 +17,11 @@ import java.util.stream.IntStream;
  * @param commandPrefix gives, for a node, the words before {@code java}, such as a taskset command
  *     that executes its arguments in the same process
  * @param jvmOptions added after the default JVM options, such as {@code -Xmx1g}
- * @param configOverrides nested maps that are merged into each {@code node.yaml}
+ * @param configOverrides gives, for a node, nested maps that are merged into its {@code node.yaml}
  */
 public record LocalClusterOptions(Path directory, int nodeCount, int partitionCount, int replicaCount, int basePort, boolean tls,
-    IntFunction<List<String>> commandPrefix, List<String> jvmOptions, Map<String, ?> configOverrides) {
-  static final int PEER_PORT_OFFSET = 100;
+    IntFunction<List<String>> commandPrefix, List<String> jvmOptions, IntFunction<Map<String, ?>> configOverrides) {
+  public static final int PEER_PORT_OFFSET = 100;
 
   private static final int MAX_BASE_PORT = 65_535 - 2 * PEER_PORT_OFFSET + 1;
 
@@ -36,7 +36,7 @@ public record LocalClusterOptions(Path directory, int nodeCount, int partitionCo
 
   /** Returns options with 3 replicas (1 for fewer than 3 nodes) and without TLS. */
   public static LocalClusterOptions of(Path directory, int nodeCount, int partitionCount, int basePort) {
-    return new LocalClusterOptions(directory, nodeCount, partitionCount, nodeCount >= 3 ? 3 : 1, basePort, false, node -> List.of(), List.of(), Map.of());
+    return new LocalClusterOptions(directory, nodeCount, partitionCount, nodeCount >= 3 ? 3 : 1, basePort, false, node -> List.of(), List.of(), node -> Map.of());
   }
 
   /** Returns a base port, below the ephemeral range, whose ports for {@code nodeCount} are free. */
@@ -67,6 +67,10 @@ public record LocalClusterOptions(Path directory, int nodeCount, int partitionCo
   }
 
   public LocalClusterOptions withConfigOverrides(Map<String, ?> overrides) {
+    return withNodeConfigOverrides(node -> overrides);
+  }
+
+  public LocalClusterOptions withNodeConfigOverrides(IntFunction<Map<String, ?>> overrides) {
     return new LocalClusterOptions(directory, nodeCount, partitionCount, replicaCount, basePort, tls, commandPrefix, jvmOptions, overrides);
   }
 

@@ -2,6 +2,7 @@ package io.epochsync.cli;
 
 import io.epochsync.cli.admin.AdminCommand;
 
+import io.epochsync.cli.bench.BenchCommand;
 import io.epochsync.cli.demo.DemoCommand;
 import io.epochsync.server.config.ConfigException;
 import java.io.IOException;
@@ -24,6 +25,8 @@ import picocli.CommandLine.ScopeType;
       ServerCommand.class,
       TokenCommand.class,
       CertificatesCommand.class, AdminCommand.class,
+      BenchCommand.class,
+      CertificatesCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -1,0 +1,46 @@
+package io.epochsync.bench.evidence;
+
+import io.epochsync.bench.plan.Seeds;
+import io.epochsync.protocol.OperationScanner;
+import io.epochsync.protocol.Operations;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/** The hashes by which delivered data is compared with the model. */
+public final class Digests {
+  private Digests() {}
+
+  /** Returns a 64-bit hash at memory speed: two CRCs with different polynomials. */
+  static long hashPayload(byte[] payload) {
+    CRC32 crc = new CRC32();
+    crc.update(payload);
+    return (crc.getValue() << 32 | hashRange(payload, 0, payload.length))
+        + Seeds.mixBits(payload.length);
+  }
+
+  public static int hashChange(String user, Operations operations) {
+    return (int)
+        Seeds.mixBits(
+            (long) user.hashCode() << 32
+                | hashRange(operations.getBytes(), 0, operations.getByteCount()));
+  }
+
+  /** Returns the term of a state's digest for the existence of the scanner's current record. */
+  public static long hashRecord(byte[] bytes, OperationScanner scanner) {
+    return Seeds.mixBits(1 + hashRange(bytes, scanner.getRecordStart(), scanner.getRecordLength()));
+  }
+
+  /** Returns the term of a state's digest for the scanner's current field. */
+  public static long hashField(long recordHash, byte[] bytes, OperationScanner scanner) {
+    long field =
+        hashRange(bytes, scanner.getNameStart(), scanner.getNameLength()) << 32
+            | hashRange(bytes, scanner.getValueStart(), scanner.getValueLength());
+    return Seeds.mixBits(recordHash + field + (scanner.isString() ? 1 : 0));
+  }
+
+  private static long hashRange(byte[] bytes, int start, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, start, length);
+    return crc.getValue();
+  }
+}

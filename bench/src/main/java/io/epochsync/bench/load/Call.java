@@ -1,0 +1,17 @@
+package io.epochsync.bench.load;
+
+import io.epochsync.bench.net.Request;
+import io.epochsync.bench.net.Response;
+import io.epochsync.client.wire.Problem;
+import org.jspecify.annotations.Nullable;
+
+/** A request that is repeated until it has a final answer. One thread uses it at a time. */
+interface Call {
+  /** Returns the request of the next attempt. */
+  Request startAttempt();
+
+  /** Returns null if the call is complete, and otherwise why it is not. */
+  default @Nullable Problem finishAttempt(Response response) {
+    return response.problem();
+  }
+}

@@ -1,0 +1,37 @@
+package io.epochsync.bench.load;
+
+import io.epochsync.bench.plan.PlannedWrite;
+import io.epochsync.client.wire.RequestEncoder;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Mutation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The encoded writes of one push, which have one author and one team. Immutable. */
+record Push(List<PlannedWrite> writes, List<Mutation> mutations, byte[] body) {
+  private static final int TARGET_BYTES = Limits.MAX_REQUEST_BYTES / 4;
+
+  /** Encodes {@code writes} as pushes within the API's limits, which must be sent in order. */
+  static List<Push> encodeWrites(LoadContext context, List<PlannedWrite> writes) {
+    long nowMillis = context.clock.getMicros() / 1000;
+    List<Push> pushes = new ArrayList<>(1);
+    List<Mutation> mutations = new ArrayList<>();
+    int byteCount = 0;
+    for (int end = 1; end <= writes.size(); end++) {
+      mutations.add(context.plan.getWriteFactory().createMutation(writes.get(end - 1), nowMillis));
+      byteCount += mutations.getLast().operations().getByteCount();
+      if (end == writes.size()
+          || byteCount >= TARGET_BYTES
+          || mutations.size() == Limits.MAX_MUTATIONS_PER_PUSH) {
+        pushes.add(
+            new Push(
+                writes.subList(end - mutations.size(), end),
+                mutations,
+                RequestEncoder.encodePush(mutations)));
+        mutations = new ArrayList<>();
+        byteCount = 0;
+      }
+    }
+    return pushes;
+  }
+}

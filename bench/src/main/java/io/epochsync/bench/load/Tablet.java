@@ -1,0 +1,103 @@
+package io.epochsync.bench.load;
+
+import io.epochsync.bench.evidence.SyncClaim;
+import io.epochsync.bench.net.ConnectionPool;
+import io.epochsync.bench.plan.PlannedWrite;
+import io.epochsync.bench.plan.TabletPlan;
+import io.epochsync.bench.report.Metrics;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/** A simulated storm or live tablet. One thread at a time calls its methods. */
+final class Tablet {
+  final TabletPlan plan;
+  private final LoadContext context;
+  private final Map<Integer, TeamPull> pulls = new TreeMap<>();
+  private final Set<TeamPull> followedPulls = ConcurrentHashMap.newKeySet();
+
+  /** Creates the tablet as it goes offline, with a cursor at the head of each of its teams. */
+  Tablet(LoadContext context, TabletPlan plan, ConnectionPool pool) {
+    this.context = context;
+    this.plan = plan;
+    for (int team : plan.cursorTeams()) {
+      pulls.put(team, TeamPull.startAtHead(context, pool, plan, team));
+    }
+  }
+
+  boolean isLive() {
+    return plan.category() == TabletPlan.Category.LIVE;
+  }
+
+  /** Returns the pushes of the queued writes, with one sequence for each team. */
+  List<List<Push>> encodeQueue() {
+    return plan.queuedWrites().stream()
+        .collect(Collectors.groupingBy(PlannedWrite::team))
+        .values()
+        .stream()
+        .map(writes -> Push.encodeWrites(context, writes))
+        .toList();
+  }
+
+  /**
+   * Lists the teams, pushes {@code queue}, pulls every team, and records the claim to be current.
+   */
+  SyncClaim synchronize(ConnectionPool pool, List<List<Push>> queue, boolean isCatchUp) {
+    long startMicros = context.clock.getMicros();
+    List<TeamPull> teamPulls = listPulls(pool);
+    long listedMicros = context.clock.getMicros();
+    Tasks.runAll(
+        queue,
+        pushes ->
+            pushes.forEach(
+                push -> {
+                  PushCall.sendMeasuredPush(context, pool, push);
+                  context.tally.addCount(Metrics.QUEUED_WRITES, push.writes().size());
+                }));
+    long pushedMicros = context.clock.getMicros();
+    Tasks.runAll(teamPulls, pull -> pull.pullTeam(pool));
+    SyncClaim claim =
+        new SyncClaim(
+            plan.tablet(), startMicros, pushedMicros, context.clock.getMicros(), isCatchUp);
+    context.recorder.recordClaim(claim);
+    if (isCatchUp) {
+      context.tally.recordValue(Metrics.LIST_STEP, listedMicros - startMicros);
+      context.tally.recordValue(Metrics.PUSH_STEP, pushedMicros - listedMicros);
+      context.tally.recordValue(Metrics.PULL_STEP, claim.endMicros() - pushedMicros);
+    }
+    return claim;
+  }
+
+  /** Lists the teams, and opens a stream for each one that has none. */
+  void followTeams(ConnectionPool requestPool, ConnectionPool streamPool) {
+    for (TeamPull pull : listPulls(requestPool)) {
+      if (followedPulls.add(pull)) {
+        context.tasks.startTask(
+            () -> {
+              pull.followTeam(streamPool);
+              followedPulls.remove(pull);
+            });
+      }
+    }
+  }
+
+  /** Returns the pulls of the listed teams and of the teams for which the tablet holds a cursor. */
+  private List<TeamPull> listPulls(ConnectionPool pool) {
+    List<String> nodes =
+        plan.cursorTeams().length == 0
+            ? context.rotateUrls(plan.tablet())
+            : context.getReplicas(plan.cursorTeams()[0]);
+    List<Integer> listedTeams = context.listTeams(pool, nodes, plan.tablet());
+    listedTeams.forEach(
+        team ->
+            pulls.computeIfAbsent(
+                team, _ -> TeamPull.startWithoutCursor(context, plan.tablet(), team)));
+    return pulls.entrySet().stream()
+        .filter(entry -> entry.getValue().hasCursor() || listedTeams.contains(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+}

@@ -1,0 +1,156 @@
+package io.epochsync.bench.load;
+
+import io.epochsync.bench.evidence.PullLog;
+import io.epochsync.bench.net.ConnectionPool;
+import io.epochsync.bench.net.Request;
+import io.epochsync.bench.net.Response;
+import io.epochsync.bench.plan.Names;
+import io.epochsync.bench.plan.TabletPlan;
+import io.epochsync.bench.report.Violation;
+import io.epochsync.client.wire.PageReader;
+import io.epochsync.client.wire.Problem;
+import io.epochsync.client.wire.RequestEncoder;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameCodec;
+import io.epochsync.protocol.FrameReader;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Page;
+import io.epochsync.protocol.PullRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tablet's cursor of one team, and the call that advances it. Frames are logged without being
+ * decoded; the checker applies them after the run. At most one attempt is in progress.
+ */
+final class TeamPull implements Call {
+  private static final Problem INCOMPLETE =
+      Problem.withoutResponse("the stream ended before its last page");
+
+  private final LoadContext context;
+  private final int tablet;
+  private final int team;
+  private final PullLog log;
+  private volatile @Nullable String cursor;
+  private boolean isFollowing;
+  private boolean isCurrent;
+
+  private TeamPull(
+      LoadContext context, int tablet, int team, int cursorSlice, @Nullable String cursor) {
+    this.context = context;
+    this.tablet = tablet;
+    this.team = team;
+    this.cursor = cursor;
+    log = context.recorder.createPullLog(tablet, team, cursorSlice);
+  }
+
+  static TeamPull startWithoutCursor(LoadContext context, int tablet, int team) {
+    return new TeamPull(context, tablet, team, PullLog.NO_CURSOR, null);
+  }
+
+  /**
+   * Obtains a cursor at the team's head, which must be at the start of the tablet's cursor slice.
+   */
+  static TeamPull startAtHead(LoadContext context, ConnectionPool pool, TabletPlan plan, int team) {
+    List<Page> pages = new ArrayList<>();
+    context.sendCall(
+        pool,
+        context.getReplicas(team),
+        () -> {
+          PageReader reader = new PageReader();
+          return createRequest(
+              new PullRequest(
+                  Names.formatTeam(team), null, true, Limits.DEFAULT_PAGE_BYTES, 0, false),
+              context.getToken(plan.tablet()),
+              input -> {
+                for (Page page = reader.readPage(input);
+                    page != null;
+                    page = reader.readPage(input)) {
+                  pages.add(page);
+                }
+              });
+        });
+    if (pages.isEmpty()
+        || pages.stream().anyMatch(page -> page.cursor() == null || !page.events().isEmpty())) {
+      throw new ViolationException(
+          Violation.INVALID_RESPONSE,
+          "a pull from the head of " + Names.formatTeam(team) + " returned events or no cursor");
+    }
+    return new TeamPull(context, plan.tablet(), team, plan.cursorSlice(), pages.getLast().cursor());
+  }
+
+  boolean hasCursor() {
+    return cursor != null;
+  }
+
+  /** Pulls until the tablet is current or has lost the team. */
+  void pullTeam(ConnectionPool pool) {
+    isFollowing = false;
+    context.sendCall(pool, context.getReplicas(team), this);
+  }
+
+  /** Receives pages until {@code pool} is closed or the tablet has lost the team. */
+  void followTeam(ConnectionPool pool) {
+    isFollowing = true;
+    do {
+      context.sendCall(pool, context.getReplicas(team), this);
+    } while (hasCursor() && !pool.isClosed());
+  }
+
+  @Override
+  public Request startAttempt() {
+    isCurrent = false;
+    log.recordRequest(context.clock.getMicros());
+    FrameReader reader = new FrameReader();
+    return createRequest(
+        new PullRequest(
+            Names.formatTeam(team), cursor, false, Limits.DEFAULT_PAGE_BYTES, 0, isFollowing),
+        context.getToken(tablet),
+        input -> {
+          for (Frame frame = reader.readFrame(input);
+              frame != null;
+              frame = reader.readFrame(input)) {
+            receiveFrame(frame);
+          }
+        });
+  }
+
+  @Override
+  public @Nullable Problem finishAttempt(Response response) {
+    Problem problem = response.problem();
+    if (problem != null && problem.hasCode(ErrorCode.FORBIDDEN)) {
+      log.recordForbidden(response.receivedMicros());
+      cursor = null;
+      return null;
+    }
+    return isCurrent ? null : Objects.requireNonNullElse(problem, INCOMPLETE);
+  }
+
+  private static Request createRequest(
+      PullRequest pull, String token, Consumer<ByteBuffer> pageStream) {
+    return new Request(
+        HttpMethod.POST,
+        RequestEncoder.getPullPath(pull.team()),
+        token,
+        Request.JSON,
+        RequestEncoder.encodePull(pull),
+        pageStream);
+  }
+
+  private void receiveFrame(Frame frame) {
+    if (frame.type() == Frame.Type.PAGE_END) {
+      Page end = FrameCodec.decodePageEnd(frame, List.of());
+      log.recordPageEnd(context.clock.getMicros(), end);
+      cursor = end.cursor();
+      isCurrent = !end.hasMore() || (isFollowing && isCurrent);
+    } else {
+      log.recordFrame(frame);
+    }
+  }
+}

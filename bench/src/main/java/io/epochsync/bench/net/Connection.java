@@ -1,0 +1,194 @@
+package io.epochsync.bench.net;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.MalformedDataException;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP/1.1 connection with at most one exchange in progress. Its event loop owns all state. */
+final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+  /** Twice the interval at which a server sends an empty page on an idle stream. */
+  private static final long READ_TIMEOUT_MICROS = 30_000_000;
+
+  private final Channel channel;
+  private final RunClock clock;
+  private @Nullable Exchange exchange;
+  private @Nullable ScheduledFuture<?> timeoutCheck;
+  private long lastActivityMicros;
+
+  private static final class Exchange {
+    final Request request;
+    final CompletableFuture<Response> result = new CompletableFuture<>();
+    final ByteWriter body = new ByteWriter();
+    @Nullable HttpResponse head;
+
+    Exchange(Request request) {
+      this.request = request;
+    }
+  }
+
+  Connection(Channel channel, RunClock clock) {
+    this.channel = channel;
+    this.clock = clock;
+  }
+
+  boolean isOpen() {
+    return channel.isActive();
+  }
+
+  /** Sends {@code request} and blocks until the exchange has ended, in success or failure. */
+  Response exchange(Request request) {
+    Exchange started = new Exchange(request);
+    channel.eventLoop().execute(() -> startExchange(started));
+    return started.result.join();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    Exchange current = exchange;
+    if (current == null || message.decoderResult().isFailure()) {
+      fail("unexpected or incomplete HTTP response: " + message.decoderResult());
+      return;
+    }
+    lastActivityMicros = clock.getMicros();
+    if (message instanceof HttpResponse head) {
+      current.head = head;
+    }
+    if (message instanceof HttpContent content) {
+      HttpResponse head = requireNonNull(current.head);
+      Consumer<ByteBuffer> pageStream = current.request.pageStream();
+      if (pageStream != null && head.status().code() == 200) {
+        pageStream.accept(content.content().nioBuffer());
+      } else {
+        current.body.writeRaw(ByteBufUtil.getBytes(content.content()));
+      }
+      if (content instanceof LastHttpContent) {
+        finishExchange(current, head);
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (timeoutCheck != null) {
+      timeoutCheck.cancel(false);
+    }
+    fail("the connection was closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof MalformedDataException && exchange != null) {
+      exchange.result.completeExceptionally(cause);
+    }
+    fail(cause.toString());
+  }
+
+  private void startExchange(Exchange started) {
+    exchange = started;
+    if (!(channel.isActive() && channel.remoteAddress() instanceof InetSocketAddress address)) {
+      fail("the connection was closed");
+      return;
+    }
+    Request request = started.request;
+    FullHttpRequest message =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            request.method(),
+            request.path(),
+            Unpooled.wrappedBuffer(request.body()));
+    message
+        .headers()
+        .set(HttpHeaderNames.HOST, address.getHostString() + ":" + address.getPort())
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+    if (request.body().length > 0) {
+      message.headers().set(HttpHeaderNames.CONTENT_TYPE, request.contentType());
+    }
+    if (!request.token().isEmpty()) {
+      message.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + request.token());
+    }
+    if (request.pageStream() != null) {
+      message.headers().set(HttpHeaderNames.ACCEPT, Frame.MEDIA_TYPE);
+    }
+    lastActivityMicros = clock.getMicros();
+    channel
+        .writeAndFlush(message)
+        .addListener(
+            written -> {
+              lastActivityMicros = clock.getMicros();
+              if (!written.isSuccess()) {
+                fail(String.valueOf(written.cause()));
+              }
+            });
+    if (timeoutCheck == null) {
+      checkTimeout();
+    }
+  }
+
+  private void checkTimeout() {
+    timeoutCheck = null;
+    if (exchange == null) {
+      return;
+    }
+    long remainingMicros = lastActivityMicros + READ_TIMEOUT_MICROS - clock.getMicros();
+    if (remainingMicros > 0) {
+      timeoutCheck =
+          channel.eventLoop().schedule(this::checkTimeout, remainingMicros, TimeUnit.MICROSECONDS);
+    } else {
+      fail("no byte was received for " + READ_TIMEOUT_MICROS / 1_000_000 + " s");
+    }
+  }
+
+  private void fail(String detail) {
+    Exchange failed = exchange;
+    exchange = null;
+    // Closing at the first handler skips the TLS shutdown, which waits for the peer.
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
+    }
+    if (failed != null) {
+      failed.result.complete(Response.createFailure(detail, clock.getMicros()));
+    }
+  }
+
+  private void finishExchange(Exchange finished, HttpResponse head) {
+    exchange = null;
+    if (!HttpUtil.isKeepAlive(head)) {
+      channel.close();
+    }
+    byte[] body = finished.body.toByteArray();
+    int status = head.status().code();
+    finished.result.complete(
+        new Response(
+            status == 200
+                ? null
+                : ResponseDecoder.decodeProblem(
+                    status, head.headers().get(HttpHeaderNames.RETRY_AFTER), body),
+            body,
+            lastActivityMicros));
+  }
+}

@@ -1,0 +1,31 @@
+package io.epochsync.bench.net;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP request.
+ *
+ * @param token the bearer token, or the empty string
+ * @param pageStream if present, asks for binary pages and consumes the body of a 200 response on
+ *     the connection's event loop
+ */
+public record Request(
+    HttpMethod method,
+    String path,
+    String token,
+    String contentType,
+    byte[] body,
+    @Nullable Consumer<ByteBuffer> pageStream) {
+  public static final String JSON = "application/json";
+
+  public static Request createGet(String path, String token) {
+    return createJson(HttpMethod.GET, path, token, new byte[0]);
+  }
+
+  public static Request createJson(HttpMethod method, String path, String token, byte[] body) {
+    return new Request(method, path, token, JSON, body, null);
+  }
+}

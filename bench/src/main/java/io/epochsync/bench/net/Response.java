@@ -1,0 +1,15 @@
+package io.epochsync.bench.net;
+
+import io.epochsync.client.wire.Problem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of one exchange.
+ *
+ * @param problem null exactly if a complete response had status 200
+ */
+public record Response(@Nullable Problem problem, byte[] body, long receivedMicros) {
+  static Response createFailure(String detail, long micros) {
+    return new Response(Problem.withoutResponse(detail), new byte[0], micros);
+  }
+}

@@ -1,0 +1,277 @@
+package io.epochsync.cli.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.epochsync.bench.report.NodeUsage;
+import io.epochsync.bench.report.Report;
+import io.epochsync.bench.run.TargetCluster;
+import io.epochsync.bench.workload.Workload;
+import io.epochsync.cli.LocalCluster;
+import io.epochsync.cli.LocalClusterOptions;
+import io.epochsync.server.auth.SharedSecret;
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A local cluster that the benchmark starts, pins to cores, injects faults into, and deletes. */
+final class ManagedCluster implements TargetCluster, AutoCloseable {
+  private final Options options;
+  private final CoreAssignment cores;
+  private final LocalCluster cluster;
+  private final @Nullable PeerProxy proxy;
+  private final Set<Process> stoppedProcesses = ConcurrentHashMap.newKeySet();
+
+  /** The command line options of the cluster. */
+  static final class Options {
+    @Option(
+        names = "--nodes",
+        paramLabel = "N",
+        defaultValue = "3",
+        description = "Server processes.")
+    int nodeCount = 3;
+
+    @Option(
+        names = "--partitions",
+        paramLabel = "N",
+        defaultValue = "64",
+        description = "Partitions.")
+    int partitionCount = 64;
+
+    @Option(
+        names = "--replicas",
+        paramLabel = "N",
+        description = "Replicas of each partition: 3, or 1 with fewer than 3 nodes.")
+    @Nullable Integer replicaCount;
+
+    @Option(names = "--tls", description = "Uses TLS for clients and between nodes.")
+    boolean usesTls;
+
+    @Option(
+        names = "--server-cores",
+        paramLabel = "N",
+        description =
+            "After loading, pins each server to N of this process's cores, and the generator to the rest.")
+    int serverCoreCount;
+
+    @Option(
+        names = "--server-memory-gib",
+        paramLabel = "N",
+        description = "Memory for each server, half of it heap: 8, or less on a small machine.")
+    @Nullable Double serverMemoryGibibytes;
+
+    @Option(
+        names = "--server-jvm-option",
+        paramLabel = "OPTION",
+        description = "An additional JVM option of the servers.")
+    List<String> serverJvmOptions = new ArrayList<>();
+
+    @Option(
+        names = "--data-dir",
+        paramLabel = "DIR",
+        description =
+            "A new directory for data and logs, which is kept. By default a temporary one is deleted.")
+    @Nullable Path dataDirectory;
+
+    @Option(
+        names = "--base-port",
+        paramLabel = "PORT",
+        description = "The first of 200 ports. By default, free ones are chosen.")
+    @Nullable Integer basePort;
+
+    long getServerMemoryBytes() {
+      if (serverMemoryGibibytes == null) {
+        long machineBytes =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.min(8L << 30, machineBytes * 3 / 5 / nodeCount);
+      }
+      if (!(serverMemoryGibibytes >= 0.5)) {
+        throw new IllegalArgumentException(
+            "--server-memory-gib is " + serverMemoryGibibytes + ", expected at least 0.5");
+      }
+      return (long) (serverMemoryGibibytes * (1 << 30));
+    }
+  }
+
+  private ManagedCluster(
+      Options options, CoreAssignment cores, LocalCluster cluster, @Nullable PeerProxy proxy) {
+    this.options = options;
+    this.cores = cores;
+    this.cluster = cluster;
+    this.proxy = proxy;
+  }
+
+  static ManagedCluster start(Options options, Workload workload, PrintWriter progressOutput)
+      throws IOException, InterruptedException {
+    CoreAssignment cores = new CoreAssignment(options.nodeCount, options.serverCoreCount);
+    if (options.dataDirectory != null
+        && Files.exists(options.dataDirectory.resolve(LocalCluster.SECRET_FILE))) {
+      throw new IllegalArgumentException(
+          "--data-dir "
+              + options.dataDirectory
+              + " already holds a cluster; a run needs an empty one");
+    }
+    Path directory =
+        options.dataDirectory != null
+            ? options.dataDirectory
+            : Files.createTempDirectory("epochsync-bench");
+    int basePort =
+        options.basePort != null
+            ? options.basePort
+            : LocalClusterOptions.findFreeBasePort(options.nodeCount);
+    LocalClusterOptions clusterOptions =
+        LocalClusterOptions.of(directory, options.nodeCount, options.partitionCount, basePort)
+            .withTls(options.usesTls)
+            .withCommandPrefix(cores::getCommandPrefix)
+            .withJvmOptions(createJvmOptions(options));
+    if (options.replicaCount != null) {
+      clusterOptions = clusterOptions.withReplicaCount(options.replicaCount);
+    }
+    PeerProxy proxy = null;
+    if (workload.faults().stream()
+        .anyMatch(fault -> fault.action() == Workload.FaultAction.ISOLATE)) {
+      proxy = new PeerProxy(clusterOptions);
+      clusterOptions = clusterOptions.withNodeConfigOverrides(proxy::createConfigOverrides);
+    }
+    progressOutput.printf("starting %d nodes in %s%n", options.nodeCount, directory).flush();
+    ManagedCluster managed =
+        new ManagedCluster(options, cores, LocalCluster.start(clusterOptions), proxy);
+    Runtime.getRuntime().addShutdownHook(new Thread(managed::close, "bench-cluster-shutdown"));
+    return managed;
+  }
+
+  SharedSecret getSecret() {
+    return cluster.getSecret();
+  }
+
+  @Override
+  public List<String> getUrls() {
+    return cluster.getClientUrls();
+  }
+
+  @Override
+  public @Nullable Path getAuthorityFile() {
+    return options.usesTls ? cluster.getAuthorityFile() : null;
+  }
+
+  @Override
+  public Map<String, Object> describeSettings() {
+    return Map.of(
+        "partitions",
+        options.partitionCount,
+        "replicas",
+        cluster.getOptions().replicaCount(),
+        "coresPerServer",
+        options.serverCoreCount,
+        Report.SERVER_MEMORY_SETTING,
+        options.getServerMemoryBytes(),
+        "serverJvmOptions",
+        cluster.getOptions().jvmOptions());
+  }
+
+  @Override
+  public @Nullable NodeUsage readUsage(int node) throws IOException {
+    Process process = cluster.getProcess(node);
+    if (!process.isAlive() && !stoppedProcesses.contains(process)) {
+      throw cluster.createFailure(node, "exited with code " + process.exitValue());
+    }
+    return process
+        .info()
+        .totalCpuDuration()
+        .map(
+            cpuTime ->
+                new NodeUsage(
+                    cpuTime.toMillis() / 1e3,
+                    Processes.readPeakResidentBytes(process.pid()),
+                    sumFileBytes(cluster.getDataDirectory(node).toFile())))
+        .orElse(null);
+  }
+
+  @Override
+  public int getGeneratorCoreCount() {
+    return cores.getGeneratorCoreCount();
+  }
+
+  @Override
+  public void pinProcesses() throws IOException, InterruptedException {
+    cores.pinProcesses(cluster);
+  }
+
+  @Override
+  public ActiveFault startFault(Workload.FaultAction action, int node)
+      throws IOException, InterruptedException {
+    Process process = cluster.getProcess(node);
+    return switch (action) {
+      case CRASH, RESTART -> {
+        boolean wasRunning = stoppedProcesses.add(process);
+        if (action == Workload.FaultAction.CRASH) {
+          cluster.killNode(node);
+        } else {
+          cluster.stopNode(node);
+        }
+        yield wasRunning ? () -> cluster.startNode(node) : () -> {};
+      }
+      case PAUSE -> {
+        Processes.sendSignal(process, "STOP");
+        yield () -> Processes.sendSignal(process, "CONT");
+      }
+      case ISOLATE -> requireNonNull(proxy).isolateNode(node);
+    };
+  }
+
+  @Override
+  public synchronized void close() {
+    cluster.close();
+    if (proxy != null) {
+      proxy.close();
+    }
+    if (options.dataDirectory == null) {
+      deleteRecursively(cluster.getOptions().directory().toFile());
+    }
+  }
+
+  private static List<String> createJvmOptions(Options options) {
+    long memoryMebibytes = options.getServerMemoryBytes() >> 20;
+    List<String> jvmOptions =
+        new ArrayList<>(
+            List.of(
+                "-XX:+UseCompactObjectHeaders",
+                "-Xmx" + memoryMebibytes / 2 + "m",
+                "-XX:MaxDirectMemorySize=" + memoryMebibytes / 4 + "m"));
+    if (options.serverCoreCount > 0) {
+      // The servers load on all cores, but must size their thread pools for the pinned ones.
+      jvmOptions.add("-XX:ActiveProcessorCount=" + options.serverCoreCount);
+    }
+    jvmOptions.addAll(options.serverJvmOptions);
+    return jvmOptions;
+  }
+
+  /**
+   * Uses {@link File}, which ignores the files that a running node deletes during the traversal.
+   */
+  private static long sumFileBytes(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Arrays.stream(children).mapToLong(ManagedCluster::sumFileBytes).sum();
+  }
+
+  private static void deleteRecursively(File file) {
+    Stream.ofNullable(file.listFiles())
+        .flatMap(Arrays::stream)
+        .forEach(ManagedCluster::deleteRecursively);
+    file.delete();
+  }
+}

@@ -1,0 +1,126 @@
+package io.epochsync.cli.bench;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What the JDK cannot do with a process: signals, and on Linux affinity, memory and sockets. */
+final class Processes {
+  private static final int MAX_PIN_ATTEMPT_COUNT = 10;
+
+  private Processes() {}
+
+  /** Returns this process's affinity mask. */
+  static List<Integer> readAllowedCores() throws IOException {
+    String ranges =
+        readStatus(ProcessHandle.current().pid(), "Cpus_allowed_list")
+            .orElseThrow(() -> new IOException("--server-cores needs Linux"));
+    return Arrays.stream(ranges.split(","))
+        .map(range -> range.split("-"))
+        .flatMap(
+            bounds ->
+                IntStream.rangeClosed(
+                        Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]))
+                    .boxed())
+        .toList();
+  }
+
+  /** Returns the most memory that the process has had resident, or 0 if that is unknown. */
+  static long readPeakResidentBytes(long pid) {
+    return readStatus(pid, "VmHWM")
+        .map(value -> Long.parseLong(value.split(" ")[0]) << 10)
+        .orElse(0L);
+  }
+
+  /** Pins every thread. A second pass covers the threads that started during the first. */
+  static void pinThreads(long pid, String cores) throws IOException, InterruptedException {
+    int passCount = 0;
+    for (int attempt = 0; passCount < 2; attempt++) {
+      // taskset fails if a thread exits while it runs.
+      if (runCommand("taskset", "-a", "-p", "-c", cores, Long.toString(pid))) {
+        passCount++;
+      } else if (attempt >= MAX_PIN_ATTEMPT_COUNT) {
+        throw new IOException("taskset cannot pin process " + pid + " to the cores " + cores);
+      }
+    }
+  }
+
+  static void sendSignal(Process process, String signal) throws IOException, InterruptedException {
+    if (process.isAlive()
+        && !runCommand("sh", "-c", "kill -s \"$0\" \"$1\"", signal, Long.toString(process.pid()))
+        && process.isAlive()) {
+      throw new IOException("cannot send SIG" + signal + " to process " + process.pid());
+    }
+  }
+
+  /**
+   * Returns whether the process holds the TCP connection from {@code localPort} to {@code
+   * remotePort}.
+   */
+  static boolean ownsConnection(long pid, int localPort, int remotePort) throws IOException {
+    Set<String> linkTargets = new HashSet<>();
+    for (Path table :
+        Stream.of("tcp", "tcp6")
+            .map(name -> Path.of("/proc/net", name))
+            .filter(Files::exists)
+            .toList()) {
+      String localSuffix = ":%04X".formatted(localPort);
+      Files.readAllLines(table).stream()
+          .filter(line -> line.contains(localSuffix))
+          .map(line -> line.strip().split(" +"))
+          .filter(
+              columns ->
+                  columns[1].endsWith(localSuffix)
+                      && columns[2].endsWith(":%04X".formatted(remotePort)))
+          .forEach(columns -> linkTargets.add("socket:[" + columns[9] + "]"));
+    }
+    try (DirectoryStream<Path> descriptors =
+        Files.newDirectoryStream(Path.of("/proc/" + pid + "/fd"))) {
+      for (Path descriptor : descriptors) {
+        if (linkTargets.contains(readLinkTarget(descriptor))) {
+          return true;
+        }
+      }
+    } catch (NoSuchFileException _) {
+      // The process has exited.
+    }
+    return false;
+  }
+
+  private static boolean runCommand(String... command) throws IOException, InterruptedException {
+    return new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .waitFor()
+        == 0;
+  }
+
+  private static String readLinkTarget(Path descriptor) throws IOException {
+    try {
+      return Files.readSymbolicLink(descriptor).toString();
+    } catch (NoSuchFileException _) {
+      return "";
+    }
+  }
+
+  private static Optional<String> readStatus(long pid, String key) {
+    try {
+      return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
+          .filter(line -> line.startsWith(key + ":"))
+          .map(line -> line.substring(key.length() + 1).strip())
+          .findAny();
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}
