@@ -42,6 +42,10 @@ final class Balancer {
   private final Map<Integer, List<LeaderTransfer>> transfersBySource = new HashMap<>();
   private Observation observation = new Observation(List.of());
   private LeaderTable leaderTable = LeaderTable.EMPTY;
+
+  /** The topology version at which no move was due, or -1 if a node's health has changed since. */
+  private long settledTopologyVersion = -1;
+
   private long round;
   private long nextTransferRound = TRANSFER_ROUNDS;
 
@@ -91,6 +95,9 @@ final class Balancer {
     for (NodeRecord node : state.getNodes()) {
       NodeHealth oldHealth = previous.getHealth(node.getId());
       NodeHealth health = observation.getHealth(node.getId());
+      if (health != oldHealth) {
+        settledTopologyVersion = -1;
+      }
       boolean isFirstHeartbeat = oldHealth == NodeHealth.UNKNOWN && health == NodeHealth.UP;
       if (health != oldHealth && !isFirstHeartbeat && node.mode() != NodeMode.REMOVED) {
         LOGGER.info("Node {} is {}", node.getId(), health);
@@ -117,8 +124,17 @@ final class Balancer {
     return isDue ? List.of(ring.withNewestKeySigning()) : List.of();
   }
 
-  private List<StateRecord> planGroups() {
+  private ReplicaPlanner.Plan planMoves() {
+    if (settledTopologyVersion == state.getTopologyVersion()) {
+      return new ReplicaPlanner.Plan(List.of(), true);
+    }
     ReplicaPlanner.Plan moves = ReplicaPlanner.planMoves(state, observation, config);
+    settledTopologyVersion = moves.isSettled() ? state.getTopologyVersion() : -1;
+    return moves;
+  }
+
+  private List<StateRecord> planGroups() {
+    ReplicaPlanner.Plan moves = planMoves();
     if (round < nextTransferRound) {
       return moves.placements();
     }

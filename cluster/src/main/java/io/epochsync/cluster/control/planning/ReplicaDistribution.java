@@ -45,6 +45,11 @@ final class ReplicaDistribution {
     return count;
   }
 
+  /** Returns whether {@link #computeCost} equals {@code cost}, comparing the cheaper part first. */
+  boolean hasCost(int node, List<Integer> otherNodes, long cost) {
+    return getReplicaCount(node) == cost % ZONE_COST && computeCost(node, otherNodes) == cost;
+  }
+
   /** Returns the cost of a replica on {@code node} in a group that also has {@code otherNodes}. */
   long computeCost(int node, List<Integer> otherNodes) {
     return countInSameZone(node, otherNodes) * ZONE_COST + getReplicaCount(node);

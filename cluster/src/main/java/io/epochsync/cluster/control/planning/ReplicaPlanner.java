@@ -12,9 +12,12 @@ import io.epochsync.consensus.RaftGroup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Plans one round of replica moves. In order of priority it advances or cancels the moves under
@@ -41,8 +44,11 @@ public final class ReplicaPlanner {
   private final Observation observation;
   private final ControlConfig config;
   private final ReplicaDistribution distribution;
-  private final List<Integer> destinations;
-  private final Map<String, List<Integer>> destinationsByZone = new TreeMap<>();
+
+  /** The destinations that are below their limit of moves. */
+  private final Set<Integer> availableDestinations;
+
+  private final List<List<Integer>> destinationsByZone;
   private final Map<Integer, Integer> incomingCounts = new HashMap<>();
   private final Map<Integer, Integer> outgoingCounts = new HashMap<>();
   private final List<StateRecord> changes = new ArrayList<>();
@@ -54,7 +60,7 @@ public final class ReplicaPlanner {
     this.config = config;
     distribution =
         new ReplicaDistribution(state.getNodes().stream().map(NodeRecord::descriptor).toList());
-    destinations =
+    List<Integer> destinations =
         state.getNodes().stream()
             .filter(NodeRecord::isActive)
             .map(NodeRecord::getId)
@@ -63,11 +69,16 @@ public final class ReplicaPlanner {
     for (Placement placement : state.getPartitionPlacements()) {
       placement.getFinalVoters().forEach(voter -> distribution.addReplicas(voter.node(), 1));
     }
-    for (int node : destinations) {
-      destinationsByZone
-          .computeIfAbsent(distribution.getZone(node), _ -> new ArrayList<>())
-          .add(node);
-    }
+    availableDestinations = new LinkedHashSet<>(destinations);
+    destinationsByZone =
+        new ArrayList<>(
+            destinations.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        distribution::getZone,
+                        TreeMap::new,
+                        Collectors.toCollection(ArrayList::new)))
+                .values());
     sortDestinations();
   }
 
@@ -159,13 +170,16 @@ public final class ReplicaPlanner {
   }
 
   /**
-   * Returns the cost of the best destination. The nodes of a zone are sorted by replica count, so
-   * the search takes time in proportion to the number of zones, not of nodes.
+   * Returns the cost of the best destination. Zones, and the nodes of each, are sorted by replica
+   * count, so the search ends at the first zone that the group does not use.
    */
   private long findLowestCost(Placement placement, List<Integer> otherNodes) {
     List<Integer> hostedNodes = placement.getHostedNodes();
     long lowestCost = Long.MAX_VALUE;
-    for (List<Integer> zoneNodes : destinationsByZone.values()) {
+    for (List<Integer> zoneNodes : destinationsByZone) {
+      if (distribution.getReplicaCount(zoneNodes.getFirst()) >= lowestCost) {
+        break;
+      }
       for (int node : zoneNodes) {
         if (!hostedNodes.contains(node)) {
           lowestCost = Math.min(lowestCost, distribution.computeCost(node, otherNodes));
@@ -177,18 +191,17 @@ public final class ReplicaPlanner {
   }
 
   private void sortDestinations() {
-    destinationsByZone
-        .values()
-        .forEach(nodes -> nodes.sort(Comparator.comparingInt(distribution::getReplicaCount)));
+    destinationsByZone.forEach(
+        nodes -> nodes.sort(Comparator.comparingInt(distribution::getReplicaCount)));
+    destinationsByZone.sort(
+        Comparator.comparingInt(nodes -> distribution.getReplicaCount(nodes.getFirst())));
   }
 
   /** Starts a move to a node with {@code cost}, unless all such nodes are at their limit. */
   private void startMove(Placement placement, int source, long cost) {
     List<Integer> otherNodes = getOtherNodes(placement, source);
-    for (int node : destinations) {
-      if (distribution.computeCost(node, otherNodes) == cost
-          && placement.findMember(node) == null
-          && incomingCounts.getOrDefault(node, 0) < config.maxMovesPerNode()) {
+    for (int node : availableDestinations) {
+      if (distribution.hasCost(node, otherNodes, cost) && placement.findMember(node) == null) {
         changes.add(placement.startMove(source, node));
         countMove(placement, node);
         if (!placement.isController()) {
@@ -208,7 +221,9 @@ public final class ReplicaPlanner {
   }
 
   private void countMove(Placement placement, int destination) {
-    incomingCounts.merge(destination, 1, Integer::sum);
+    if (incomingCounts.merge(destination, 1, Integer::sum) >= config.maxMovesPerNode()) {
+      availableDestinations.remove(destination);
+    }
     outgoingCounts.merge(observation.getLeaderNode(placement.group()), 1, Integer::sum);
   }
 
