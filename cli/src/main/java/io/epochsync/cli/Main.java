@@ -24,7 +24,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       ServerCommand.class,
       TokenCommand.class,
-      CertificatesCommand.class, AdminCommand.class,
+      AdminCommand.class,
       BenchCommand.class,
       CertificatesCommand.class,
     })
