@@ -33,7 +33,7 @@ public final class Fleet {
   public Fleet(Workload workload) {
     this.workload = workload;
     SplittableRandom random = Seeds.createRandom(workload.seed(), Seeds.Purpose.FLEET, 0);
-    int teamCount = (int) workload.scaleCount(workload.teamCount());
+    int teamCount = (int) Math.max(2, workload.scaleCount(workload.teamCount()));
     allTeams = IntStream.range(0, teamCount).toArray();
     teamWeights = new double[teamCount];
     IntList unranked = IntList.copyOf(Arrays.stream(allTeams));

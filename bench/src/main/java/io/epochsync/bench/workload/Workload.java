@@ -190,7 +190,7 @@ public record Workload(
   public Workload {
     requirePresent("name", name);
     requireRange("scale", scale, 1e-9, 1000);
-    requireRange("team_count * scale", Math.round(teamCount * scale), 2, 100_000);
+    requireRange("team_count", teamCount, 1, 1e5 / scale);
     requireRange("tablet_count", tabletCount, 1, 16e6 / scale);
     requireRange("records_per_patient", recordsPerPatient, 1, 10_000);
     requireRange("record_count", recordCount, 1, 1e8 * recordsPerPatient / scale);

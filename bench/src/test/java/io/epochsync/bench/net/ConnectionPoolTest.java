@@ -1,0 +1,95 @@
+package io.epochsync.bench.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.epochsync.bench.load.Tasks;
+import io.epochsync.bench.workload.Workload;
+import io.epochsync.client.wire.Problem;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ConnectionPoolTest {
+  private final RunClock clock = new RunClock();
+  private final Set<InetSocketAddress> clientAddresses = ConcurrentHashMap.newKeySet();
+  private HttpServer server;
+  private Connector connector;
+
+  /** Starts a server that answers {@code /N} with N bytes. */
+  @BeforeEach
+  void startServer() throws IOException {
+    server =
+        HttpServer.create(
+            new InetSocketAddress("127.0.0.1", 0),
+            0,
+            "/",
+            exchange -> {
+              try (exchange) {
+                clientAddresses.add(exchange.getRemoteAddress());
+                exchange.sendResponseHeaders(200, 0);
+                exchange
+                    .getResponseBody()
+                    .write(
+                        createBody(
+                            Integer.parseInt(exchange.getRequestURI().getPath().substring(1))));
+              }
+            });
+    server.start();
+    connector = new Connector("test", 1, null, clock);
+  }
+
+  @AfterEach
+  void stopServer() {
+    connector.close();
+    server.stop(0);
+  }
+
+  @Test
+  void reusesAtMostThePermittedConnections() {
+    ConnectionPool pool = new ConnectionPool(connector, Link.createUnconstrained(), 2);
+    Tasks.runAll(
+        IntStream.range(1, 20).boxed().toList(),
+        size -> assertThat(downloadBytes(pool, size).body()).isEqualTo(createBody(size)));
+    assertThat(clientAddresses).hasSizeBetween(1, 2);
+  }
+
+  @Test
+  void limitedLinkDeliversIntactBytesNoFasterThanItsProfile() {
+    Link link = new Link(new Workload.LinkProfile(1, 8.0, 0.01, 100, 0), new SplittableRandom(1));
+    long startMicros = clock.getMicros();
+    Response response = downloadBytes(new ConnectionPool(connector, link, 1), 1_000_000);
+    assertThat(clock.getMicros() - startMicros).isGreaterThan(1_200_000);
+    assertThat(response.body()).isEqualTo(createBody(1_000_000));
+    assertThat(link.getDownloadBytes()).isBetween(1_000_000L, 1_010_000L);
+  }
+
+  @Test
+  void droppedLinkFailsTheExchange() {
+    ConnectionPool pool =
+        new ConnectionPool(
+            connector,
+            new Link(new Workload.LinkProfile(1, null, null, 0, 1), new SplittableRandom(1)),
+            1);
+    assertThat(downloadBytes(pool, 8_100_000).problem().status()).isEqualTo(Problem.NO_RESPONSE);
+    assertThat(pool.getDropStamp()).isPositive();
+  }
+
+  private Response downloadBytes(ConnectionPool pool, int byteCount) {
+    return pool.exchange(
+        "http://127.0.0.1:" + server.getAddress().getPort(),
+        Request.createGet("/" + byteCount, ""));
+  }
+
+  private static byte[] createBody(int byteCount) {
+    byte[] body = new byte[byteCount];
+    new SplittableRandom(byteCount).nextBytes(body);
+    return body;
+  }
+}
