@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 final class TeamDirectory extends RequestLoop {
   private final Consumer<List<String>> teamConsumer;
   private final Map<String, List<String>> replicasByTeam = new HashMap<>();
+  private final List<String> configuredNodes;
   private List<String> knownNodes;
   private boolean isWaitingForRefresh;
 
@@ -26,9 +27,10 @@ final class TeamDirectory extends RequestLoop {
   TeamDirectory(SyncContext context, Observer observer, Consumer<List<String>> teamConsumer) {
     super(context, observer, context.config.baseUrls());
     this.teamConsumer = teamConsumer;
-    knownNodes = new ArrayList<>(context.config.baseUrls());
+    configuredNodes = new ArrayList<>(context.config.baseUrls());
     // Every tablet has the same configuration, so without this they would all ask one node.
-    Collections.shuffle(knownNodes, context.runtime.random());
+    Collections.shuffle(configuredNodes, context.runtime.random());
+    knownNodes = configuredNodes;
     route.updateReplicas(knownNodes);
   }
 
@@ -53,7 +55,8 @@ final class TeamDirectory extends RequestLoop {
   @Override
   void handleSuccess(String baseUrl, byte[] body) {
     List<TeamRoute> teams = ResponseDecoder.decodeTeams(body);
-    Set<String> nodes = new LinkedHashSet<>(Collections.singleton(baseUrl));
+    // With the first team's leader first, the next sync needs only one connection.
+    Set<String> nodes = new LinkedHashSet<>();
     replicasByTeam.clear();
     for (TeamRoute team : teams) {
       if (!Identifiers.isValid(team.team())) {
@@ -64,7 +67,7 @@ final class TeamDirectory extends RequestLoop {
         nodes.addAll(team.replicas());
       }
     }
-    nodes.addAll(context.config.baseUrls());
+    nodes.addAll(configuredNodes);
     knownNodes = new ArrayList<>(nodes);
     route.updateReplicas(knownNodes);
     route.recordSuccess();

@@ -64,7 +64,7 @@ public final class ApplyBenchmark {
     measureBacklog(1000, 1000);
     measureBacklog(30_000, FULL_PAGE_CHANGE_COUNT);
     measureRemoval();
-    measureBacklog(200_000, 2000);
+    measureBacklog(500_000, 2000);
     measureBacklog(1_000_000, FULL_PAGE_CHANGE_COUNT);
     measureTask("read and check, patients", SyntheticTeam.PATIENT_COUNT, this::checkPatients);
     Edit edit = Edit.of("p1", Operation.update("visit-1", Field.of("pulse", "72")));

@@ -12,6 +12,7 @@ import io.epochsync.client.sqlite.SqliteStorage;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Page;
 import java.io.IOException;
@@ -145,6 +146,28 @@ final class SqliteStorageTest {
       assertThat(containsMarker("<p1 ")).isFalse();
       assertThat(restarted.listPatients("north")).hasSize(PATIENT_COUNT - 1);
     }
+  }
+
+  @Test
+  void compactionKeepsRecordsAndBoundsSegments() {
+    for (int version = LAST_VERSION + 1; version <= 1000; version++) {
+      client.applyPage(
+          "north",
+          createPage(
+              "next",
+              createChange(
+                  "p5",
+                  version,
+                  Operation.update(
+                      "r1", Field.of("f" + version % 50, Integer.toString(version))))));
+    }
+    assertThat(client.reader.readPatient("p5").records().get("r1"))
+        .hasSize(51)
+        .containsEntry("f0", "1000")
+        .containsEntry("f1", "951");
+    Storage storage = client.context.storage;
+    assertThat(storage.load().copies())
+        .allMatch(copy -> storage.readSegments(copy.id()).size() < 256);
   }
 
   @Test

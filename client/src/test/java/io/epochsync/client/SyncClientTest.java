@@ -324,6 +324,12 @@ final class SyncClientTest {
   }
 
   @Test
+  void asksLeaderForTeamsAfterFirstSync() {
+    client.startFollowing();
+    assertThat(transport.getOpen(TEAMS).request.baseUrl()).isEqualTo("leader");
+  }
+
+  @Test
   void clockSetFarBackHidesTeam() {
     scheduler.shiftWallClock(-Duration.ofDays(8).toMillis());
     assertThat(client.listTeams()).isEmpty();

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * before its next use. Not thread-safe.
  */
 public final class LocalStore implements ReplicaStore {
+  /** Compaction waits until one in this many copies is due. */
+  private static final int COMPACTION_BATCH_DIVISOR = 4;
+
   private static final class Team {
     final Map<String, PatientCopy> copies = new HashMap<>();
     final Map<String, PatientCopy> partialStates = new HashMap<>();
@@ -71,6 +74,9 @@ public final class LocalStore implements ReplicaStore {
     boolean isCommitted = false;
     try {
       T result = action.get();
+      if (dirtyCopies.stream().anyMatch(PatientCopy::isCompactionDue)) {
+        requestCompactionBatch();
+      }
       dirtyCopies.forEach(copy -> copy.flush(storage));
       dirtyCopies.clear();
       storage.commit();
@@ -239,6 +245,21 @@ public final class LocalStore implements ReplicaStore {
     state.throughVersion = throughVersion;
     deleteCopy(entry.copies.put(patient, state));
     getCache().dirtyCopies.add(state);
+  }
+
+  /**
+   * Compacts the due copies if there are enough. Segments are stored in order of arrival, so
+   * deleting those of one copy rewrites a database page for each, and a batch shares those pages.
+   */
+  private void requestCompactionBatch() {
+    List<PatientCopy> copies = new ArrayList<>();
+    getCache().teams.values().forEach(team -> copies.addAll(team.copies.values()));
+    int copyCount = copies.size();
+    copies.removeIf(copy -> !copy.isCompactionDue());
+    if (copies.size() * COMPACTION_BATCH_DIVISOR >= copyCount) {
+      copies.forEach(PatientCopy::requestCompaction);
+      getCache().dirtyCopies.addAll(copies);
+    }
   }
 
   private boolean addPurge(Storage.PurgeRow row) {

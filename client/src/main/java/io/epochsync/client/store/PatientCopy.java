@@ -21,6 +21,9 @@ public final class PatientCopy {
 
   private static final int MIN_COMPACTION_BYTES = 16 << 10;
 
+  /** Above this ratio of appended to compacted bytes, a copy does not wait for a batch. */
+  private static final int MAX_DELTA_RATIO = 4;
+
   final long id;
   final String team;
   final String patient;
@@ -30,7 +33,7 @@ public final class PatientCopy {
   private long baseBytes;
   private long deltaBytes;
   private @Nullable ByteWriter unwrittenSegment;
-  private boolean holdsPurgedData;
+  private boolean mustCompact;
 
   PatientCopy(Storage.CopyRow row) {
     id = row.id();
@@ -66,7 +69,21 @@ public final class PatientCopy {
   /** Deletes the record, and makes {@link #flush} rewrite the segments that contain it. */
   void purgeRecord(String record) {
     append(Operations.of(Operation.delete(record)));
-    holdsPurgedData = true;
+    mustCompact = true;
+  }
+
+  boolean isCompactionDue() {
+    return exceedsBase(1);
+  }
+
+  /** Makes the next {@link #flush} compact the segments. */
+  void requestCompaction() {
+    mustCompact = true;
+  }
+
+  private boolean exceedsBase(int ratio) {
+    long newDeltaBytes = deltaBytes + (unwrittenSegment == null ? 0 : unwrittenSegment.size());
+    return baseBytes > 0 && newDeltaBytes > ratio * Math.max(baseBytes, MIN_COMPACTION_BYTES);
   }
 
   RecordSet readRecords(Storage storage) {
@@ -85,7 +102,7 @@ public final class PatientCopy {
     RecordSet records = readRecords(storage);
     storage.deleteSegments(id);
     unwrittenSegment = null;
-    holdsPurgedData = false;
+    mustCompact = false;
     baseBytes = 0;
     deltaBytes = 0;
     append(records.toOperations());
@@ -93,9 +110,7 @@ public final class PatientCopy {
 
   /** Writes the row and the operations that were appended in this transaction. */
   void flush(Storage storage) {
-    long newDeltaBytes = deltaBytes + (unwrittenSegment == null ? 0 : unwrittenSegment.size());
-    if (holdsPurgedData
-        || (baseBytes > 0 && newDeltaBytes > Math.max(baseBytes, MIN_COMPACTION_BYTES))) {
+    if (mustCompact || exceedsBase(MAX_DELTA_RATIO)) {
       compactSegments(storage);
     }
     if (unwrittenSegment != null) {
