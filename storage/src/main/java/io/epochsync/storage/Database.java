@@ -242,15 +242,18 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** After a full disk, RocksDB keeps its memtables and resumes by itself when there is space. */
+  /**
+   * After a full disk, RocksDB keeps its memtables and resumes by itself when there is space. It
+   * first waits for its background jobs, which a repeated flush would keep busy forever. A retry
+   * therefore starts only after an empty write succeeds.
+   */
   private void runUntilSpaceIsAvailable(NativeAction action) {
     for (boolean isRetry = false; ; isRetry = true) {
       try {
-        callWithHandles(
-            () -> {
-              action.run();
-              return true;
-            });
+        if (isRetry) {
+          runWithHandles(this::writeEmptyBatch);
+        }
+        runWithHandles(action);
         if (isRetry) {
           logger.info("Writing to {} has resumed", directory);
         }
@@ -265,6 +268,20 @@ final class Database implements AutoCloseable {
         sleepBeforeRetry();
       }
     }
+  }
+
+  private void writeEmptyBatch() throws RocksDBException {
+    try (WriteBatch batch = new WriteBatch()) {
+      rocks.write(writeOptions, batch);
+    }
+  }
+
+  private void runWithHandles(NativeAction action) throws RocksDBException {
+    callWithHandles(
+        () -> {
+          action.run();
+          return true;
+        });
   }
 
   private <T> T callWithHandles(NativeCall<T> call) throws RocksDBException {

@@ -16,12 +16,13 @@ final class Keys {
   static final byte GENERATION_TABLE = 0;
   static final byte PENDING_ERASURE_TABLE = 1;
   static final byte ROW_TABLE = 2;
+  static final int GROUP_KEY_LENGTH = 5;
   static final int ROW_PREFIX_LENGTH = 9;
 
   private Keys() {}
 
   static byte[] encodeGroupKey(byte table, int groupId) {
-    return ByteBuffer.allocate(5).put(table).putInt(groupId).array();
+    return ByteBuffer.allocate(GROUP_KEY_LENGTH).put(table).putInt(groupId).array();
   }
 
   static byte[] encodeRowPrefix(int groupId, int generation) {

@@ -9,6 +9,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 
 /**
  * The RocksDB options; journal/storage-engine.md has the measurements behind them. Memory is at
@@ -18,6 +19,8 @@ final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
 
   private final Cache blockCache = new LRUCache(32 * MIB);
+  private final SstPartitionerFixedPrefixFactory filePartitioner =
+      new SstPartitionerFixedPrefixFactory(Keys.GROUP_KEY_LENGTH);
   private final Options options = new Options();
 
   Tuning() {
@@ -39,6 +42,8 @@ final class Tuning implements AutoCloseable {
     options.setTargetFileSizeBase(32 * MIB);
     options.setMaxBytesForLevelBase(512 * MIB);
     options.setMaxCompactionBytes(1024 * MIB);
+    // Below level 0, a file holds one group, so erasing a group rewrites no neighbor.
+    options.setSstPartitionerFactory(filePartitioner);
     options.setLevel0FileNumCompactionTrigger(8);
     options.setLevel0SlowdownWritesTrigger(48).setLevel0StopWritesTrigger(64);
     options.setTableFormatConfig(
@@ -56,5 +61,6 @@ final class Tuning implements AutoCloseable {
   public void close() {
     options.close();
     blockCache.close();
+    filePartitioner.close();
   }
 }

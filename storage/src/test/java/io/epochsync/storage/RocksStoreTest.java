@@ -1,0 +1,200 @@
+package io.epochsync.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.epochsync.core.store.CorruptStoreException;
+import io.epochsync.core.store.StoreContract;
+import io.epochsync.core.store.StoreProvider;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class RocksStoreTest extends StoreContract {
+  @TempDir Path directory;
+
+  @Override
+  protected StoreProvider openProvider() {
+    return RocksStoreProvider.open(directory);
+  }
+
+  /** Closing drops the memtables. */
+  @Override
+  protected void crashProvider() {
+    provider.close();
+  }
+
+  @Override
+  protected boolean isOnDisk(String value) {
+    for (Path file : listFiles("")) {
+      try {
+        if (Files.readString(file, ISO_8859_1).contains(value)) {
+          return true;
+        }
+      } catch (NoSuchFileException _) {
+        return isOnDisk(value); // A compaction replaced the file.
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return false;
+  }
+
+  @Test
+  void erasureWaitsForAScanThatKeepsOldFilesOpen() throws Exception {
+    writeRows(store, "a", "deleted-value");
+    writeRows(provider.openStore(2), "a", "other group");
+    store.sync();
+    writeRows(store, "a", null);
+    var erasure = new CompletableFuture<Void>();
+    provider
+        .openStore(2)
+        .scanPrefix(
+            new byte[0],
+            (_, _) -> {
+              erasure.completeAsync(
+                  () -> {
+                    store.eraseDeletedRows();
+                    return null;
+                  });
+              assertThatThrownBy(() -> erasure.get(1, SECONDS))
+                  .isInstanceOf(TimeoutException.class);
+              assertThat(isOnDisk("deleted-value")).isTrue();
+            });
+    erasure.get();
+    assertThat(isOnDisk("deleted-value")).isFalse();
+  }
+
+  @Test
+  void erasesValuesFromManyFlushesWhileOtherGroupsWrite() {
+    var otherWrites =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int index = 0; index < 100; index++) {
+                writeRows(provider.openStore(index % 2 * 2), "k" + index, "x".repeat(50_000));
+                provider.openStore(index % 2 * 2).sync();
+              }
+            });
+    for (int round = 0; round < 4; round++) {
+      for (int index = 0; index < 12; index++) {
+        writeRows(store, "key" + index % 3, "old-value " + index);
+        store.sync();
+      }
+      writeRows(store, "key0", null, "key1", "new", "key2", null);
+      store.eraseDeletedRows();
+      assertThat(isOnDisk("old-value")).isFalse();
+    }
+    otherWrites.join();
+  }
+
+  @Test
+  void finishesAnInterruptedDestroyAtTheNextStart() {
+    writeRows(store, "a", "destroyed-value");
+    store.sync();
+    ((RocksStore) store).destroy();
+    writeRows(provider.openStore(2), "a", "other group");
+    provider.openStore(2).sync();
+    assertThat(isOnDisk("destroyed-value")).isTrue();
+    crashAndRestart();
+    assertThat(isOnDisk("destroyed-value")).isFalse();
+    assertThat(readRows(provider.openStore(2))).hasSize(1);
+  }
+
+  @Test
+  void reportsAFlippedBit() throws IOException {
+    writeRows(store, "a", "x".repeat(100_000), "b", "damaged-value");
+    store.sync();
+    provider.close();
+    Path file = listFiles(".sst").getFirst();
+    byte[] content = Files.readAllBytes(file);
+    content[decode(content).indexOf("damaged-value")] ^= 1;
+    Files.write(file, content);
+    openStore();
+    assertThatThrownBy(() -> store.get(encode("b"))).isInstanceOf(CorruptStoreException.class);
+    assertThatThrownBy(() -> readRows(store)).isInstanceOf(CorruptStoreException.class);
+    assertThatThrownBy(store.openExport()::readChunk).isInstanceOf(CorruptStoreException.class);
+  }
+
+  @Test
+  void reportsAMissingFile() throws IOException {
+    writeRows(store, "a", "1");
+    store.sync();
+    provider.close();
+    for (String suffix : List.of(".sst", "CURRENT")) {
+      Path file = listFiles(suffix).getFirst();
+      byte[] content = Files.readAllBytes(file);
+      Files.delete(file);
+      assertThatThrownBy(this::openProvider).isInstanceOf(CorruptStoreException.class);
+      Files.write(file, content);
+    }
+  }
+
+  @Test
+  void refusesADirectoryThatIsInUse() {
+    assertThatThrownBy(this::openProvider)
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("lock");
+  }
+
+  @Test
+  void blocksWhileTheDiskIsFullAndThenLosesNothing() throws Exception {
+    provider.close();
+    String mountPoint = directory.toString();
+    assumeTrue(
+        runCommand("mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", mountPoint),
+        "mounting a small file system needs root");
+    try {
+      openStore();
+      writeRows(store, "before", "overwritten-value");
+      store.sync();
+      Path filler = directory.resolve("filler");
+      for (int round = 0; round < 2; round++) {
+        // The first round leaves no space. The second one fails in the middle of a file.
+        long fillerBytes = Files.getFileStore(directory).getUsableSpace() - round * 500_000L;
+        assertThat(runCommand("fallocate", "-l", "" + fillerBytes, filler.toString())).isTrue();
+        writeRows(store, "before", "1", "first" + round, "x".repeat(2_000_000));
+        var sync = CompletableFuture.runAsync(store::sync);
+        assertThatThrownBy(() -> sync.get(1, SECONDS)).isInstanceOf(TimeoutException.class);
+        String key = "second" + round;
+        var write = CompletableFuture.runAsync(() -> writeRows(store, key, "2"));
+        var erasure = CompletableFuture.runAsync(store::eraseDeletedRows);
+        assertThatThrownBy(() -> write.get(1, SECONDS)).isInstanceOf(TimeoutException.class);
+        assertThat(store.get(encode("first" + round))).hasSize(2_000_000);
+        Files.delete(filler);
+        CompletableFuture.allOf(sync, write, erasure).get();
+        store.sync();
+      }
+      assertThat(isOnDisk("overwritten-value")).isFalse();
+      crashAndRestart();
+      assertThat(readRows(store).keySet())
+          .containsExactly("before", "first0", "first1", "second0", "second1");
+    } finally {
+      provider.close();
+      assertThat(runCommand("umount", "-l", mountPoint)).isTrue();
+    }
+  }
+
+  private List<Path> listFiles(String suffix) {
+    try (var files = Files.list(directory)) {
+      return files.filter(file -> file.toString().endsWith(suffix)).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean runCommand(String... command) throws Exception {
+    return new ProcessBuilder(command).start().waitFor() == 0;
+  }
+}
