@@ -17,6 +17,11 @@ public final class Route {
   private int replicaIndex;
   private boolean wasRedirected;
 
+  /**
+   * Whether no request has followed the latest 421 yet. A new list must not discard its replicas.
+   */
+  private boolean isRedirectPending;
+
   /** Creates a route to {@code replicas}, a non-empty list of base URLs with the leader first. */
   public Route(List<String> replicas, Backoff backoff) {
     if (replicas.isEmpty()) {
@@ -33,7 +38,7 @@ public final class Route {
 
   /** Returns to the leader if {@code newReplicas} is not empty and differs from the known list. */
   public void updateReplicas(List<String> newReplicas) {
-    if (!newReplicas.isEmpty() && !newReplicas.equals(replicas)) {
+    if (!isRedirectPending && !newReplicas.isEmpty() && !newReplicas.equals(replicas)) {
       replicas = new ArrayList<>(newReplicas);
       replicaIndex = 0;
     }
@@ -46,11 +51,14 @@ public final class Route {
   public void recordSuccess() {
     backoff.reset();
     wasRedirected = false;
+    isRedirectPending = false;
   }
 
   /** Records that the request to {@code baseUrl} failed, and returns the delay in milliseconds. */
   public long recordFailure(String baseUrl, Problem problem) {
+    isRedirectPending = false;
     updateReplicas(problem.replicas());
+    isRedirectPending = !problem.replicas().isEmpty();
     if (problem.isTransient() && baseUrl.equals(getBaseUrl())) {
       replicaIndex = (replicaIndex + 1) % replicas.size();
     }

@@ -33,6 +33,22 @@ record Pull(
   /** Finds the team's replica and starts a session on it. */
   void start(DataContext context) {
     StartPosition position = decodePosition(context.cursors);
+    String text = request.cursor();
+    if (position instanceof StartPosition.Invalid
+        && text != null
+        && !hasExpired(context)
+        && context.cursors.namesNewerKey(text)) {
+      Futures.onComplete(
+          context.loop,
+          context.view.synchronize(),
+          _ -> startAt(context, decodePosition(context.cursors)),
+          failure -> channel.fail(Futures.toApiException(failure)));
+    } else {
+      startAt(context, position);
+    }
+  }
+
+  private void startAt(DataContext context, StartPosition position) {
     if (hasExpired(context) && !(position instanceof StartPosition.At)) {
       refuseExpiredToken();
       return;

@@ -26,6 +26,13 @@ public final class SimulatedDisk implements Disk {
     }
   }
 
+  /** The failure that {@link #failNextSync} injects. */
+  public static final class SyncException extends IOException {
+    SyncException(String fileName) {
+      super("simulated failure of fsync on " + fileName);
+    }
+  }
+
   private final RandomGenerator random;
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
@@ -237,7 +244,7 @@ public final class SimulatedDisk implements Disk {
       if (isNextSyncFailing) {
         isNextSyncFailing = false;
         file.simulatePowerLoss(random);
-        throw new IOException("simulated failure of fsync on " + name);
+        throw new SyncException(name);
       }
       file.sync();
     }

@@ -57,8 +57,7 @@ public final class CursorCodec {
       byte[] bytes = Base64.getUrlDecoder().decode(text);
       int bodyLength = Math.max(0, bytes.length - MAC_BYTES);
       ByteReader reader = new ByteReader(bytes, 0, bodyLength);
-      reader.readFormatVersion("cursor", FORMAT_VERSION);
-      int keyId = reader.readVarintAsInt();
+      int keyId = readKeyId(reader);
       for (CursorKey key : keys.get()) {
         if (key.id() == keyId
             && MessageDigest.isEqual(
@@ -72,6 +71,25 @@ public final class CursorCodec {
     } catch (IllegalArgumentException | MalformedDataException e) {
       return null;
     }
+  }
+
+  /**
+   * Returns whether {@code text} names a key that is newer than all keys of this codec. Such a
+   * cursor can be valid if the keys come from an old disk.
+   */
+  public boolean namesNewerKey(String text) {
+    try {
+      ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(text));
+      int keyId = readKeyId(reader);
+      return keys.get().stream().allMatch(key -> key.id() < keyId);
+    } catch (IllegalArgumentException | MalformedDataException e) {
+      return false;
+    }
+  }
+
+  private static int readKeyId(ByteReader reader) {
+    reader.readFormatVersion("cursor", FORMAT_VERSION);
+    return reader.readVarintAsInt();
   }
 
   private byte[] computeMac(CursorKey key, String team, String user, byte[] body, int bodyLength) {
