@@ -37,7 +37,11 @@ public final class LocalCluster implements AutoCloseable {
 
   private static final String HOST = "127.0.0.1";
   private static final String CREATED_MARKER_FILE = "cluster-created";
-  private static final List<String> DEFAULT_JVM_OPTIONS = List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow", "-XX:+ExitOnOutOfMemoryError");
+  private static final List<String> DEFAULT_JVM_OPTIONS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+ExitOnOutOfMemoryError");
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
@@ -60,11 +64,17 @@ public final class LocalCluster implements AutoCloseable {
     } catch (GeneralSecurityException error) {
       throw new IOException("cannot create certificates in " + options.directory(), error);
     }
-    httpClient = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(sslContext).connectTimeout(PROBE_TIMEOUT).build();
+    httpClient =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(sslContext)
+            .connectTimeout(PROBE_TIMEOUT)
+            .build();
   }
 
   /** Starts every node, and returns when every partition accepts writes. */
-  public static LocalCluster start(LocalClusterOptions options) throws IOException, InterruptedException {
+  public static LocalCluster start(LocalClusterOptions options)
+      throws IOException, InterruptedException {
     LocalCluster cluster = new LocalCluster(options);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "local-cluster-shutdown"));
     try {
@@ -76,35 +86,61 @@ public final class LocalCluster implements AutoCloseable {
     return cluster;
   }
 
-  public LocalClusterOptions getOptions() { return options; }
+  public LocalClusterOptions getOptions() {
+    return options;
+  }
 
-  public String getClientUrl(int node) { return (options.tls() ? "https://" : "http://") + HOST + ":" + (options.basePort() + node); }
+  public String getClientUrl(int node) {
+    return (options.tls() ? "https://" : "http://") + HOST + ":" + (options.basePort() + node);
+  }
 
-  public List<String> getClientUrls() { return IntStream.range(0, options.nodeCount()).mapToObj(this::getClientUrl).toList(); }
+  public List<String> getClientUrls() {
+    return IntStream.range(0, options.nodeCount()).mapToObj(this::getClientUrl).toList();
+  }
 
-  public Path getNodeDirectory(int node) { return options.directory().resolve("node-" + node); }
+  public Path getNodeDirectory(int node) {
+    return options.directory().resolve("node-" + node);
+  }
 
-  public Path getDataDirectory(int node) { return getNodeDirectory(node).resolve("data"); }
+  public Path getDataDirectory(int node) {
+    return getNodeDirectory(node).resolve("data");
+  }
 
-  public Path getLogFile(int node) { return getNodeDirectory(node).resolve("server.log"); }
+  public Path getLogFile(int node) {
+    return getNodeDirectory(node).resolve("server.log");
+  }
 
   /** Returns the PEM certificate that clients must trust. It exists only if TLS is on. */
-  public Path getAuthorityFile() { return options.directory().resolve("tls").resolve(TestAuthority.CERTIFICATE_FILE); }
+  public Path getAuthorityFile() {
+    return options.directory().resolve("tls").resolve(TestAuthority.CERTIFICATE_FILE);
+  }
 
   /** Returns a context that trusts this cluster's certificates. */
-  public SSLContext getSslContext() { return sslContext; }
+  public SSLContext getSslContext() {
+    return sslContext;
+  }
 
   /** Returns an HTTP/1.1 client that trusts this cluster's certificates. */
-  public HttpClient getHttpClient() { return httpClient; }
+  public HttpClient getHttpClient() {
+    return httpClient;
+  }
 
-  public SharedSecret getSecret() { return secret; }
+  public SharedSecret getSecret() {
+    return secret;
+  }
 
-  public String createDeviceToken(String user, String device) { return secret.createDeviceToken(user, device, Instant.now().plus(TOKEN_VALIDITY)); }
+  public String createDeviceToken(String user, String device) {
+    return secret.createDeviceToken(user, device, Instant.now().plus(TOKEN_VALIDITY));
+  }
 
-  public String createAdminToken() { return secret.createAdminToken("administrator", "admin", Instant.now().plus(TOKEN_VALIDITY)); }
+  public String createAdminToken() {
+    return secret.createAdminToken("administrator", "admin", Instant.now().plus(TOKEN_VALIDITY));
+  }
 
   /** Returns the most recently started process of {@code node}, which may have exited. */
-  public Process getProcess(int node) { return Objects.requireNonNull(processes.get(node), () -> "node " + node + " was never started"); }
+  public Process getProcess(int node) {
+    return Objects.requireNonNull(processes.get(node), () -> "node " + node + " was never started");
+  }
 
   /**
    * Starts a stopped node, or a new one that joins the cluster if {@code node} is at least the node
@@ -118,7 +154,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Sends SIGKILL to {@code node} and waits until it has exited. */
-  public void killNode(int node) throws InterruptedException { getProcess(node).destroyForcibly().waitFor(); }
+  public void killNode(int node) throws InterruptedException {
+    getProcess(node).destroyForcibly().waitFor();
+  }
 
   /** Sends SIGTERM to {@code node} and waits until it has exited, killing it after a timeout. */
   public void stopNode(int node) throws InterruptedException {
@@ -134,7 +172,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Waits until {@code node} answers {@code /health/ready}; fails if it exits or on a timeout. */
-  public void waitUntilReady(int node) throws IOException, InterruptedException { waitUntilReady(List.of(node)); }
+  public void waitUntilReady(int node) throws IOException, InterruptedException {
+    waitUntilReady(List.of(node));
+  }
 
   /** Stops every node that this object started. */
   @Override
@@ -153,12 +193,14 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private static void awaitExit(Process process, Instant deadline) throws InterruptedException {
-    if (!process.waitFor(Duration.between(Instant.now(), deadline).toMillis(), TimeUnit.MILLISECONDS)) {
+    if (!process.waitFor(
+        Duration.between(Instant.now(), deadline).toMillis(), TimeUnit.MILLISECONDS)) {
       process.destroyForcibly().waitFor();
     }
   }
 
-  private static SSLContext createCertificates(LocalClusterOptions options) throws IOException, GeneralSecurityException {
+  private static SSLContext createCertificates(LocalClusterOptions options)
+      throws IOException, GeneralSecurityException {
     TestAuthority authority = TestAuthority.readOrCreate(options.directory().resolve("tls"));
     authority.issueCertificate("node", List.of(HOST, "localhost"));
     return authority.createClientContext();
@@ -191,19 +233,34 @@ public final class LocalCluster implements AutoCloseable {
 
   private void requireSameLayout() throws IOException {
     NodeConfig.Cluster stored = ConfigLoader.load(getConfigFile(0)).cluster();
-    if (stored.seeds().size() != options.nodeCount() || stored.partitions() != options.partitionCount()) {
-      throw new IOException(options.directory() + " holds a cluster of " + stored.seeds().size() + " nodes and " + stored.partitions()
-          + " partitions, not " + options.nodeCount() + " and " + options.partitionCount() + "; use those values or another directory");
+    if (stored.seeds().size() != options.nodeCount()
+        || stored.partitions() != options.partitionCount()) {
+      throw new IOException(
+          options.directory()
+              + " holds a cluster of "
+              + stored.seeds().size()
+              + " nodes and "
+              + stored.partitions()
+              + " partitions, not "
+              + options.nodeCount()
+              + " and "
+              + options.partitionCount()
+              + "; use those values or another directory");
     }
   }
 
-  private Path getConfigFile(int node) { return getNodeDirectory(node).resolve("node.yaml"); }
+  private Path getConfigFile(int node) {
+    return getNodeDirectory(node).resolve("node.yaml");
+  }
 
-  private String getPeerAddress(int node) { return HOST + ":" + (options.basePort() + LocalClusterOptions.PEER_PORT_OFFSET + node); }
+  private String getPeerAddress(int node) {
+    return HOST + ":" + (options.basePort() + LocalClusterOptions.PEER_PORT_OFFSET + node);
+  }
 
   private void writeConfig(int node) throws IOException {
     Map<String, Object> cluster = new LinkedHashMap<>();
-    cluster.put("seeds", IntStream.range(0, options.nodeCount()).mapToObj(this::getPeerAddress).toList());
+    cluster.put(
+        "seeds", IntStream.range(0, options.nodeCount()).mapToObj(this::getPeerAddress).toList());
     cluster.put("partitions", options.partitionCount());
     cluster.put("replicas", options.replicaCount());
     Map<String, Object> config = new LinkedHashMap<>();
@@ -215,7 +272,15 @@ public final class LocalCluster implements AutoCloseable {
     config.put("cluster", cluster);
     config.put("auth", Map.of("secretFile", "../" + SECRET_FILE));
     if (options.tls()) {
-      config.put("tls", Map.of("certificateFile", "../tls/node.pem", "keyFile", "../tls/node-key.pem", "authorityFile", "../tls/" + TestAuthority.CERTIFICATE_FILE));
+      config.put(
+          "tls",
+          Map.of(
+              "certificateFile",
+              "../tls/node.pem",
+              "keyFile",
+              "../tls/node-key.pem",
+              "authorityFile",
+              "../tls/" + TestAuthority.CERTIFICATE_FILE));
     }
     Files.createDirectories(getNodeDirectory(node));
     ConfigLoader.write(getConfigFile(node), config, options.configOverrides().apply(node));
@@ -224,17 +289,30 @@ public final class LocalCluster implements AutoCloseable {
   private synchronized void startProcess(int node, boolean createsCluster) throws IOException {
     Process previous = processes.get(node);
     if (previous != null && previous.isAlive()) {
-      throw new IllegalStateException("node " + node + " is already running as process " + previous.pid());
+      throw new IllegalStateException(
+          "node " + node + " is already running as process " + previous.pid());
     }
     List<String> command = new ArrayList<>(options.commandPrefix().apply(node));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(DEFAULT_JVM_OPTIONS);
     command.addAll(options.jvmOptions());
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName(), "server", "--config", getConfigFile(node).toString()));
+    command.addAll(
+        List.of(
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "server",
+            "--config",
+            getConfigFile(node).toString()));
     if (createsCluster) {
       command.add("--create-cluster");
     }
-    processes.put(node, new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(node).toFile())).start());
+    processes.put(
+        node,
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(node).toFile()))
+            .start());
   }
 
   private void waitUntilReady(List<Integer> nodes) throws IOException, InterruptedException {
@@ -255,7 +333,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private boolean isReady(int node) throws InterruptedException {
-    HttpRequest request = HttpRequest.newBuilder(URI.create(getClientUrl(node) + "/health/ready")).timeout(PROBE_TIMEOUT).build();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(getClientUrl(node) + "/health/ready"))
+            .timeout(PROBE_TIMEOUT)
+            .build();
     try {
       return httpClient.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
     } catch (IOException error) {
@@ -266,7 +347,16 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns an error about {@code node} that includes the end of its log. */
   public IOException createFailure(int node, String description) throws IOException {
     List<String> lines = Files.readAllLines(getLogFile(node));
-    return new IOException("node " + node + " " + description + "; the end of " + getLogFile(node) + " is:\n"
-        + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size())));
+    return new IOException(
+        "node "
+            + node
+            + " "
+            + description
+            + "; the end of "
+            + getLogFile(node)
+            + " is:\n"
+            + String.join(
+                "\n",
+                lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size())));
   }
 }

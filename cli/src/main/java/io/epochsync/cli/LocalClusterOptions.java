@@ -19,8 +19,16 @@ import java.util.stream.IntStream;
  * @param jvmOptions added after the default JVM options, such as {@code -Xmx1g}
  * @param configOverrides gives, for a node, nested maps that are merged into its {@code node.yaml}
  */
-public record LocalClusterOptions(Path directory, int nodeCount, int partitionCount, int replicaCount, int basePort, boolean tls,
-    IntFunction<List<String>> commandPrefix, List<String> jvmOptions, IntFunction<Map<String, ?>> configOverrides) {
+public record LocalClusterOptions(
+    Path directory,
+    int nodeCount,
+    int partitionCount,
+    int replicaCount,
+    int basePort,
+    boolean tls,
+    IntFunction<List<String>> commandPrefix,
+    List<String> jvmOptions,
+    IntFunction<Map<String, ?>> configOverrides) {
   public static final int PEER_PORT_OFFSET = 100;
 
   private static final int MAX_BASE_PORT = 65_535 - 2 * PEER_PORT_OFFSET + 1;
@@ -35,15 +43,26 @@ public record LocalClusterOptions(Path directory, int nodeCount, int partitionCo
   }
 
   /** Returns options with 3 replicas (1 for fewer than 3 nodes) and without TLS. */
-  public static LocalClusterOptions of(Path directory, int nodeCount, int partitionCount, int basePort) {
-    return new LocalClusterOptions(directory, nodeCount, partitionCount, nodeCount >= 3 ? 3 : 1, basePort, false, node -> List.of(), List.of(), node -> Map.of());
+  public static LocalClusterOptions of(
+      Path directory, int nodeCount, int partitionCount, int basePort) {
+    return new LocalClusterOptions(
+        directory,
+        nodeCount,
+        partitionCount,
+        nodeCount >= 3 ? 3 : 1,
+        basePort,
+        false,
+        node -> List.of(),
+        List.of(),
+        node -> Map.of());
   }
 
   /** Returns a base port, below the ephemeral range, whose ports for {@code nodeCount} are free. */
   public static int findFreeBasePort(int nodeCount) throws IOException {
     for (int attempt = 0; attempt < 100; attempt++) {
       int basePort = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-      if (IntStream.range(basePort, basePort + nodeCount).allMatch(port -> isPortFree(port) && isPortFree(port + PEER_PORT_OFFSET))) {
+      if (IntStream.range(basePort, basePort + nodeCount)
+          .allMatch(port -> isPortFree(port) && isPortFree(port + PEER_PORT_OFFSET))) {
         return basePort;
       }
     }
@@ -51,19 +70,55 @@ public record LocalClusterOptions(Path directory, int nodeCount, int partitionCo
   }
 
   public LocalClusterOptions withReplicaCount(int count) {
-    return new LocalClusterOptions(directory, nodeCount, partitionCount, count, basePort, tls, commandPrefix, jvmOptions, configOverrides);
+    return new LocalClusterOptions(
+        directory,
+        nodeCount,
+        partitionCount,
+        count,
+        basePort,
+        tls,
+        commandPrefix,
+        jvmOptions,
+        configOverrides);
   }
 
   public LocalClusterOptions withTls(boolean isEnabled) {
-    return new LocalClusterOptions(directory, nodeCount, partitionCount, replicaCount, basePort, isEnabled, commandPrefix, jvmOptions, configOverrides);
+    return new LocalClusterOptions(
+        directory,
+        nodeCount,
+        partitionCount,
+        replicaCount,
+        basePort,
+        isEnabled,
+        commandPrefix,
+        jvmOptions,
+        configOverrides);
   }
 
   public LocalClusterOptions withCommandPrefix(IntFunction<List<String>> prefix) {
-    return new LocalClusterOptions(directory, nodeCount, partitionCount, replicaCount, basePort, tls, prefix, jvmOptions, configOverrides);
+    return new LocalClusterOptions(
+        directory,
+        nodeCount,
+        partitionCount,
+        replicaCount,
+        basePort,
+        tls,
+        prefix,
+        jvmOptions,
+        configOverrides);
   }
 
   public LocalClusterOptions withJvmOptions(List<String> options) {
-    return new LocalClusterOptions(directory, nodeCount, partitionCount, replicaCount, basePort, tls, commandPrefix, options, configOverrides);
+    return new LocalClusterOptions(
+        directory,
+        nodeCount,
+        partitionCount,
+        replicaCount,
+        basePort,
+        tls,
+        commandPrefix,
+        options,
+        configOverrides);
   }
 
   public LocalClusterOptions withConfigOverrides(Map<String, ?> overrides) {
@@ -71,7 +126,16 @@ public record LocalClusterOptions(Path directory, int nodeCount, int partitionCo
   }
 
   public LocalClusterOptions withNodeConfigOverrides(IntFunction<Map<String, ?>> overrides) {
-    return new LocalClusterOptions(directory, nodeCount, partitionCount, replicaCount, basePort, tls, commandPrefix, jvmOptions, overrides);
+    return new LocalClusterOptions(
+        directory,
+        nodeCount,
+        partitionCount,
+        replicaCount,
+        basePort,
+        tls,
+        commandPrefix,
+        jvmOptions,
+        overrides);
   }
 
   static boolean isPortFree(int port) {

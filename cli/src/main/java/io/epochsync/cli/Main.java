@@ -1,7 +1,6 @@
 package io.epochsync.cli;
 
 import io.epochsync.cli.admin.AdminCommand;
-
 import io.epochsync.cli.bench.BenchCommand;
 import io.epochsync.cli.demo.DemoCommand;
 import io.epochsync.server.config.ConfigException;

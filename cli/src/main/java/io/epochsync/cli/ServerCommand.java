@@ -12,15 +12,26 @@ import picocli.CommandLine.Option;
 @Command(name = "server", description = "Run one node.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ServerCommand implements Callable<Integer> {
-  @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's YAML configuration.")
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The node's YAML configuration.")
   private Path configFile;
 
-  @Option(names = "--create-cluster", description = "Create a new cluster of the seed nodes. Use it only for their first start.")
+  @Option(
+      names = "--create-cluster",
+      description = "Create a new cluster of the seed nodes. Use it only for their first start.")
   private boolean createsCluster;
 
   @Override
   public Integer call() throws IOException {
     NodeConfig config = ConfigLoader.load(configFile);
-    throw new IOException("node " + config.nodeId() + " cannot run: this build has no cluster runtime (createsCluster=" + createsCluster + ")");
+    throw new IOException(
+        "node "
+            + config.nodeId()
+            + " cannot run: this build has no cluster runtime (createsCluster="
+            + createsCluster
+            + ")");
   }
 }

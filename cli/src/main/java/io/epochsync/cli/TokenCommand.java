@@ -17,39 +17,59 @@ import picocli.CommandLine.Spec;
 final class TokenCommand implements Runnable {
   @Spec private CommandSpec spec;
 
-  @Option(names = "--data-dir", defaultValue = DevCommand.DEFAULT_DIRECTORY, paramLabel = "DIR", description = "Directory of the cluster.")
+  @Option(
+      names = "--data-dir",
+      defaultValue = DevCommand.DEFAULT_DIRECTORY,
+      paramLabel = "DIR",
+      description = "Directory of the cluster.")
   private Path directory;
 
   @Option(names = "--user", paramLabel = "USER", description = "User ID.")
   private @Nullable String user;
 
-  @Option(names = "--device", paramLabel = "DEVICE", description = "Device ID, for a tablet's token.")
+  @Option(
+      names = "--device",
+      paramLabel = "DEVICE",
+      description = "Device ID, for a tablet's token.")
   private @Nullable String device;
 
   @Option(names = "--admin", description = "Print an administrator's token.")
   private boolean isAdministrator;
 
-  @Option(names = "--scope", defaultValue = "admin", paramLabel = "SCOPES", description = "Scopes of an administrator's token, separated by spaces.")
+  @Option(
+      names = "--scope",
+      defaultValue = "admin",
+      paramLabel = "SCOPES",
+      description = "Scopes of an administrator's token, separated by spaces.")
   private String scope;
 
-  @Option(names = "--valid-seconds", defaultValue = "86400", paramLabel = "N", description = "Time until the token expires.")
+  @Option(
+      names = "--valid-seconds",
+      defaultValue = "86400",
+      paramLabel = "N",
+      description = "Time until the token expires.")
   private int validSeconds;
 
   @Override
   public void run() {
     if (isAdministrator ? device != null : (user == null || device == null)) {
-      throw new ParameterException(spec.commandLine(), "Specify either --user and --device, or --admin");
+      throw new ParameterException(
+          spec.commandLine(), "Specify either --user and --device, or --admin");
     }
     String subject = user == null ? "administrator" : requireIdentifier("--user", user);
     SharedSecret secret = SharedSecret.read(directory.resolve(LocalCluster.SECRET_FILE));
     Instant expiresAt = Instant.now().plusSeconds(validSeconds);
-    String token = device == null ? secret.createAdminToken(subject, scope, expiresAt) : secret.createDeviceToken(subject, requireIdentifier("--device", device), expiresAt);
+    String token =
+        device == null
+            ? secret.createAdminToken(subject, scope, expiresAt)
+            : secret.createDeviceToken(subject, requireIdentifier("--device", device), expiresAt);
     spec.commandLine().getOut().printf("%s%n", token).flush();
   }
 
   private String requireIdentifier(String option, String value) {
     if (!Identifiers.isValid(value)) {
-      throw new ParameterException(spec.commandLine(), option + " is '" + value + "', expected " + Identifiers.PATTERN);
+      throw new ParameterException(
+          spec.commandLine(), option + " is '" + value + "', expected " + Identifiers.PATTERN);
     }
     return value;
   }

@@ -33,6 +33,8 @@ import picocli.CommandLine.ScopeType;
       PatientCommands.class,
       HeldCommands.class,
       PurgeCommands.class,
+      AuditCommand.class,
+      ExplainCursorCommand.class,
       ImportCommand.class,
       BatchCommand.class,
       TruncateCommand.class,

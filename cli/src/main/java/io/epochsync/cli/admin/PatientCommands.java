@@ -36,4 +36,12 @@ final class PatientCommands extends AdminSubcommand {
   void showPatient(@Parameters(paramLabel = "PATIENT") String patient) throws IOException {
     getOutput().printDocument(getClient().send("GET", buildPath("/patients/{}", patient)));
   }
+
+  @Command(
+      name = "pending-devices",
+      description = "List the devices that have lost a patient and may still hold it.")
+  void listPendingDevices(@Parameters(paramLabel = "PATIENT") String patient) throws IOException {
+    getOutput()
+        .printDocument(getClient().send("GET", buildPath("/patients/{}/pending-devices", patient)));
+  }
 }

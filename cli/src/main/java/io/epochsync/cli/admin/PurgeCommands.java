@@ -49,6 +49,11 @@ final class PurgeCommands extends AdminSubcommand {
     getOutput().printDocument(getClient().send("GET", buildPath("/purges/{}", purge)));
   }
 
+  @Command(name = "list", description = "List purges, newest first.")
+  void listPurges() throws IOException {
+    printListing("/purges", "purges");
+  }
+
   @Command(name = "sweep", description = "Start an erasure sweep now.")
   void startSweep() throws IOException {
     getOutput().printResult(getClient().send("POST", "/erasure-sweeps"), "A sweep has started.");

@@ -7,7 +7,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The {@code admin team} commands. */
-@Command(name = "team", description = "Create teams, and grant or revoke memberships.")
+@Command(name = "team", description = "Create and list teams, and grant or revoke memberships.")
 final class TeamCommands extends AdminSubcommand {
   @Command(name = "create", description = "Create a team.")
   void createTeam(@Parameters(paramLabel = "TEAM") String team) throws IOException {
@@ -45,5 +45,20 @@ final class TeamCommands extends AdminSubcommand {
     getOutput()
         .printResult(
             response, user + " is not a member of " + team + sourceVersion.describeCondition());
+  }
+
+  @Command(name = "list", description = "List teams.")
+  void listTeams() throws IOException {
+    printListing("/teams", "teams");
+  }
+
+  @Command(name = "members", description = "List a team's members.")
+  void listMembers(@Parameters(paramLabel = "TEAM") String team) throws IOException {
+    printListing(buildPath("/teams/{}/members", team), "members");
+  }
+
+  @Command(name = "patients", description = "List a team's patients.")
+  void listPatients(@Parameters(paramLabel = "TEAM") String team) throws IOException {
+    printListing(buildPath("/teams/{}/patients", team), "patients");
   }
 }

@@ -7,12 +7,10 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.directory.Target;
-import io.epochsync.protocol.ApiException;
-import io.epochsync.protocol.ErrorCode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -44,22 +42,22 @@ final class AuditTrail {
   private AuditTrail() {}
 
   static CompletableFuture<AdminService.Listing<AuditEvent>> listEvents(
-      PartitionRouter router, ReportService.AuditFilter filter, @Nullable String after, int limit) {
+      DataContext context, ReportService.AuditFilter filter, @Nullable String after, int limit) {
     Position start =
         after == null
             ? new Position(Math.max(0, filter.sinceMillis()), 0, 0)
             : parseSuccessor(after);
-    return router
-        .callAllLeaders(LIST, new Query(start, filter.target(), limit + 1))
+    MergedListing listing = new MergedListing(limit, context.view.getPartitionCount());
+    return context
+        .router
+        .callAllLeaders(LIST, new Query(start, filter.target(), listing.getPartitionLimit()))
         .thenApply(
             answers -> {
-              List<Item> items =
-                  answers.stream()
-                      .flatMap(answer -> answer.items.stream())
-                      .sorted(Comparator.comparing(Item::position, ORDER))
-                      .toList();
               AdminService.Listing<Item> page =
-                  AdminService.Listing.cut(items, limit, last -> formatPosition(last.position));
+                  listing.mergeAnswers(
+                      answers.stream().map(Answer::items).toList(),
+                      Comparator.comparing(Item::position, ORDER),
+                      last -> formatPosition(last.position));
               return new AdminService.Listing<>(
                   page.items().stream().map(Item::event).toList(), page.next());
             });
@@ -70,15 +68,11 @@ final class AuditTrail {
   }
 
   private static Position parseSuccessor(String after) {
-    Matcher matcher = POSITION.matcher(after);
-    if (!matcher.matches()) {
-      throw new ApiException(
-          ErrorCode.INVALID_REQUEST, "after must be the next of an earlier response");
-    }
+    MatchResult match = MergedListing.parsePosition(POSITION, after);
     return new Position(
-        Long.parseLong(matcher.group(1)),
-        Integer.parseInt(matcher.group(2)),
-        Long.parseLong(matcher.group(3)) + 1);
+        Long.parseLong(match.group(1)),
+        Integer.parseInt(match.group(2)),
+        Long.parseLong(match.group(3)) + 1);
   }
 
   private static CompletableFuture<Answer> listInPartition(PartitionReplica replica, Query query) {

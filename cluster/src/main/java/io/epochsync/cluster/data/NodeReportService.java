@@ -82,13 +82,13 @@ final class NodeReportService implements ReportService {
   @Override
   public CompletableFuture<AdminService.Listing<Purge>> listPurges(
       @Nullable String after, int limit) {
-    return runOnLoop(() -> PurgeListing.listPurges(context.router, after, limit));
+    return runOnLoop(() -> PurgeListing.listPurges(context, after, limit));
   }
 
   @Override
   public CompletableFuture<AdminService.Listing<AuditEvent>> listAuditEvents(
       AuditFilter filter, @Nullable String after, int limit) {
-    return runOnLoop(() -> AuditTrail.listEvents(context.router, filter, after, limit));
+    return runOnLoop(() -> AuditTrail.listEvents(context, filter, after, limit));
   }
 
   @Override

@@ -4,12 +4,10 @@ import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.partition.Partition;
-import io.epochsync.protocol.ApiException;
-import io.epochsync.protocol.ErrorCode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -37,18 +35,17 @@ final class PurgeListing {
   private PurgeListing() {}
 
   static CompletableFuture<AdminService.Listing<Purge>> listPurges(
-      PartitionRouter router, @Nullable String after, int limit) {
+      DataContext context, @Nullable String after, int limit) {
     Position position = after == null ? new Position(Long.MAX_VALUE, "") : parsePosition(after);
-    return router
-        .callAllLeaders(LIST, new Query(position, limit + 1))
+    MergedListing listing = new MergedListing(limit, context.view.getPartitionCount());
+    return context
+        .router
+        .callAllLeaders(LIST, new Query(position, listing.getPartitionLimit()))
         .thenApply(
             answers ->
-                AdminService.Listing.cut(
-                    answers.stream()
-                        .flatMap(answer -> answer.purges.stream())
-                        .sorted(PURGE_ORDER)
-                        .toList(),
-                    limit,
+                listing.mergeAnswers(
+                    answers.stream().map(Answer::purges).toList(),
+                    PURGE_ORDER,
                     last -> last.fencedAtMillis() + "-" + last.id()));
   }
 
@@ -66,11 +63,7 @@ final class PurgeListing {
   }
 
   private static Position parsePosition(String after) {
-    Matcher matcher = POSITION.matcher(after);
-    if (!matcher.matches()) {
-      throw new ApiException(
-          ErrorCode.INVALID_REQUEST, "after must be the next of an earlier response");
-    }
-    return new Position(Long.parseLong(matcher.group(1)), matcher.group(2));
+    MatchResult match = MergedListing.parsePosition(POSITION, after);
+    return new Position(Long.parseLong(match.group(1)), match.group(2));
   }
 }
