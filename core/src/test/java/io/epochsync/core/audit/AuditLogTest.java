@@ -1,0 +1,72 @@
+package io.epochsync.core.audit;
+
+import static io.epochsync.core.testing.TestCluster.NORTH;
+import static io.epochsync.core.testing.TestCluster.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.testing.TestCluster;
+import io.epochsync.core.testing.TestReplica;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class AuditLogTest {
+  private static final Target PATIENT = Target.ofPatient("p1");
+
+  private final TestCluster cluster = new TestCluster();
+  private final TestReplica replica = cluster.getLeader(cluster.getDirectoryPartition("p1"));
+
+  @Test
+  void recordsOnlyChangesAndKeepsThemAcrossARestart() {
+    cluster.assignPatient("p1", NORTH);
+    cluster.assignPatient("p1", NORTH);
+    cluster.purgePatient("p1", "visit");
+    replica.writeCheckpoint();
+    cluster.purgePatient("p1");
+    cluster.purgePatient("p1");
+    cluster.assignPatient("p1", SOUTH);
+    replica.reloadPartition();
+
+    assertThat(searchEntries(new AuditLog.Query(0, 0, null, 10)))
+        .extracting(entry -> entry.sequence() + " " + entry.event().action())
+        .containsExactly("0 PATIENT_ASSIGNED", "1 RECORDS_PURGED", "2 PATIENT_PURGED");
+  }
+
+  @Test
+  void pagesInOrderWhenTheClockGoesBack() {
+    for (int index = 0; index < 20; index++) {
+      cluster.advanceTime(index % 5 == 4 ? -25 : 10);
+      cluster.assignPatient("p1", index % 2 == 0 ? NORTH : SOUTH);
+      if (index == 12) {
+        replica.writeCheckpoint();
+      }
+    }
+    List<AuditLog.Entry> entries = searchEntries(new AuditLog.Query(0, 0, null, 100));
+    assertThat(entries).hasSize(20);
+    assertThat(entries.getLast().event().timeMillis()).isEqualTo(cluster.getTimeMillis());
+    for (int index = 0; index < 18; index++) {
+      for (Target target : Arrays.asList(null, PATIENT)) {
+        assertThat(
+                searchEntries(
+                    new AuditLog.Query(entries.get(index).orderMillis(), index, target, 3)))
+            .isEqualTo(entries.subList(index, index + 3));
+      }
+    }
+    assertThat(searchEntries(new AuditLog.Query(0, 0, Target.ofUser("p1"), 100))).isEmpty();
+  }
+
+  @Test
+  void returnsEachEntryOnceIfACheckpointPrecedesTheSearchJob() {
+    cluster.assignPatient("p1", NORTH);
+    var search =
+        replica.getPartition().getAuditLog().createSearch(new AuditLog.Query(0, 0, PATIENT, 10));
+    replica.writeCheckpoint();
+
+    assertThat(search.apply(replica.getStore())).hasSize(1);
+  }
+
+  private List<AuditLog.Entry> searchEntries(AuditLog.Query query) {
+    return replica.getPartition().getAuditLog().createSearch(query).apply(replica.getStore());
+  }
+}

@@ -1,0 +1,77 @@
+package io.epochsync.core.team;
+
+import static io.epochsync.core.testing.TestCluster.NORTH;
+import static io.epochsync.core.testing.TestCluster.NURSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.core.command.Command;
+import io.epochsync.core.cursor.StartPosition;
+import io.epochsync.core.testing.TestCluster;
+import io.epochsync.core.testing.TestReader;
+import io.epochsync.core.testing.TestReplica;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class DeviceRegistryTest {
+  private final TestCluster cluster = new TestCluster();
+  private final TestReplica replica = cluster.getLeader(NORTH);
+  private final TestReader reader = cluster.createReader(NORTH);
+
+  @Test
+  void onlyAnAuthenticCursorConfirmsARemoval() {
+    cluster.assignPatient("p1", NORTH);
+    recordPull(new StartPosition.Beginning());
+    reader.pullAll();
+    StartPosition beforePurge = new StartPosition.At(reader.getCursor());
+    cluster.purgePatient("p1");
+
+    List.of(
+            beforePurge,
+            new StartPosition.Beginning(),
+            new StartPosition.Head(),
+            new StartPosition.Invalid())
+        .forEach(this::recordPull);
+    assertThat(reloadEpochs()).containsExactly(1L);
+
+    reader.pullAll();
+    recordPull(new StartPosition.At(reader.getCursor()));
+    recordPull(beforePurge);
+    assertThat(reloadEpochs()).containsExactly(2L);
+
+    cluster.setMembership(NORTH, NURSE, false);
+    assertThat(reloadEpochs()).containsExactly(2L);
+    recordPull(beforePurge);
+    assertThat(reloadEpochs()).isEmpty();
+  }
+
+  @Test
+  void cursorOfALostHistoryConfirmsNothing() {
+    long index = replica.getPartition().getAppliedIndex();
+    cluster.assignPatient("p1", NORTH);
+    reader.pullAll();
+    cluster.restorePartition(NORTH.partition(), index);
+
+    recordPull(new StartPosition.At(reader.getCursor()));
+
+    assertThat(reloadEpochs()).containsExactly(0L);
+  }
+
+  private void recordPull(StartPosition position) {
+    DeviceSync sync =
+        DeviceSync.ofPull(
+            cluster.getLeader(NORTH).getPartition(),
+            cluster.getTeam(NORTH),
+            NURSE,
+            position,
+            cluster.getTimeMillis());
+    cluster.commitCommand(NORTH.partition(), new Command.RecordSyncs(List.of(sync)));
+  }
+
+  private List<Long> reloadEpochs() {
+    cluster.getLeader(NORTH).writeCheckpoint();
+    cluster.getLeader(NORTH).reloadPartition();
+    return cluster.getTeam(NORTH).getDeviceRegistry().getDevices().stream()
+        .map(DeviceSync::accessEpoch)
+        .toList();
+  }
+}

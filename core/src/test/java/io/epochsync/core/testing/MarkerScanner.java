@@ -1,0 +1,71 @@
+package io.epochsync.core.testing;
+
+import com.github.luben.zstd.Zstd;
+import io.epochsync.protocol.Field;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Finds marked field values in bytes and files. It also searches the content of every zstd frame,
+ * at any position and any depth, and fails on a frame that it cannot decompress.
+ */
+public final class MarkerScanner {
+  private static final Pattern MARKER = Pattern.compile("<marker ([a-z0-9-]+)>");
+  private static final String ZSTD_MAGIC =
+      new String(HexFormat.of().parseHex("28b52ffd"), StandardCharsets.ISO_8859_1);
+
+  private MarkerScanner() {}
+
+  /** Returns a field whose value contains the marker {@code name}. */
+  public static Field createMarkedField(String name) {
+    return TestCluster.createField(
+        "note", ("<marker " + name + "> The wound is healing. ").repeat(2));
+  }
+
+  /** Returns the names of the markers in {@code bytes}. */
+  public static Set<String> findMarkers(byte[] bytes) {
+    String text = new String(bytes, StandardCharsets.ISO_8859_1);
+    Set<String> names = new TreeSet<>();
+    MARKER.matcher(text).results().forEach(match -> names.add(match.group(1)));
+    for (int start = text.indexOf(ZSTD_MAGIC);
+        start >= 0;
+        start = text.indexOf(ZSTD_MAGIC, start + 1)) {
+      names.addAll(findMarkers(Zstd.decompressFrame(bytes, start)));
+    }
+    return names;
+  }
+
+  /** Returns the markers in the values that {@code source} passes to its argument. */
+  public static Set<String> findMarkers(Consumer<Consumer<byte[]>> source) {
+    Set<String> names = new TreeSet<>();
+    source.accept(bytes -> names.addAll(findMarkers(bytes)));
+    return names;
+  }
+
+  /** Returns the markers in all files under {@code directory}. */
+  public static Set<String> findMarkers(Path directory) throws IOException {
+    Set<String> names = new TreeSet<>();
+    try (Stream<Path> entries = Files.list(directory)) {
+      for (Path entry : entries.toList()) {
+        try {
+          names.addAll(
+              Files.isDirectory(entry)
+                  ? findMarkers(entry)
+                  : findMarkers(Files.readAllBytes(entry)));
+        } catch (NoSuchFileException _) {
+          return findMarkers(directory); // The file's content may have moved to a new file.
+        }
+      }
+    }
+    return names;
+  }
+}
