@@ -32,6 +32,7 @@ export async function pullTeam(
   const { database, listeners, transport, baseUrl } = attempt;
   const requestCursor = await database.transact(({ replica }) => replica.getCursor(team));
   let cursor = requestCursor;
+  let hasUnconfirmedPurge = false;
   try {
     for await (const page of transport.pull(baseUrl, team, cursor, follow)) {
       const outcome = await storePage(attempt, team, cursor, page);
@@ -48,10 +49,15 @@ export async function pullTeam(
         attempt.recordProgress();
       }
       cursor = page.cursor;
+      hasUnconfirmedPurge ||= outcome.notices.some(({ reason }) => reason === 'purged');
       countPage(pull, page);
       listeners.emit('progress', { team, ...pull.counters, isCurrent: !page.hasMore });
       if (!page.hasMore) {
         pull.counters = new PullState().counters;
+        // The server lists this device as pending until a request presents a cursor after the purge.
+        if (hasUnconfirmedPurge) {
+          return 'incomplete';
+        }
         if (!follow) {
           return 'finished';
         }

@@ -1,3 +1,4 @@
+import assert from 'node:assert/strict';
 import { once } from 'node:events';
 import { existsSync } from 'node:fs';
 import { createServer } from 'node:http';
@@ -5,6 +6,7 @@ import { delimiter, join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { build } from 'esbuild';
 import { chromium } from 'playwright-core';
+import { waitUntil } from './cluster.js';
 
 const PROGRAM_NAMES = ['chromium', 'chromium-browser', 'google-chrome'];
 const ACTION_TIMEOUT_MILLIS = 60_000;
@@ -52,4 +54,17 @@ export async function serveModule(moduleUrl, files = {}) {
   );
   await once(server.listen(0, '127.0.0.1'), 'listening');
   return { origin: `http://127.0.0.1:${server.address().port}`, close: () => server.close() };
+}
+
+/** Waits until the elements of `locator` have exactly the texts `expected`. */
+export function waitForTexts(locator, expected) {
+  return waitUntil(async () => assert.deepEqual(await locator.allTextContents(), expected));
+}
+
+/** Saves a screenshot for the documentation if SCREENSHOT_DIRECTORY is set. */
+export async function saveScreenshot(page, fileName) {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) {
+    await page.screenshot({ path: join(directory, fileName), animations: 'disabled' });
+  }
 }

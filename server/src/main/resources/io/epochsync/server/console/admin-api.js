@@ -55,7 +55,10 @@ export class AdminApi {
         cache: 'no-store',
         signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
       }).catch(() => {
-        throw new Error(`${baseUrl} did not answer ${method} /v1/admin/${path}`);
+        const advice = wasRedirected
+          ? `; use that node's console, or add ${location.origin} to its cors.allowedOrigins`
+          : '';
+        throw new Error(`${baseUrl} did not answer ${method} /v1/admin/${path}${advice}`);
       });
       const text = await response.text();
       if (response.ok) {

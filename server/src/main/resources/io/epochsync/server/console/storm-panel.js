@@ -1,0 +1,154 @@
+import { createBadge, createElement, createHint, formatCount } from './dom.js';
+
+/**
+ * @typedef {Map<string, number>} Series values by metric name and labels
+ * @typedef {{timeMillis: number, series: Series}} Sample
+ */
+
+const HISTORY_LENGTH = 60;
+const SCRAPE_TIMEOUT_MILLIS = 5000;
+const RESYNC_PATTERN = /^epochsync_resyncs_total\{reason="(\w+)"\}$/;
+const NUMBER_FORMAT = new Intl.NumberFormat('en', {
+  maximumSignificantDigits: 3,
+  maximumFractionDigits: 1,
+  roundingPriority: 'lessPrecision',
+});
+
+/** A counter is shown as a rate per second, and a gauge as its value. */
+const FIGURES = [
+  {
+    label: 'Open pulls',
+    name: 'epochsync_http_active_requests{route="POST /v1/teams/{team}/pull"}',
+  },
+  { label: 'Backlog pages/s', name: 'epochsync_pages_total{has_more="true"}' },
+  { label: 'Final pages/s', name: 'epochsync_pages_total{has_more="false"}' },
+  { label: 'MB sent/s', name: 'epochsync_pull_bytes_total', divisor: 1e6 },
+  { label: 'Applied writes/s', name: 'epochsync_mutations_total{status="applied"}' },
+  { label: '503 responses/s', name: 'epochsync_http_responses_total{status="503"}' },
+];
+
+/** The progress of a reconnection storm: the sum of every node's `/metrics`, with its history. */
+export class StormPanel {
+  /** @type {Map<number, Sample>} the last sample of each node */
+  #samples = new Map();
+  /** @type {number[][]} the value of each figure after each refresh */
+  #history = [];
+  #getStatus;
+  #container;
+
+  /**
+   * @param {() => Promise<import('./cluster-panel.js').ClusterStatus>} getStatus
+   * @param {Element} container
+   */
+  constructor(getStatus, container) {
+    this.#getStatus = getStatus;
+    this.#container = container;
+  }
+
+  async refresh() {
+    const nodes = (await this.#getStatus()).nodes.filter(({ mode }) => mode !== 'removed');
+    const previousSamples = this.#samples;
+    const samples = (this.#samples = /** @type {Map<number, Sample>} */ (new Map()));
+    await Promise.allSettled(
+      nodes.map(async ({ id, clientUrl }) => samples.set(id, await scrapeNode(clientUrl))),
+    );
+    const values = FIGURES.map(({ name, divisor = 1 }) =>
+      [...samples].reduce(
+        (sum, [id, sample]) => sum + computeFigure(name, sample, previousSamples.get(id)) / divisor,
+        0,
+      ),
+    );
+    this.#history = [...this.#history, values].slice(-HISTORY_LENGTH);
+    this.#container.replaceChildren(
+      createElement(
+        'div',
+        { className: 'figures' },
+        ...FIGURES.map(({ label }, index) =>
+          createFigure(
+            label,
+            this.#history.map((row) => row[index] ?? 0),
+          ),
+        ),
+      ),
+      createElement(
+        'p',
+        { className: 'hint' },
+        createBadge(
+          samples.size === nodes.length ? 'neutral' : 'warning',
+          `sum of ${samples.size} of ${formatCount(nodes.length, 'node')}`,
+        ),
+        ` Resyncs since these nodes started: ${formatResyncCounts([...samples.values()])}`,
+      ),
+    );
+  }
+}
+
+/**
+ * @param {string} baseUrl
+ * @returns {Promise<Sample>}
+ */
+async function scrapeNode(baseUrl) {
+  const response = await fetch(`${baseUrl}/metrics`, {
+    signal: AbortSignal.timeout(SCRAPE_TIMEOUT_MILLIS),
+  });
+  if (!response.ok) {
+    throw new Error(`${response.url} answered ${response.status}`);
+  }
+  const matches = (await response.text()).matchAll(/^(epochsync_.*) (\S+)$/gm);
+  return {
+    timeMillis: performance.now(),
+    series: new Map(Array.from(matches, ([, name = '', value]) => [name, Number(value)])),
+  };
+}
+
+/**
+ * @param {string} name
+ * @param {Sample} sample
+ * @param {Sample | undefined} previous
+ */
+function computeFigure(name, { timeMillis, series }, previous) {
+  const value = series.get(name) ?? 0;
+  if (!/_total(\{|$)/.test(name)) {
+    return value;
+  }
+  // A counter decreases when its node restarts.
+  const increase = Math.max(0, value - (previous?.series.get(name) ?? 0));
+  return previous ? (increase * 1000) / (timeMillis - previous.timeMillis) : 0;
+}
+
+/**
+ * @param {string} label
+ * @param {number[]} values oldest first
+ */
+function createFigure(label, values) {
+  const peak = Math.max(...values);
+  const bars = values.map((value) => {
+    const bar = createElement('span');
+    bar.style.height = `${peak > 0 ? (100 * value) / peak : 0}%`;
+    return bar;
+  });
+  return createElement(
+    'figure',
+    { ariaLabel: label },
+    createHint(label),
+    createElement('strong', {}, NUMBER_FORMAT.format(values.at(-1) ?? 0)),
+    createElement('small', { className: 'hint' }, ` peak ${NUMBER_FORMAT.format(peak)}`),
+    createElement('div', { className: 'history' }, ...bars),
+  );
+}
+
+/** @param {Sample[]} samples */
+function formatResyncCounts(samples) {
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  for (const [name, count] of samples.flatMap(({ series }) => [...series])) {
+    const reason = RESYNC_PATTERN.exec(name)?.[1];
+    if (reason && count > 0) {
+      counts.set(reason, count + (counts.get(reason) ?? 0));
+    }
+  }
+  return (
+    Array.from(counts, ([reason, count]) => `${reason} ${count.toLocaleString('en')}`).join(', ') ||
+    'none'
+  );
+}
