@@ -7,6 +7,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.partition.CommandRedaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -44,7 +45,8 @@ final class CommandQueue {
   }
 
   CompletableFuture<CommandResult> commit(Command command) {
-    byte[] encoded = Command.CODEC.encode(command);
+    byte[] encoded =
+        Command.CODEC.encode(CommandRedaction.redactCommand(replica.getState(), command));
     replica.addLoad(1 + encoded.length / 1024);
     boolean isBulk =
         (command instanceof Command.Push push && isBulkPush(push.mutations().size()))

@@ -6,9 +6,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Limits the age of this node's log entries to two intervals. A tablet can push a write days after
- * its target was erased. The write is refused, but only after it has passed through a log, which a
- * quiet cluster would otherwise keep for months.
+ * Limits the age of this node's log entries to two intervals. A delayed copy of a message between
+ * partitions can reach a log after a sweep. It is not applied, but a quiet cluster would otherwise
+ * keep its bytes for months.
  */
 final class LogExpiry {
   static final long INTERVAL_MILLIS = 20 * 60_000;

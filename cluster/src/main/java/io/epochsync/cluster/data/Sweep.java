@@ -17,7 +17,7 @@ record Sweep(long id, List<Task> partitions) {
    * The work on one partition.
    *
    * @param purgeCount the number of purges of the partition's directory that the sweep covers
-   * @param logIndex the log is erased up to this index, because any log can hold misrouted writes
+   * @param logIndex the log is erased up to this index, whether or not the partition is affected
    * @param teams the teams that ever had a purged patient. Without any, the store needs no work.
    * @param scrubId the ID of the last sweep that added a purge to those of {@code teams}
    */

@@ -81,7 +81,10 @@ final class MutationApplier {
           && copy.getRole() == PatientCopy.Role.MIRROR
           && push.authority() instanceof Authority.AsMember) {
         outcomes.add(new WriteOutcome.Forward(team.getName(), copy.getAssignment().home()));
-      } else if (copy != null && isAuthorityCurrent(push.authority(), copy) && prepareWrite(copy)) {
+      } else if (copy != null
+          && !CommandRedaction.isWithheld(mutation)
+          && isAuthorityCurrent(push.authority(), copy)
+          && prepareWrite(copy)) {
         outcomes.add(new WriteOutcome.Decided(applyMutation(context, copy, mutation)));
       } else {
         outcomes.add(REROUTE);

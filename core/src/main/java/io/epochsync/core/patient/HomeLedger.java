@@ -45,6 +45,12 @@ public final class HomeLedger {
     return heldMutations.values().stream().map(HeldMutation::write).toList();
   }
 
+  List<String> listPurgedRecords() {
+    return removedRecords.keySet().stream()
+        .filter(record -> removedRecords.get(record) == RecordStatus.PURGED)
+        .toList();
+  }
+
   void read(ByteReader reader) {
     Content content = CODEC.read(reader);
     content.removedRecords.forEach(removed -> removedRecords.put(removed.record, removed.status));

@@ -9,7 +9,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ public final class PatientCopy extends Persistent {
   private long keyHorizonMillis;
   private @Nullable NavigableMap<String, HeldWrite> heldWrites;
   private long heldBytes;
+  private @Nullable Set<String> purgedRecords;
   private @Nullable PatientIndex index;
   private @Nullable PatientImage image;
   private boolean wasIndexUsed;
@@ -62,7 +65,8 @@ public final class PatientCopy extends Persistent {
       long changeEndOffset,
       long purgeEndOffset,
       long keyHorizonMillis,
-      List<HeldWrite> heldWrites) {}
+      List<HeldWrite> heldWrites,
+      List<String> purgedRecords) {}
 
   public PatientCopy(PatientStorage storage, Row row) {
     this.storage = storage;
@@ -75,6 +79,7 @@ public final class PatientCopy extends Persistent {
     purgeEndOffset = row.purgeEndOffset;
     keyHorizonMillis = row.keyHorizonMillis;
     setHeldWrites(row.heldWrites);
+    row.purgedRecords.forEach(this::addPurgedRecord);
   }
 
   public PatientCopy(
@@ -133,6 +138,11 @@ public final class PatientCopy extends Persistent {
   /** Returns the held writes by key. */
   public NavigableMap<String, HeldWrite> getHeldWrites() {
     return heldWrites == null ? Collections.emptyNavigableMap() : heldWrites;
+  }
+
+  /** Returns the purged records. A mirror lacks those that were purged before its admission. */
+  public Set<String> getPurgedRecords() {
+    return purgedRecords == null ? Set.of() : purgedRecords;
   }
 
   public long getHeldBytes() {
@@ -234,6 +244,7 @@ public final class PatientCopy extends Persistent {
     appendEntry(entry);
     if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
       purgeEndOffset = changeEndOffset;
+      addPurgedRecord(entry.key());
       index = null;
       if (heldWrites != null) {
         setHeldWrites(getImage().getLedger().listHeldWrites());
@@ -286,7 +297,8 @@ public final class PatientCopy extends Persistent {
               changeEndOffset,
               purgeEndOffset,
               keyHorizonMillis,
-              List.copyOf(getHeldWrites().values())));
+              List.copyOf(getHeldWrites().values()),
+              List.copyOf(getPurgedRecords())));
     }
   }
 
@@ -297,6 +309,7 @@ public final class PatientCopy extends Persistent {
     keyHorizonMillis = transfer.keyHorizonMillis;
     index = transfer.role == Role.MIRROR ? null : new PatientIndex(received, storage.hashes);
     setHeldWrites(received.getLedger().listHeldWrites());
+    received.getLedger().listPurgedRecords().forEach(this::addPurgedRecord);
     storage.changes.addBufferedBytes(transfer.image.length);
     storage.changes.markDirty(this);
     return new PatientContent(contentId, transfer.image, received.getRecords().getByteCount());
@@ -322,5 +335,12 @@ public final class PatientCopy extends Persistent {
     }
     heldWrites.put(write.key(), write);
     heldBytes += write.byteCount();
+  }
+
+  private void addPurgedRecord(String record) {
+    if (purgedRecords == null) {
+      purgedRecords = new TreeSet<>();
+    }
+    purgedRecords.add(record);
   }
 }

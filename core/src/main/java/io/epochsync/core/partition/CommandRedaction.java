@@ -1,0 +1,78 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.AccessRequest;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.team.Team;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.OperationScanner;
+import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes from a command the record data that applying it cannot need, before a leader proposes it.
+ * Tablets and imports repeat writes long after a purge, and the log must not receive those values
+ * again. A redacted command is safe whatever is applied before it.
+ */
+public final class CommandRedaction {
+  private CommandRedaction() {}
+
+  public static Command redactCommand(Partition state, Command command) {
+    return switch (command) {
+      case Command.Push push -> redactPush(state.findTeam(push.team()), push);
+      // A directory never forgets a patient, and creating a known one changes nothing.
+      case Command.Submit(
+              Target target,
+              AccessRequest(long id, String actor, AccessOperation.CreatePatient creation))
+          when state.getDirectory().findPatient(target.id()) != null ->
+          new Command.Submit(
+              target,
+              new AccessRequest(
+                  id, actor, new AccessOperation.CreatePatient(creation.teams(), new byte[0])));
+      default -> command;
+    };
+  }
+
+  /** Returns whether {@code mutation} has lost its operations, so that a home must reroute it. */
+  static boolean isWithheld(Mutation mutation) {
+    return mutation.operations().isEmpty();
+  }
+
+  private static Command redactPush(@Nullable Team team, Command.Push push) {
+    List<Mutation> redacted = null;
+    for (int index = 0; index < push.mutations().size(); index++) {
+      Mutation mutation = push.mutations().get(index);
+      Operations replacement =
+          findReplacement(
+              team == null ? null : team.findCopy(mutation.patient()), mutation.operations());
+      if (replacement != null) {
+        redacted = redacted == null ? new ArrayList<>(push.mutations()) : redacted;
+        redacted.set(index, Mutation.of(mutation.key(), mutation.patient(), replacement));
+      }
+    }
+    return redacted == null
+        ? push
+        : new Command.Push(push.team(), push.author(), push.authority(), redacted);
+  }
+
+  /** Only a home reads operations, and it refuses any mutation that names a purged record. */
+  private static @Nullable Operations findReplacement(
+      @Nullable PatientCopy copy, Operations operations) {
+    if (copy == null || copy.getRole() != PatientCopy.Role.HOME) {
+      return Operations.EMPTY;
+    }
+    if (!copy.getPurgedRecords().isEmpty()) {
+      for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
+        if (copy.getPurgedRecords().contains(scanner.getRecord())) {
+          return Operations.of(Operation.delete(scanner.getRecord()));
+        }
+      }
+    }
+    return null;
+  }
+}
