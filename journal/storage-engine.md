@@ -1,0 +1,56 @@
+# Storage engine
+
+## Problem
+
+A node has 2 cores and 8 GiB, and holds up to 64 replicas. The Raft log is already a write-ahead log, and
+partitions write their rows in large checkpoints. The store must use little CPU, because compaction competes
+with the storm. It must also be able to remove deleted values from its files on request.
+
+## Design
+
+| Choice | Reason | Alternative |
+| --- | --- | --- |
+| One RocksDB with one column family per node; keys start with the group | Three memtables of 64 MiB serve all groups, and one flush makes all of them durable. | A database or column family per group makes erasure local, but needs 64 sets of memtables and 64 flushes. Not built. |
+| No RocksDB write-ahead log; `sync` flushes | Each byte is logged once. With one column family, a crash keeps a prefix of the batches, and the Raft log replays the rest. | |
+| No RocksDB compression | Blocks and patient images arrive compressed. | |
+| An import fills a new key generation, and one row switches to it | The installation of a snapshot is atomic. | |
+| An export saves overwritten rows in memory, up to 256 MiB | A RocksDB snapshot keeps the old values of every group on the disk, so one transfer would block all erasure. | |
+| No blob files | They mix groups, so erasing one group would rewrite all of them. | Not measured. |
+
+## Compaction settings
+
+A throwaway program wrote 48 rounds of checkpoints to 64 groups through `RocksStoreProvider`. Each checkpoint had
+4 blocks of 76 kB and 1,000 rows of 400 bytes with random keys: 2.0 GiB in all, and 32 MiB per group. It then erased
+one group, twice, and then every group in turn while small checkpoints continued. The figures are the process's
+bytes written and CPU time on 2 cores, from one run each, on a machine with other load.
+
+| Settings | Load | Erase one group | Erase all groups |
+| --- | --- | --- | --- |
+| Leveled, base level 512 MiB | 4,684 MiB, 22.3 s | 596 and 574 MiB | 5,885 MiB, 12.3 s |
+| The same, without a flush before each erasure | 4,132 MiB, 20.7 s | 545 and 518 MiB | 6,041 MiB, 12.8 s |
+| The second row, with files split by group | 4,514 MiB, 24.4 s | 532 and 527 MiB | 2,530 MiB, 6.7 s |
+| The third row, with base level 128 MiB | 7,254 MiB, 31.8 s | 37 and 40 MiB | 2,202 MiB, 7.7 s |
+| The second row, with universal compaction | 4,514 MiB, 25.2 s | 2,026 and 2,028 MiB | stopped after about 40 s |
+
+The first two rows load in the same way, so their 13% difference is the noise.
+
+- Splitting files by group cuts the bytes of a full erasure to 42%. It is on.
+- Wrong guess: the flush before each erasure was expected to be the main cost. Leaving it out gained nothing,
+  so it stays.
+- Wrong guess: with split files, erasing one group was expected to rewrite 32 MiB. It rewrites 530 MiB, because a
+  level-0 file spans all groups and is merged with the whole base level first. The size of the base level bounds
+  that cost, whatever the size of the database.
+- A base level of 128 MiB removes most of it, but writes 60% more under load. Sweeps are rare and the storm is
+  the main job, so the base level stays at 512 MiB.
+
+The peak resident memory was 393 to 407 MiB, including a JVM with a 128 MiB heap.
+
+## Bugs
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| After a full disk, the store never resumed. RocksDB's log showed one failing flush job per second although space had returned. The store repeated its flush every 100 ms, which appears to starve the recovery, since that waits for background jobs. | `RocksStoreTest.blocksWhileTheDiskIsFullAndThenLosesNothing` | Repeat a call only after an empty write succeeds. |
+| An export that passed its memory limit threw inside a background job, which halts the node. A sweep rewrites enough rows to cause that. | Reading the code | The transfer fails and starts again. |
+
+A compaction returns before its input files are deleted if an iterator still uses them. An erasure therefore
+waits for those files to disappear, and then syncs the directory.
