@@ -1,10 +1,16 @@
 package io.epochsync.cli;
 
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.JsonEncoder;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import io.epochsync.server.Node;
 import io.epochsync.server.config.ConfigLoader;
-import io.epochsync.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,14 +30,34 @@ final class ServerCommand implements Callable<Integer> {
       description = "Create a new cluster of the seed nodes. Use it only for their first start.")
   private boolean createsCluster;
 
+  @Option(names = "--json-logs", description = "Write each log event as one line of JSON.")
+  private boolean hasJsonLogs;
+
   @Override
-  public Integer call() throws IOException {
-    NodeConfig config = ConfigLoader.load(configFile);
-    throw new IOException(
-        "node "
-            + config.nodeId()
-            + " cannot run: this build has no cluster runtime (createsCluster="
-            + createsCluster
-            + ")");
+  public Integer call() throws IOException, InterruptedException {
+    if (hasJsonLogs) {
+      selectJsonLogs();
+    }
+    Node node = Node.start(ConfigLoader.load(configFile), createsCluster);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "node-shutdown"));
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  private static void selectJsonLogs() {
+    LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    JsonEncoder encoder = new JsonEncoder();
+    encoder.setContext(context);
+    encoder.setWithFormattedMessage(true);
+    encoder.setWithMessage(false);
+    encoder.setWithArguments(false);
+    encoder.setWithContext(false);
+    encoder.setWithMDC(false);
+    encoder.setWithNanoseconds(false);
+    encoder.setWithSequenceNumber(false);
+    encoder.start();
+    ((ConsoleAppender<ILoggingEvent>)
+            context.getLogger(Logger.ROOT_LOGGER_NAME).getAppender("console"))
+        .setEncoder(encoder);
   }
 }

@@ -37,6 +37,18 @@ public record ConsensusConfig(
     requireAtLeast("snapshotBytesPerSecond", snapshotBytesPerSecond, 1_024);
   }
 
+  public ConsensusConfig withSnapshotBytesPerSecond(long bytesPerSecond) {
+    return new ConsensusConfig(
+        heartbeatMillis,
+        electionTimeoutMillis,
+        segmentBytes,
+        maxLogBytes,
+        maxLogEntries,
+        snapshotInterval,
+        minFreeDiskBytes,
+        bytesPerSecond);
+  }
+
   private static void requireAtLeast(String name, long value, long minimum) {
     if (value < minimum) {
       throw new IllegalArgumentException(

@@ -24,7 +24,9 @@ public final class SharedSecret {
 
   private final SecretKey key;
 
-  private SharedSecret(byte[] bytes) { key = new SecretKeySpec(bytes, "HmacSHA256"); }
+  private SharedSecret(byte[] bytes) {
+    key = new SecretKeySpec(bytes, "HmacSHA256");
+  }
 
   /** Reads the hexadecimal key in {@code file}. */
   public static SharedSecret read(Path file) {
@@ -32,12 +34,19 @@ public final class SharedSecret {
     try {
       bytes = HexFormat.of().parseHex(Files.readString(file).strip());
     } catch (IOException error) {
-      throw new ConfigException("cannot read the secret file " + file + ": " + error.getClass().getSimpleName(), error);
+      throw new ConfigException(
+          "cannot read the secret file " + file + ": " + error.getClass().getSimpleName(), error);
     } catch (IllegalArgumentException error) {
       throw new ConfigException("secret file " + file + " is not hexadecimal text", error);
     }
     if (bytes.length < KEY_BYTES) {
-      throw new ConfigException("secret file " + file + " holds " + bytes.length + " bytes, expected at least " + KEY_BYTES);
+      throw new ConfigException(
+          "secret file "
+              + file
+              + " holds "
+              + bytes.length
+              + " bytes, expected at least "
+              + KEY_BYTES);
     }
     return new SharedSecret(bytes);
   }
@@ -52,16 +61,27 @@ public final class SharedSecret {
     return read(file);
   }
 
-  public SecretKey getKey() { return key; }
+  public SecretKey getKey() {
+    return key;
+  }
 
-  public String createDeviceToken(String user, String device, Instant expiresAt) { return signToken(user, "device", device, expiresAt); }
+  public String createDeviceToken(String user, String device, Instant expiresAt) {
+    return signToken(user, "device", device, expiresAt);
+  }
 
   /** Returns a token whose {@code scope} is a list of scopes separated by spaces. */
-  public String createAdminToken(String user, String scope, Instant expiresAt) { return signToken(user, "scope", scope, expiresAt); }
+  public String createAdminToken(String user, String scope, Instant expiresAt) {
+    return signToken(user, "scope", scope, expiresAt);
+  }
 
   private String signToken(String user, String claimName, String claimValue, Instant expiresAt) {
-    JWTClaimsSet claims = new JWTClaimsSet.Builder().audience("epochsync").subject(user)
-        .claim("exp", expiresAt.getEpochSecond()).claim(claimName, claimValue).build();
+    JWTClaimsSet claims =
+        new JWTClaimsSet.Builder()
+            .audience("epochsync")
+            .subject(user)
+            .claim("exp", expiresAt.getEpochSecond())
+            .claim(claimName, claimValue)
+            .build();
     SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
     try {
       token.sign(new MACSigner(key));

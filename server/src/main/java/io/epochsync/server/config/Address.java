@@ -23,11 +23,17 @@ public record Address(String host, int port) {
     throw new ConfigException("address is '" + text + "', expected HOST:PORT");
   }
 
-  public InetSocketAddress toSocketAddress() { return new InetSocketAddress(host, port); }
+  public InetSocketAddress toSocketAddress() {
+    return new InetSocketAddress(host, port);
+  }
 
-  boolean isLoopback() { return resolveHost().isLoopbackAddress(); }
+  boolean isLoopback() {
+    return resolveHost().isLoopbackAddress();
+  }
 
-  boolean isWildcard() { return resolveHost().isAnyLocalAddress(); }
+  boolean isWildcard() {
+    return resolveHost().isAnyLocalAddress();
+  }
 
   private InetAddress resolveHost() {
     InetAddress address = toSocketAddress().getAddress();
@@ -38,5 +44,7 @@ public record Address(String host, int port) {
   }
 
   @Override
-  public String toString() { return host + ":" + port; }
+  public String toString() {
+    return host + ":" + port;
+  }
 }

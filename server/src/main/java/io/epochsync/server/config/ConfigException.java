@@ -4,7 +4,11 @@ package io.epochsync.server.config;
 public final class ConfigException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  public ConfigException(String message) { super(message); }
+  public ConfigException(String message) {
+    super(message);
+  }
 
-  public ConfigException(String message, Throwable cause) { super(message, cause); }
+  public ConfigException(String message, Throwable cause) {
+    super(message, cause);
+  }
 }

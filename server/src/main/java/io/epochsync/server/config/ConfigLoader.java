@@ -23,12 +23,13 @@ import java.util.stream.Collectors;
 
 /** Reads and writes {@code node.yaml}. Relative paths in it are relative to its directory. */
 public final class ConfigLoader {
-  private static final YAMLMapper MAPPER = YAMLMapper.builder()
-      .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-      .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-      .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-      .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
-      .build();
+  private static final YAMLMapper MAPPER =
+      YAMLMapper.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
+          .build();
 
   private ConfigLoader() {}
 
@@ -42,23 +43,30 @@ public final class ConfigLoader {
       if (!content.hasNonNull("nodeId")) {
         throw new ConfigException(file + ": nodeId is required");
       }
-      return MAPPER.copy().registerModule(new SimpleModule().addDeserializer(Path.class, new PathDeserializer(directory)))
+      return MAPPER
+          .copy()
+          .registerModule(
+              new SimpleModule().addDeserializer(Path.class, new PathDeserializer(directory)))
           .treeToValue(merge((ObjectNode) MAPPER.readTree(defaults), content), NodeConfig.class);
     } catch (JsonProcessingException error) {
       throw new ConfigException(file + ": " + describeError(error), error);
     } catch (IOException error) {
-      throw new ConfigException("cannot read " + file + ": " + error.getClass().getSimpleName(), error);
+      throw new ConfigException(
+          "cannot read " + file + ": " + error.getClass().getSimpleName(), error);
     }
   }
 
   /** Writes {@code content} to {@code file}, with {@code overrides} merged into it at any depth. */
-  public static void write(Path file, Map<String, ?> content, Map<String, ?> overrides) throws IOException {
-    MAPPER.writeValue(file.toFile(), merge(MAPPER.valueToTree(content), MAPPER.valueToTree(overrides)));
+  public static void write(Path file, Map<String, ?> content, Map<String, ?> overrides)
+      throws IOException {
+    MAPPER.writeValue(
+        file.toFile(), merge(MAPPER.valueToTree(content), MAPPER.valueToTree(overrides)));
   }
 
   private static ObjectNode merge(ObjectNode target, ObjectNode overrides) {
     for (Map.Entry<String, JsonNode> entry : overrides.properties()) {
-      if (target.get(entry.getKey()) instanceof ObjectNode section && entry.getValue() instanceof ObjectNode sectionOverrides) {
+      if (target.get(entry.getKey()) instanceof ObjectNode section
+          && entry.getValue() instanceof ObjectNode sectionOverrides) {
         merge(section, sectionOverrides);
       } else if (!entry.getValue().isNull()) {
         target.set(entry.getKey(), entry.getValue());
@@ -71,18 +79,30 @@ public final class ConfigLoader {
     if (!(error instanceof JsonMappingException mappingError)) {
       return error.getOriginalMessage();
     }
-    String key = mappingError.getPath().stream().map(JsonMappingException.Reference::getFieldName).filter(Objects::nonNull).collect(Collectors.joining("."));
+    String key =
+        mappingError.getPath().stream()
+            .map(JsonMappingException.Reference::getFieldName)
+            .filter(Objects::nonNull)
+            .collect(Collectors.joining("."));
     if (error instanceof UnrecognizedPropertyException unknown) {
-      return "unknown key " + key + ", expected one of " + unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
+      return "unknown key "
+          + key
+          + ", expected one of "
+          + unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
     }
-    String message = error.getCause() instanceof ConfigException cause ? String.valueOf(cause.getMessage()) : error.getOriginalMessage();
+    String message =
+        error.getCause() instanceof ConfigException cause
+            ? String.valueOf(cause.getMessage())
+            : error.getOriginalMessage();
     return message.contains(key) ? message : key + ": " + message;
   }
 
   private static final class PathDeserializer extends JsonDeserializer<Path> {
     private final Path directory;
 
-    PathDeserializer(Path directory) { this.directory = directory; }
+    PathDeserializer(Path directory) {
+      this.directory = directory;
+    }
 
     @Override
     public Path deserialize(JsonParser parser, DeserializationContext context) throws IOException {

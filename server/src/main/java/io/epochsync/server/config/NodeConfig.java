@@ -1,5 +1,7 @@
 package io.epochsync.server.config;
 
+import io.epochsync.cluster.ControlConfig;
+import io.epochsync.consensus.ConsensusConfig;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,8 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param tls null only if the node listens on loopback addresses alone
  */
 public record NodeConfig(
-    int nodeId, Path dataDirectory, @Nullable Path pidFile, String zone, Client client, Peer peer, Cluster cluster,
-    Auth auth, @Nullable Tls tls, Cors cors, Limits limits, Cache cache, Threads threads) {
+    int nodeId,
+    Path dataDirectory,
+    @Nullable Path pidFile,
+    String zone,
+    Client client,
+    Peer peer,
+    Cluster cluster,
+    Auth auth,
+    @Nullable Tls tls,
+    Cors cors,
+    Limits limits,
+    Threads threads) {
 
   public NodeConfig {
     requireRange("nodeId", nodeId, 0, Short.MAX_VALUE);
@@ -31,6 +43,31 @@ public record NodeConfig(
     return url != null ? url.toString() : (tls == null ? "http://" : "https://") + client.listen();
   }
 
+  /** Returns the settings of the {@code cluster} module. */
+  public io.epochsync.cluster.NodeConfig toClusterConfig() {
+    ControlConfig control =
+        new ControlConfig(
+            ControlConfig.DEFAULT.heartbeatMillis(),
+            cluster.replacementTimeoutSeconds() * 1000L,
+            cluster.maxMovesPerNode(),
+            cluster.loadWindowSeconds() * 1000L,
+            ControlConfig.DEFAULT.handoverTimeoutMillis());
+    ConsensusConfig consensus =
+        ConsensusConfig.DEFAULT.withSnapshotBytesPerSecond(
+            (long) cluster.transferMegabytesPerSecond() << 20);
+    return new io.epochsync.cluster.NodeConfig(
+        nodeId,
+        peer.getReachableAddress().toString(),
+        getClientUrl(),
+        zone,
+        cluster.spare(),
+        cluster.seeds().stream().map(Address::toString).toList(),
+        cluster.partitions(),
+        cluster.replicas(),
+        control,
+        consensus);
+  }
+
   /** Where the node serves the HTTP API. */
   public record Client(Address listen, @Nullable URI advertisedUrl) {
     public Client {
@@ -38,7 +75,10 @@ public record NodeConfig(
       if (advertisedUrl == null) {
         requireSpecific("client.advertisedUrl", listen);
       } else if (!advertisedUrl.toString().matches("https?://[^/?#]+")) {
-        throw new ConfigException("client.advertisedUrl is '" + advertisedUrl + "', expected http(s)://HOST[:PORT] without a path");
+        throw new ConfigException(
+            "client.advertisedUrl is '"
+                + advertisedUrl
+                + "', expected http(s)://HOST[:PORT] without a path");
       }
     }
   }
@@ -52,7 +92,9 @@ public record NodeConfig(
       }
     }
 
-    public Address getReachableAddress() { return advertisedAddress != null ? advertisedAddress : listen; }
+    public Address getReachableAddress() {
+      return advertisedAddress != null ? advertisedAddress : listen;
+    }
   }
 
   /**
@@ -61,12 +103,26 @@ public record NodeConfig(
    *
    * @param seeds the peer addresses of the founding nodes
    */
-  public record Cluster(List<Address> seeds, int partitions, int replicas) {
+  public record Cluster(
+      List<Address> seeds,
+      int partitions,
+      int replicas,
+      boolean spare,
+      int replacementTimeoutSeconds,
+      int maxMovesPerNode,
+      int loadWindowSeconds,
+      int transferMegabytesPerSecond) {
     public Cluster {
       requirePresent("cluster.seeds", seeds);
       requireRange("the length of cluster.seeds", seeds.size(), 1, Short.MAX_VALUE);
       requireRange("cluster.partitions", partitions, 1, 4096);
-      requireRange("cluster.replicas", replicas, 1, 7);
+      if (replicas != 1 && replicas != 3 && replicas != 5) {
+        throw new ConfigException("cluster.replicas is " + replicas + ", expected 1, 3 or 5");
+      }
+      requireAtLeast("cluster.replacementTimeoutSeconds", replacementTimeoutSeconds, 5);
+      requireAtLeast("cluster.maxMovesPerNode", maxMovesPerNode, 1);
+      requireAtLeast("cluster.loadWindowSeconds", loadWindowSeconds, 5);
+      requireAtLeast("cluster.transferMegabytesPerSecond", transferMegabytesPerSecond, 1);
       seeds = List.copyOf(seeds);
     }
   }
@@ -76,19 +132,30 @@ public record NodeConfig(
    *
    * @param jwksUrl an {@code https:} or {@code file:} URL, or an {@code http:} URL on loopback
    */
-  public record Auth(@Nullable Path secretFile, @Nullable URI jwksUrl, @Nullable String issuer, String audience, int jwksRefreshSeconds) {
+  public record Auth(
+      @Nullable Path secretFile,
+      @Nullable URI jwksUrl,
+      @Nullable String issuer,
+      String audience,
+      int jwksRefreshSeconds,
+      int cachedTokenCount) {
     public Auth {
       if ((secretFile == null) == (jwksUrl == null)) {
         throw new ConfigException("exactly one of auth.secretFile and auth.jwksUrl must be set");
       }
       requirePresent("auth.audience", audience);
+      requireAtLeast("auth.cachedTokenCount", cachedTokenCount, 1);
       requireRange("auth.jwksRefreshSeconds", jwksRefreshSeconds, 1, 86_400);
       if (jwksUrl != null) {
         requirePresent("auth.issuer", issuer);
         String scheme = String.valueOf(jwksUrl.getScheme());
-        boolean isLocalHttp = scheme.equals("http") && jwksUrl.getHost() != null && new Address(jwksUrl.getHost(), 0).isLoopback();
+        boolean isLocalHttp =
+            scheme.equals("http")
+                && jwksUrl.getHost() != null
+                && new Address(jwksUrl.getHost(), 0).isLoopback();
         if (!scheme.equals("https") && !scheme.equals("file") && !isLocalHttp) {
-          throw new ConfigException("auth.jwksUrl is '" + jwksUrl + "', expected an https: or file: URL");
+          throw new ConfigException(
+              "auth.jwksUrl is '" + jwksUrl + "', expected an https: or file: URL");
         }
       }
     }
@@ -99,13 +166,19 @@ public record NodeConfig(
    *
    * @param clientCertificateFile what tablets see instead of {@code certificateFile}
    */
-  public record Tls(Path certificateFile, Path keyFile, Path authorityFile, @Nullable Path clientCertificateFile, @Nullable Path clientKeyFile) {
+  public record Tls(
+      Path certificateFile,
+      Path keyFile,
+      Path authorityFile,
+      @Nullable Path clientCertificateFile,
+      @Nullable Path clientKeyFile) {
     public Tls {
       requirePresent("tls.certificateFile", certificateFile);
       requirePresent("tls.keyFile", keyFile);
       requirePresent("tls.authorityFile", authorityFile);
       if ((clientCertificateFile == null) != (clientKeyFile == null)) {
-        throw new ConfigException("tls.clientCertificateFile and tls.clientKeyFile must be set together");
+        throw new ConfigException(
+            "tls.clientCertificateFile and tls.clientKeyFile must be set together");
       }
     }
   }
@@ -116,48 +189,82 @@ public record NodeConfig(
       allowedOrigins = List.copyOf(allowedOrigins);
       for (String origin : allowedOrigins) {
         if (!origin.matches("\\*|[a-z][a-z0-9+.-]*://[^/?#\\s]+")) {
-          throw new ConfigException("cors.allowedOrigins has '" + origin + "', expected * or SCHEME://HOST[:PORT]");
+          throw new ConfigException(
+              "cors.allowedOrigins has '" + origin + "', expected * or SCHEME://HOST[:PORT]");
         }
       }
     }
   }
 
   /** Bounds on what clients can consume. A size of 0 is derived from the heap size. */
-  public record Limits(int maxConnections, int maxConnectionsPerDevice, int requestsPerSecondPerDevice,
-      int inFlightRequestMegabytes, int inFlightResponseMegabytes, int readTimeoutSeconds, int writeTimeoutSeconds,
-      int idleTimeoutSeconds, int minBytesPerSecond) {
+  public record Limits(
+      int maxConnections,
+      int maxConnectionsPerDevice,
+      int requestsPerSecondPerDevice,
+      int inFlightRequestMegabytes,
+      int inFlightResponseMegabytes,
+      int readTimeoutSeconds,
+      int writeTimeoutSeconds,
+      int idleTimeoutSeconds,
+      int minBytesPerSecond) {
+    private static final int HEAP_BYTES_PER_CONNECTION = 64 << 10;
+    private static final int MIN_BUDGET_MEGABYTES = 32;
+    private static final int MAX_TIMEOUT_SECONDS = 86_400;
+
     public Limits {
-      requireAtLeast("limits.maxConnections", maxConnections, 1);
+      requireAtLeast("limits.maxConnections", maxConnections, 0);
       requireAtLeast("limits.maxConnectionsPerDevice", maxConnectionsPerDevice, 1);
       requireAtLeast("limits.requestsPerSecondPerDevice", requestsPerSecondPerDevice, 1);
-      requireAtLeast("limits.inFlightRequestMegabytes", inFlightRequestMegabytes, inFlightRequestMegabytes == 0 ? 0 : 32);
+      requireAtLeast(
+          "limits.inFlightRequestMegabytes",
+          inFlightRequestMegabytes,
+          inFlightRequestMegabytes == 0 ? 0 : MIN_BUDGET_MEGABYTES);
       requireAtLeast("limits.inFlightResponseMegabytes", inFlightResponseMegabytes, 0);
-      requireAtLeast("limits.readTimeoutSeconds", readTimeoutSeconds, 1);
-      requireAtLeast("limits.writeTimeoutSeconds", writeTimeoutSeconds, 1);
-      requireAtLeast("limits.idleTimeoutSeconds", idleTimeoutSeconds, 1);
+      requireRange("limits.readTimeoutSeconds", readTimeoutSeconds, 1, MAX_TIMEOUT_SECONDS);
+      requireRange("limits.writeTimeoutSeconds", writeTimeoutSeconds, 1, MAX_TIMEOUT_SECONDS);
+      requireRange("limits.idleTimeoutSeconds", idleTimeoutSeconds, 1, MAX_TIMEOUT_SECONDS);
       requireAtLeast("limits.minBytesPerSecond", minBytesPerSecond, 1);
     }
-  }
 
-  /** Cache sizes. A size of 0 megabytes is derived from the heap size. */
-  public record Cache(int blockMegabytes, int storeMegabytes, int tokenCount) {
-    public Cache {
-      requireAtLeast("cache.blockMegabytes", blockMegabytes, 0);
-      requireAtLeast("cache.storeMegabytes", storeMegabytes, 0);
-      requireAtLeast("cache.tokenCount", tokenCount, 1);
+    public long getConnectionLimit() {
+      return maxConnections > 0
+          ? maxConnections
+          : Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
+    }
+
+    public long getRequestBudgetBytes() {
+      return resolveBudget(inFlightRequestMegabytes);
+    }
+
+    public long getResponseBudgetBytes() {
+      return resolveBudget(inFlightResponseMegabytes);
+    }
+
+    private static long resolveBudget(long megabytes) {
+      return megabytes > 0
+          ? megabytes << 20
+          : Math.max(MIN_BUDGET_MEGABYTES << 20, Runtime.getRuntime().maxMemory() / 16);
     }
   }
 
   /** Thread counts. A count of 0 is derived from the available processors. */
-  public record Threads(int http) {
+  public record Threads(int http, int workers) {
     public Threads {
       requireRange("threads.http", http, 0, 1024);
+      requireRange("threads.workers", workers, 0, 1024);
     }
-  }
 
-  /** Returns {@code megabytes} in bytes or, if it is 0, the heap size over {@code heapDivisor}. */
-  public static long resolveBytes(int megabytes, int heapDivisor) {
-    return megabytes > 0 ? (long) megabytes << 20 : Runtime.getRuntime().maxMemory() / heapDivisor;
+    public int getHttpCount() {
+      return resolveCount(http);
+    }
+
+    public int getWorkerCount() {
+      return resolveCount(workers);
+    }
+
+    private static int resolveCount(int count) {
+      return count > 0 ? count : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    }
   }
 
   private static void requirePresent(String key, @Nullable Object value) {
@@ -166,18 +273,31 @@ public record NodeConfig(
     }
   }
 
-  private static void requireAtLeast(String key, int value, int minimum) { requireRange(key, value, minimum, Integer.MAX_VALUE); }
+  private static void requireAtLeast(String key, int value, int minimum) {
+    requireRange(key, value, minimum, Integer.MAX_VALUE);
+  }
 
   private static void requireRange(String key, int value, int minimum, int maximum) {
     if (value < minimum || value > maximum) {
-      throw new ConfigException(key + " is " + value + ", expected " + (maximum == Integer.MAX_VALUE ? "at least " + minimum : minimum + " to " + maximum));
+      throw new ConfigException(
+          key
+              + " is "
+              + value
+              + ", expected "
+              + (maximum == Integer.MAX_VALUE
+                  ? "at least " + minimum
+                  : minimum + " to " + maximum));
     }
   }
 
   private static void requireLoopback(String key, Address address) {
     if (!address.isLoopback()) {
-      throw new ConfigException(key + " is " + address + ", which is not a loopback address, so tls is required;"
-          + " 'epochsync certificates' generates certificates for tests");
+      throw new ConfigException(
+          key
+              + " is "
+              + address
+              + ", which is not a loopback address, so tls is required;"
+              + " 'epochsync certificates' generates certificates for tests");
     }
   }
 

@@ -3,13 +3,19 @@ zone: default
 cluster:
   partitions: 64
   replicas: 3
+  spare: false
+  replacementTimeoutSeconds: 300
+  maxMovesPerNode: 2
+  loadWindowSeconds: 60
+  transferMegabytesPerSecond: 100
 auth:
   audience: epochsync
   jwksRefreshSeconds: 300
+  cachedTokenCount: 100000
 cors:
   allowedOrigins: []
 limits:
-  maxConnections: 200000
+  maxConnections: 0
   maxConnectionsPerDevice: 32
   requestsPerSecondPerDevice: 5000
   inFlightRequestMegabytes: 0
@@ -18,9 +24,6 @@ limits:
   writeTimeoutSeconds: 30
   idleTimeoutSeconds: 300
   minBytesPerSecond: 1024
-cache:
-  blockMegabytes: 0
-  storeMegabytes: 0
-  tokenCount: 100000
 threads:
   http: 0
+  workers: 0

@@ -1,0 +1,167 @@
+package io.epochsync.server;
+
+import io.epochsync.cluster.ClusterNode;
+import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.consensus.netty.NettyEventLoop;
+import io.epochsync.consensus.netty.NettyNetwork;
+import io.epochsync.consensus.runtime.FileDisk;
+import io.epochsync.server.api.ApiRoutes;
+import io.epochsync.server.api.Services;
+import io.epochsync.server.auth.Authenticator;
+import io.epochsync.server.config.NodeConfig;
+import io.epochsync.server.http.HttpServer;
+import io.epochsync.server.tls.TlsContexts;
+import io.epochsync.storage.RocksStoreProvider;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node: the HTTP server and the cluster node, on real threads, sockets and files. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final int STOP_TIMEOUT_SECONDS = 20;
+
+  private final NodeConfig config;
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+  /** In the order in which they are closed. */
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  private Node(NodeConfig config) {
+    this.config = config;
+  }
+
+  /**
+   * Returns once the node listens. It joins its cluster in the background. A failure after which
+   * the node cannot continue safely ends the process with exit code 1.
+   *
+   * @param createsCluster see {@link ClusterNode#start}
+   */
+  public static Node start(NodeConfig config, boolean createsCluster) throws IOException {
+    Node node = new Node(config);
+    try {
+      node.startComponents(createsCluster);
+    } catch (IOException | RuntimeException error) {
+      node.close();
+      throw error;
+    }
+    return node;
+  }
+
+  /** Hands over leadership while it still serves clients, and then releases everything. */
+  @Override
+  public synchronized void close() {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception error) {
+        LOGGER.warn("a component of node {} did not stop cleanly", config.nodeId(), error);
+      }
+    }
+  }
+
+  private void startComponents(boolean createsCluster) throws IOException {
+    io.epochsync.cluster.NodeConfig clusterConfig = config.toClusterConfig();
+    lockDataDirectory();
+    Authenticator authenticator = addResource(new Authenticator(config.auth()));
+    TlsContexts tls = config.tls() == null ? null : addResource(new TlsContexts(config.tls()));
+    addResource(NodeMetrics.registerMeters(registry, config.dataDirectory()));
+    if (tls != null) {
+      Gauge.builder(
+              "epochsync.certificate.expiry.timestamp.seconds",
+              () -> tls.getCertificateExpiry().getEpochSecond())
+          .register(registry);
+    }
+    ClusterNode clusterNode = ClusterNode.start(clusterConfig, createRuntime(tls), createsCluster);
+    Gauge.builder("epochsync.ready", () -> clusterNode.getReadiness().isReady() ? 1 : 0)
+        .register(registry);
+    startHttpServer(clusterNode, authenticator, tls);
+    addResource(() -> clusterNode.stop().get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    LOGGER.info(
+        "node {} serves clients at {} and peers at {}",
+        config.nodeId(),
+        config.getClientUrl(),
+        config.peer().getReachableAddress());
+  }
+
+  /** Two processes on one directory would corrupt the write-ahead log. */
+  private void lockDataDirectory() throws IOException {
+    Files.createDirectories(config.dataDirectory());
+    FileChannel lockFile =
+        addResource(
+            FileChannel.open(
+                config.dataDirectory().resolve("lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE));
+    if (lockFile.tryLock() == null) {
+      throw new IOException(
+          "dataDirectory " + config.dataDirectory() + " is in use by another process");
+    }
+    if (config.pidFile() != null) {
+      Files.writeString(config.pidFile(), ProcessHandle.current().pid() + "\n");
+    }
+  }
+
+  private NodeRuntime createRuntime(@Nullable TlsContexts tls) throws IOException {
+    RocksStoreProvider stores =
+        addResource(RocksStoreProvider.open(config.dataDirectory().resolve("store")));
+    NettyEventLoop loop = new NettyEventLoop(config.threads().getWorkerCount(), this::haltProcess);
+    addResource(loop);
+    NettyNetwork network =
+        NettyNetwork.bind(
+            loop, config.peer().listen().toSocketAddress(), tls == null ? null : tls::getPeerTls);
+    addResource(network);
+    return new NodeRuntime(
+        loop,
+        new FileDisk(config.dataDirectory().resolve("log")),
+        network,
+        stores,
+        Runtime.getRuntime().maxMemory());
+  }
+
+  private void startHttpServer(
+      ClusterNode clusterNode, Authenticator authenticator, @Nullable TlsContexts tls)
+      throws IOException {
+    ExecutorService workers =
+        Executors.newFixedThreadPool(
+            config.threads().getHttpCount(),
+            Thread.ofPlatform().name("http-worker-", 0).daemon().factory());
+    addResource(workers::shutdownNow);
+    Services services =
+        new Services(
+            clusterNode::getSyncService,
+            clusterNode::getAdminService,
+            clusterNode::getClusterService,
+            clusterNode::getReadiness);
+    HttpServer.Dependencies dependencies =
+        new HttpServer.Dependencies(
+            authenticator, tls == null ? null : tls::getApiContext, registry, workers);
+    addResource(
+            new HttpServer(
+                config, ApiRoutes.createRoutes(services, registry, workers), dependencies))
+        .listen(config.client().listen());
+  }
+
+  private <T extends AutoCloseable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private void haltProcess(Throwable cause) {
+    LOGGER.error("node {} halts: {}", config.nodeId(), cause.getMessage(), cause);
+    Runtime.getRuntime().halt(1);
+  }
+}

@@ -1,0 +1,140 @@
+package io.epochsync.server.api;
+
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Limits;
+import io.epochsync.server.auth.Permission;
+import io.epochsync.server.http.Request;
+import io.epochsync.server.http.Response;
+import io.epochsync.server.http.Route;
+import io.epochsync.server.json.Documents;
+import io.epochsync.server.json.Parameters;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that change who may see what. They can also be part of a {@link Batch}. */
+final class AccessRoutes {
+  private static final int MAX_PURGED_RECORDS = 10_000;
+  private static final int MAX_REFERENCE_LENGTH = 256;
+
+  private final Supplier<AdminService> service;
+
+  AccessRoutes(Supplier<AdminService> service) {
+    this.service = service;
+  }
+
+  List<Route> getRoutes() {
+    return List.of(
+        Route.create("PUT /v1/admin/teams/{team}", this::createTeam, Permission.ACCESS),
+        Route.create(
+            "PUT /v1/admin/teams/{team}/members/{user}",
+            request -> setMembership(request, true),
+            Permission.ACCESS),
+        Route.create(
+            "DELETE /v1/admin/teams/{team}/members/{user}",
+            request -> setMembership(request, false),
+            Permission.ACCESS),
+        Route.create(
+            "DELETE /v1/admin/users/{user}/devices/{device}",
+            this::revokeDevice,
+            Permission.ACCESS),
+        Route.create(
+            "PUT /v1/admin/patients/{patient}/teams", this::assignPatient, Permission.ACCESS),
+        Route.create("POST /v1/admin/purges", this::purgeData, Permission.PURGE));
+  }
+
+  /** Returns the user or the patient that {@code request} changes, or null if it creates a team. */
+  static @Nullable String findTarget(Request request) {
+    List<String> segments = request.match().route().segments();
+    if (segments.contains("{user}")) {
+      return "user " + request.getPathParameter("user");
+    }
+    if (segments.contains("{patient}")) {
+      return "patient " + request.getPathParameter("patient");
+    }
+    return segments.contains("{team}") ? null : "patient " + parsePurge(request).patient();
+  }
+
+  private CompletableFuture<Response> createTeam(Request request) {
+    request.parseBody();
+    return Response.acknowledgeCall(service.get().createTeam(request.getPathParameter("team")));
+  }
+
+  private CompletableFuture<Response> setMembership(Request request, boolean isMember) {
+    AdminService.Origin origin = createOrigin(request, request.parseBody("sourceVersion"));
+    return Response.acknowledgeCall(
+        service
+            .get()
+            .setMembership(
+                origin,
+                request.getPathParameter("team"),
+                request.getPathParameter("user"),
+                isMember));
+  }
+
+  private CompletableFuture<Response> revokeDevice(Request request) {
+    request.parseBody();
+    return Response.acknowledgeCall(
+        service
+            .get()
+            .revokeDevice(
+                request.getActor(),
+                request.getPathParameter("user"),
+                request.getPathParameter("device")));
+  }
+
+  private CompletableFuture<Response> assignPatient(Request request) {
+    Parameters body = request.parseBody("teams", "sourceVersion");
+    return service
+        .get()
+        .assignPatient(
+            createOrigin(request, body),
+            request.getPathParameter("patient"),
+            body.getIdentifiers("teams", Limits.MAX_TEAMS_PER_PATIENT))
+        .thenApply(epoch -> Response.createDocument(Map.of("assignmentEpoch", epoch)));
+  }
+
+  private CompletableFuture<Response> purgeData(Request request) {
+    AdminService.PurgeRequest purge = parsePurge(request);
+    return service
+        .get()
+        .purge(request.getActor(), purge)
+        .thenApply(
+            id ->
+                Response.createDocument(
+                    Documents.createObject().put("purge", id).put("status", "fenced")));
+  }
+
+  private static AdminService.PurgeRequest parsePurge(Request request) {
+    Parameters body = request.parseBody("scope", "patient", "records", "reference");
+    List<String> records =
+        body.hasMember("records") ? body.getIdentifiers("records", MAX_PURGED_RECORDS) : List.of();
+    boolean isScopeValid =
+        switch (body.getString("scope")) {
+          case "patient" -> !body.hasMember("records");
+          case "records" -> !records.isEmpty();
+          default -> false;
+        };
+    if (!isScopeValid) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "scope must be either patient, without records, or records, with at least one element in records");
+    }
+    String reference = body.findString("reference");
+    if (reference != null && reference.length() > MAX_REFERENCE_LENGTH) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "reference must have at most " + MAX_REFERENCE_LENGTH + " characters");
+    }
+    return new AdminService.PurgeRequest(body.getIdentifier("patient"), records, reference);
+  }
+
+  private static AdminService.Origin createOrigin(Request request, Parameters body) {
+    return new AdminService.Origin(
+        request.getActor(), body.findInteger("sourceVersion", 0, Long.MAX_VALUE));
+  }
+}

@@ -1,0 +1,27 @@
+package io.epochsync.server.api;
+
+import io.epochsync.server.http.Route;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/** The route table. Every route except the console's is also described in {@code openapi.yaml}. */
+public final class ApiRoutes {
+  private ApiRoutes() {}
+
+  public static List<Route> createRoutes(
+      Services services, PrometheusMeterRegistry registry, Executor workers) {
+    List<Route> accessRoutes = new AccessRoutes(services.admin()).getRoutes();
+    return Stream.of(
+            new SyncRoutes(services.sync(), registry).getRoutes(),
+            accessRoutes,
+            List.of(Batch.createRoute(accessRoutes, workers)),
+            new PatientRoutes(services.admin()).getRoutes(),
+            new ErasureRoutes(services.admin()).getRoutes(),
+            new ClusterRoutes(services.cluster()).getRoutes(),
+            new PublicRoutes(services.readiness(), registry).getRoutes())
+        .flatMap(List::stream)
+        .toList();
+  }
+}

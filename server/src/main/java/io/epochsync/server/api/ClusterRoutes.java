@@ -1,0 +1,87 @@
+package io.epochsync.server.api;
+
+import static io.epochsync.cluster.NodeConfig.MAX_NODE_ID;
+
+import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.server.auth.Permission;
+import io.epochsync.server.http.Request;
+import io.epochsync.server.http.Response;
+import io.epochsync.server.http.Route;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** The calls of operators. */
+final class ClusterRoutes {
+  private final Supplier<ClusterService> service;
+
+  ClusterRoutes(Supplier<ClusterService> service) {
+    this.service = service;
+  }
+
+  List<Route> getRoutes() {
+    return List.of(
+        Route.create(
+            "GET /v1/admin/cluster",
+            _ -> service.get().getStatus().thenApply(Response::createDocument),
+            Permission.CLUSTER,
+            Permission.READ),
+        createNodeRoute("add", ClusterService::addNode),
+        createNodeRoute("drain", ClusterService::drainNode),
+        createNodeRoute("remove", ClusterService::removeNode),
+        Route.create(
+            "POST /v1/admin/cluster/nodes/{node}/replace", this::replaceNode, Permission.CLUSTER),
+        Route.create(
+            "POST /v1/admin/cluster/nodes/{node}/confirm-disk",
+            this::confirmDisk,
+            Permission.CLUSTER),
+        Route.create(
+            "POST /v1/admin/cluster/cursor-keys", this::rotateCursorKey, Permission.CLUSTER));
+  }
+
+  private Route createNodeRoute(
+      String action, BiFunction<ClusterService, Integer, CompletableFuture<Void>> call) {
+    return Route.create(
+        "POST /v1/admin/cluster/nodes/{node}/" + action,
+        request -> {
+          request.parseBody();
+          return Response.acknowledgeCall(call.apply(service.get(), getNode(request)));
+        },
+        Permission.CLUSTER);
+  }
+
+  private CompletableFuture<Response> replaceNode(Request request) {
+    int replacement =
+        (int) request.parseBody("replacement").getInteger("replacement", 0, MAX_NODE_ID);
+    return Response.acknowledgeCall(service.get().replaceNode(getNode(request), replacement));
+  }
+
+  private CompletableFuture<Response> confirmDisk(Request request) {
+    request.parseBody();
+    return service
+        .get()
+        .confirmDisk(getNode(request))
+        .thenApply(count -> Response.createDocument(Map.of("confirmedReplicas", count)));
+  }
+
+  private CompletableFuture<Response> rotateCursorKey(Request request) {
+    request.parseBody();
+    return service
+        .get()
+        .rotateCursorKey()
+        .thenApply(keyId -> Response.createDocument(Map.of("keyId", keyId)));
+  }
+
+  private static int getNode(Request request) {
+    String text = request.getPathParameter("node");
+    if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) > MAX_NODE_ID) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "node must be an integer from 0 to " + MAX_NODE_ID);
+    }
+    return Integer.parseInt(text);
+  }
+}

@@ -1,0 +1,17 @@
+package io.epochsync.server.api;
+
+import io.epochsync.cluster.Readiness;
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.api.SyncService;
+import java.util.function.Supplier;
+
+/**
+ * What the routes call. A supplier throws {@link ApiException} while the node has not joined its
+ * cluster, so it is called for each request.
+ */
+public record Services(
+    Supplier<SyncService> sync,
+    Supplier<AdminService> admin,
+    Supplier<ClusterService> cluster,
+    Supplier<Readiness> readiness) {}

@@ -1,0 +1,115 @@
+package io.epochsync.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.PullRequest;
+import io.epochsync.server.auth.Permission;
+import io.epochsync.server.http.Request;
+import io.epochsync.server.http.Response;
+import io.epochsync.server.http.Route;
+import io.epochsync.server.json.Parameters;
+import io.epochsync.server.json.Push;
+import io.epochsync.server.json.PushParser;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The calls of tablets. */
+final class SyncRoutes {
+  private static final int MAX_WAIT_SECONDS = 300;
+
+  private final Supplier<SyncService> service;
+  private final Map<MutationResult.Status, Counter> mutationCounters =
+      new EnumMap<>(MutationResult.Status.class);
+
+  SyncRoutes(Supplier<SyncService> service, MeterRegistry registry) {
+    this.service = service;
+    for (MutationResult.Status status : MutationResult.Status.values()) {
+      mutationCounters.put(
+          status, registry.counter("epochsync.mutations", "status", status.getWireName()));
+    }
+  }
+
+  List<Route> getRoutes() {
+    return List.of(
+        Route.create("POST /v1/push", this::pushMutations, Permission.DEVICE, Permission.WRITE),
+        Route.createGated("POST /v1/teams/{team}/pull", this::pullPages, Permission.DEVICE)
+            .withOptions(Route.Option.ACCEPTS_EXPIRED_TOKEN),
+        Route.create("GET /v1/teams", this::listTeams, Permission.DEVICE));
+  }
+
+  private CompletableFuture<Response> listTeams(Request request) {
+    return service
+        .get()
+        .listTeams(request.getCaller())
+        .thenApply(teams -> Response.createDocument(Map.of("teams", teams)));
+  }
+
+  private CompletableFuture<Response> pushMutations(Request request) {
+    Push push = PushParser.parse(request.body());
+    CompletableFuture<List<MutationResult>> call =
+        push.mutations().isEmpty()
+            ? completedFuture(List.of())
+            : service.get().push(request.getCaller(), push.mutations());
+    return call.thenApply(
+        results ->
+            Response.createJson(
+                () -> {
+                  countResults(push, results);
+                  return push.encodeResults(results);
+                }));
+  }
+
+  private void countResults(Push push, List<MutationResult> results) {
+    int[] counts = new int[mutationCounters.size()];
+    counts[MutationResult.Status.REJECTED.ordinal()] = push.entries().size() - results.size();
+    for (MutationResult result : results) {
+      counts[result.status().ordinal()]++;
+    }
+    mutationCounters.forEach((status, counter) -> counter.increment(counts[status.ordinal()]));
+  }
+
+  private void pullPages(Request request, ResponseChannel channel) {
+    Parameters body = request.parseBody("cursor", "from", "maxBytes", "waitSeconds", "follow");
+    if (body.hasMember("from")
+        && (!body.getString("from").equals("head") || body.hasMember("cursor"))) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "from must be head, and cannot be combined with cursor");
+    }
+    if (body.getFlag("follow") && !request.acceptsFrames()) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "follow needs Accept: " + Frame.MEDIA_TYPE + "; use waitSeconds with JSON");
+    }
+    PullRequest pull =
+        new PullRequest(
+            request.getPathParameter("team"),
+            body.findString("cursor"),
+            body.hasMember("from"),
+            (int)
+                body.findInteger("maxBytes", Limits.MIN_PAGE_BYTES, Limits.MAX_PAGE_BYTES)
+                    .orElse(Limits.DEFAULT_PAGE_BYTES),
+            (int) body.findInteger("waitSeconds", 0, MAX_WAIT_SECONDS).orElse(0),
+            body.getFlag("follow"));
+    service
+        .get()
+        .pull(
+            request.getCaller(),
+            pull,
+            request.acceptsFrames()
+                ? SyncService.PageEncoding.BINARY
+                : SyncService.PageEncoding.JSON,
+            channel);
+  }
+}

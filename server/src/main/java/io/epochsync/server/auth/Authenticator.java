@@ -1,0 +1,161 @@
+package io.epochsync.server.auth;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSVerifier;
+import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import io.epochsync.cluster.api.Caller;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Identifiers;
+import io.epochsync.server.config.NodeConfig;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies bearer tokens and caches the results. It never blocks. Thread-safe. */
+public final class Authenticator implements AutoCloseable {
+  private static final String SCHEME = "Bearer ";
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
+
+  /**
+   * The cache is bounded by size, so that long tokens cannot make it larger than this per entry.
+   */
+  private static final int TYPICAL_TOKEN_LENGTH = 512;
+
+  private final NodeConfig.Auth config;
+  private final VerificationKeys keys;
+  private final Cache<String, Principal> principals;
+
+  public Authenticator(NodeConfig.Auth config) {
+    this.config = config;
+    keys =
+        config.jwksUrl() != null
+            ? new JwksKeys(config.jwksUrl(), Duration.ofSeconds(config.jwksRefreshSeconds()))
+            : createSecretKeys(SharedSecret.read(Objects.requireNonNull(config.secretFile())));
+    principals =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight((long) config.cachedTokenCount() * TYPICAL_TOKEN_LENGTH)
+            .weigher(
+                (String token, Principal principal) ->
+                    Math.max(token.length(), TYPICAL_TOKEN_LENGTH))
+            .build();
+  }
+
+  /**
+   * Returns the principal of an {@code Authorization} header, or throws {@link ApiException}. The
+   * caller checks its expiry.
+   */
+  public Principal authenticate(@Nullable String header) {
+    if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+      throw createRefusal("the Authorization header must be 'Bearer TOKEN'");
+    }
+    Principal principal = principals.getIfPresent(header);
+    if (principal == null || principal.keySetVersion() != keys.getVersion()) {
+      principal = verifyToken(header.substring(SCHEME.length()).strip());
+      principals.put(header, principal);
+    }
+    return principal;
+  }
+
+  @Override
+  public void close() {
+    keys.close();
+  }
+
+  public static ApiException createExpiryRefusal() {
+    return createRefusal("the token has expired");
+  }
+
+  static ApiException createRefusal(String detail) {
+    return new ApiException(ErrorCode.UNAUTHENTICATED, detail);
+  }
+
+  private static VerificationKeys createSecretKeys(SharedSecret secret) {
+    try {
+      JWSVerifier verifier = new MACVerifier(secret.getKey());
+      return token ->
+          token.getHeader().getAlgorithm().equals(JWSAlgorithm.HS256) && token.verify(verifier);
+    } catch (JOSEException error) {
+      throw new IllegalStateException("the shared secret is not an HS256 key", error);
+    }
+  }
+
+  private Principal verifyToken(String text) {
+    // Read before verifying, so that a key withdrawn in between invalidates the cached result.
+    long keySetVersion = keys.getVersion();
+    try {
+      SignedJWT token = SignedJWT.parse(text);
+      if (token.getHeader().getCriticalParams() != null || !keys.verifySignature(token)) {
+        throw createRefusal("the token's signature or algorithm is not valid");
+      }
+      return readClaims(token.getJWTClaimsSet(), keySetVersion);
+    } catch (ApiException error) {
+      throw error;
+    } catch (ParseException | JOSEException | RuntimeException error) {
+      // Nimbus reports some malformed headers with unchecked exceptions.
+      throw createRefusal("the token is not a signed JWT with well-formed claims");
+    }
+  }
+
+  private Principal readClaims(JWTClaimsSet claims, long keySetVersion) throws ParseException {
+    if (!claims.getAudience().contains(config.audience())) {
+      throw createRefusal("the token's aud must be " + config.audience());
+    }
+    if (config.issuer() != null && !config.issuer().equals(claims.getIssuer())) {
+      throw createRefusal("the token's iss must be " + config.issuer());
+    }
+    if (claims.getExpirationTime() == null) {
+      throw createRefusal("the token has no exp");
+    }
+    if (claims.getNotBeforeTime() != null
+        && claims.getNotBeforeTime().toInstant().isAfter(Instant.now().plus(MAX_CLOCK_SKEW))) {
+      throw createRefusal("the token's nbf is in the future");
+    }
+    String user = requireIdentifier("sub", claims.getSubject());
+    String device =
+        claims.getClaim("device") == null
+            ? ""
+            : requireIdentifier("device", claims.getStringClaim("device"));
+    Set<Permission> permissions =
+        device.isEmpty() ? EnumSet.noneOf(Permission.class) : EnumSet.of(Permission.DEVICE);
+    for (String scope : readScopes(claims)) {
+      EnumSet.allOf(Permission.class).stream()
+          .filter(permission -> permission.isGrantedByScope(scope))
+          .forEach(permissions::add);
+    }
+    Caller caller =
+        new Caller(
+            user,
+            device,
+            permissions.contains(Permission.WRITE),
+            claims.getExpirationTime().toInstant().toEpochMilli());
+    return new Principal(caller, Collections.unmodifiableSet(permissions), keySetVersion);
+  }
+
+  private static List<String> readScopes(JWTClaimsSet claims) throws ParseException {
+    return switch (claims.getClaim("scope")) {
+      case null -> List.of();
+      case String scopes -> List.of(scopes.split(" ", -1));
+      default -> claims.getStringListClaim("scope");
+    };
+  }
+
+  private static String requireIdentifier(String claim, @Nullable String value) {
+    if (value == null || !Identifiers.isValid(value)) {
+      throw createRefusal("the token's " + claim + " must match " + Identifiers.PATTERN);
+    }
+    return value;
+  }
+}

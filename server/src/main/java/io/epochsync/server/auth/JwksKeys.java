@@ -1,0 +1,143 @@
+package io.epochsync.server.auth;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jwt.SignedJWT;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.io.IOException;
+import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.text.ParseException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The keys at a JWKS URL. A thread of its own fetches them periodically, and when a token names an
+ * unknown key. After a failed fetch, the previous keys stay in use.
+ */
+final class JwksKeys implements VerificationKeys {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JwksKeys.class);
+  private static final int FETCH_TIMEOUT_MILLIS = 5000;
+  private static final int MAX_DOCUMENT_BYTES = 1 << 20;
+
+  /** Limits the fetches that tokens with unknown key IDs can cause. */
+  private static final Duration MIN_FETCH_INTERVAL = Duration.ofSeconds(5);
+
+  private final URI url;
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("jwks").daemon().factory());
+  private final AtomicBoolean isFetchRequested = new AtomicBoolean();
+  private volatile KeySet keySet = new KeySet(List.of(), 0);
+  private volatile long nextRequestedFetchNanos = System.nanoTime();
+
+  private record KeySet(List<SignatureKey> keys, long version) {}
+
+  JwksKeys(URI url, Duration refreshInterval) {
+    this.url = url;
+    fetchKeys();
+    var _ =
+        executor.scheduleWithFixedDelay(
+            this::fetchKeys,
+            refreshInterval.toMillis(),
+            refreshInterval.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public boolean verifySignature(SignedJWT token) throws JOSEException {
+    // Read before the keys, so that a fetch that completes in between cannot cause a 401.
+    boolean wasFetchRequested = isFetchRequested.get();
+    List<SignatureKey> keys = keySet.keys();
+    @Nullable String keyId = token.getHeader().getKeyID();
+    boolean isKeyKnown = false;
+    for (SignatureKey key : keys) {
+      if (keyId == null || keyId.equals(key.source().getKeyID())) {
+        isKeyKnown = true;
+        if (key.algorithm().equals(token.getHeader().getAlgorithm())
+            && key.verifier().verifySignature(token)) {
+          return true;
+        }
+      }
+    }
+    if (isKeyKnown) {
+      return false;
+    }
+    if (wasFetchRequested || requestFetch() || keys.isEmpty()) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          "the token's kid is not known yet; the signing keys are being fetched");
+    }
+    throw Authenticator.createRefusal("the token's kid is not a known signing key");
+  }
+
+  @Override
+  public long getVersion() {
+    return keySet.version();
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  /** Starts a fetch unless a requested one ended recently. Returns whether one is under way. */
+  private boolean requestFetch() {
+    if (System.nanoTime() - nextRequestedFetchNanos < 0) {
+      return false;
+    }
+    if (isFetchRequested.compareAndSet(false, true)) {
+      executor.execute(
+          () -> {
+            fetchKeys();
+            nextRequestedFetchNanos = System.nanoTime() + MIN_FETCH_INTERVAL.toNanos();
+            isFetchRequested.set(false);
+          });
+    }
+    return true;
+  }
+
+  private void fetchKeys() {
+    try {
+      List<JWK> sources =
+          JWKSet.load(url.toURL(), FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_DOCUMENT_BYTES)
+              .getKeys();
+      List<SignatureKey> keys = new ArrayList<>();
+      for (JWK source : sources) {
+        SignatureKey key = SignatureKey.create(source);
+        if (key != null) {
+          keys.add(key);
+        }
+      }
+      KeySet previous = keySet;
+      boolean isKeyWithdrawn =
+          previous.keys().stream().anyMatch(key -> !sources.contains(key.source()));
+      keySet = new KeySet(List.copyOf(keys), previous.version() + (isKeyWithdrawn ? 1 : 0));
+      if (keys.isEmpty()) {
+        LOGGER.error("JWKS at {} has no RS256, ES256 or EdDSA signing key", url);
+      } else if (isKeyWithdrawn || keys.size() != previous.keys().size()) {
+        LOGGER.info("JWKS at {} has {} signing keys", url, keys.size());
+      }
+    } catch (IOException
+        | ParseException
+        | JOSEException
+        | GeneralSecurityException
+        | RuntimeException error) {
+      LOGGER.warn(
+          "cannot fetch the JWKS at {}, so {} earlier keys stay in use: {}",
+          url,
+          keySet.keys().size(),
+          error.toString());
+    }
+  }
+}

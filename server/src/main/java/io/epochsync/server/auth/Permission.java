@@ -1,0 +1,32 @@
+package io.epochsync.server.auth;
+
+/** What a token permits. */
+public enum Permission {
+  /** Sync as a tablet. */
+  DEVICE("a device claim"),
+  /** Change teams, members, devices and assignments. */
+  ACCESS("admin:access"),
+  /** Read patients, held writes and listings. */
+  READ("admin:read"),
+  /** Push to any patient, import, and release or discard held writes. */
+  WRITE("admin:write"),
+  /** Purge data and read the progress of purges. */
+  PURGE("admin:purge"),
+  /** Operate the cluster. */
+  CLUSTER("admin:cluster");
+
+  private final String requirement;
+
+  Permission(String requirement) {
+    this.requirement = requirement;
+  }
+
+  /** Returns the scope or the claim that grants this permission. */
+  public String getRequirement() {
+    return requirement;
+  }
+
+  boolean isGrantedByScope(String scope) {
+    return this != DEVICE && (scope.equals("admin") || scope.equals(requirement));
+  }
+}

@@ -1,0 +1,282 @@
+package io.epochsync.server.http;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Limits;
+import io.epochsync.server.auth.Principal;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request and its response. The request is routed, authenticated and admitted before its body
+ * is buffered. After a refusal, the rest of the body is discarded. Owned by the connection's I/O
+ * thread.
+ */
+final class Exchange {
+  /** Many clients read no response until they have sent the whole body. */
+  private static final long MAX_DISCARDED_BYTES = 16L * Limits.MAX_REQUEST_BYTES;
+
+  private static final int INITIAL_BODY_BYTES = 64 << 10;
+  private static final byte[] NO_BYTES = new byte[0];
+  private static final byte[] CONTINUE =
+      "HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
+
+  private final HttpConnection connection;
+  private final ServerContext server;
+  private final long startNanos = System.nanoTime();
+
+  /** Null unless the request was admitted and is unfinished. */
+  private @Nullable AdmittedRequest admitted;
+
+  private @Nullable GatedChannel gatedChannel;
+  private String corsHeaders = "";
+  private byte[] body = NO_BYTES;
+  private long receivedBytes;
+  private boolean isKeepAlive;
+  private boolean omitsResponseBody;
+  private boolean isRequestComplete;
+  private boolean isResponseStarted;
+  private boolean isResponseComplete;
+
+  private record AdmittedRequest(
+      Router.Match match,
+      @Nullable Principal principal,
+      Admission.@Nullable Reservation reservation,
+      boolean acceptsFrames,
+      int maxBodyBytes) {}
+
+  Exchange(HttpConnection connection, ServerContext server) {
+    this.connection = connection;
+    this.server = server;
+  }
+
+  boolean isRequestComplete() {
+    return isRequestComplete;
+  }
+
+  /** Takes the request's head or a part of its body. */
+  void readMessage(HttpObject message) {
+    boolean isMalformed = message.decoderResult().isFailure();
+    isRequestComplete = isMalformed || message instanceof LastHttpContent;
+    boolean wasAnswered = isResponseComplete;
+    try {
+      if (isMalformed) {
+        isKeepAlive = false;
+        throw HttpSyntax.createRefusal(message.decoderResult().cause());
+      }
+      if (message instanceof HttpRequest head) {
+        readHead(head);
+      } else {
+        readContent(((HttpContent) message).content());
+      }
+    } catch (ApiException error) {
+      if (!isResponseStarted) {
+        releaseRequest();
+        sendResponse(Response.createProblem(error));
+      }
+    }
+    if (wasAnswered && isRequestComplete) {
+      connection.finishExchange(isKeepAlive);
+    }
+  }
+
+  void sendResponse(Response response) {
+    isResponseStarted = true;
+    byte[] content = response.body().get();
+    byte[] head =
+        startResponse(
+            response.status(),
+            response.contentType(),
+            response.headers() + "content-length: " + content.length + "\r\n");
+    connection
+        .getWriter()
+        .writeUnguarded(this::completeResponse, head, omitsResponseBody ? NO_BYTES : content);
+  }
+
+  /** Returns the response's head. {@code headers} never contains text from the request. */
+  byte[] startResponse(int status, String contentType, String headers) {
+    isResponseStarted = true;
+    server.metrics().countResponse(status);
+    return ("HTTP/1.1 "
+            + status
+            + " "
+            + HttpResponseStatus.valueOf(status).reasonPhrase()
+            + "\r\ncontent-type: "
+            + contentType
+            + "\r\ncache-control: no-store\r\n"
+            + headers
+            + corsHeaders
+            + (isKeepAlive ? "\r\n" : "connection: close\r\n\r\n"))
+        .getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  /** Call it when the kernel has accepted the whole response. */
+  void completeResponse() {
+    isResponseComplete = true;
+    releaseRequest();
+    if (isRequestComplete || !isKeepAlive) {
+      connection.finishExchange(isKeepAlive);
+    }
+  }
+
+  void onClosed() {
+    if (gatedChannel != null) {
+      gatedChannel.onClosed();
+    }
+    // A running handler still holds the body, so its completion releases the request.
+    if (gatedChannel != null || !isRequestComplete || isResponseStarted) {
+      releaseRequest();
+    }
+  }
+
+  private void readHead(HttpRequest head) {
+    corsHeaders = server.cors().getHeaders(head.headers().get(HttpHeaderNames.ORIGIN));
+    omitsResponseBody = head.method().equals(HttpMethod.HEAD);
+    boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
+    // After a refusal, it is unknown whether a client that expects 100 Continue sends its body.
+    isKeepAlive = HttpSyntax.isKeepAlive(head) && !expectsContinue;
+    if (head.method().equals(HttpMethod.OPTIONS)
+        && head.headers().contains(HttpHeaderNames.ORIGIN)) {
+      if (corsHeaders.isEmpty()) {
+        throw new ApiException(
+            ErrorCode.FORBIDDEN, "the Origin is not one of the node's cors.allowedOrigins");
+      }
+      sendResponse(Cors.PREFLIGHT_RESPONSE);
+      return;
+    }
+    admitted = admitRequest(head);
+    server.metrics().startRequest(admitted.match.route());
+    connection.markBusy();
+    if (expectsContinue) {
+      isKeepAlive = HttpSyntax.isKeepAlive(head);
+      connection.getWriter().writeUnguarded(() -> {}, CONTINUE);
+    }
+  }
+
+  private AdmittedRequest admitRequest(HttpRequest head) {
+    Router.Match match = server.router().findRoute(head.method().name(), head.uri());
+    Route route = match.route();
+    if (route.options().contains(Route.Option.ALLOWS_ANY_ORIGIN)) {
+      corsHeaders = Cors.ANY_ORIGIN_HEADERS;
+    }
+    if (route.permissions().isEmpty()) {
+      return new AdmittedRequest(match, null, null, false, 0);
+    }
+    Principal principal =
+        server.authenticator().authenticate(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    route.authorize(principal);
+    boolean isGated = route.action() instanceof Route.GatedHandler;
+    if (isGated && !head.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          route.getName() + " needs HTTP/1.1, because its response is chunked");
+    }
+    int limitBytes = isGated ? Admission.SMALL_BODY_BYTES : Limits.MAX_REQUEST_BYTES;
+    long declaredBytes = HttpUtil.getContentLength(head, (long) limitBytes);
+    requireBodySize(declaredBytes, limitBytes);
+    return new AdmittedRequest(
+        match,
+        principal,
+        server.admission().admitRequest(principal),
+        isGated && HttpSyntax.acceptsFrames(head),
+        (int) declaredBytes);
+  }
+
+  private static void requireBodySize(long byteCount, int limitBytes) {
+    if (byteCount > limitBytes) {
+      throw new ApiException(
+          ErrorCode.TOO_LARGE, "body exceeds the limit of " + limitBytes + " bytes");
+    }
+  }
+
+  private void readContent(ByteBuf content) {
+    int byteCount = content.readableBytes();
+    receivedBytes += byteCount;
+    if (admitted == null) {
+      if (receivedBytes > MAX_DISCARDED_BYTES) {
+        connection.resetConnection(ResetCause.EXCESS_INPUT);
+      }
+      return;
+    }
+    requireBodySize(receivedBytes, admitted.maxBodyBytes);
+    if (receivedBytes > body.length) {
+      // The buffer grows with the received bytes, so that a declared length reserves little.
+      int capacity =
+          (int) Math.min(admitted.maxBodyBytes, Math.max(INITIAL_BODY_BYTES, 2 * receivedBytes));
+      requireNonNull(admitted.reservation).reserveBody(capacity);
+      body = Arrays.copyOf(body, capacity);
+    }
+    content.readBytes(body, (int) receivedBytes - byteCount, byteCount);
+    connection.extendReadDeadline(byteCount);
+    if (isRequestComplete) {
+      Request request =
+          new Request(
+              admitted.match,
+              admitted.principal,
+              admitted.acceptsFrames,
+              receivedBytes == body.length ? body : Arrays.copyOf(body, (int) receivedBytes));
+      body = NO_BYTES;
+      dispatchRequest(request);
+    }
+  }
+
+  private void dispatchRequest(Request request) {
+    Route route = request.match().route();
+    switch (route.action()) {
+      case Route.GatedHandler handler -> {
+        gatedChannel = new GatedChannel(this, connection, server, request.acceptsFrames());
+        handler.handleRequest(request, gatedChannel);
+      }
+      case Route.Handler handler -> {
+        boolean isSlow =
+            receivedBytes > Admission.SMALL_BODY_BYTES
+                || route.options().contains(Route.Option.RUNS_ON_WORKER);
+        CompletableFuture<Response> result =
+            isSlow
+                ? completedFuture(request)
+                    .thenComposeAsync(handler::handleRequest, server.workers())
+                : handler.handleRequest(request);
+        result.whenComplete(
+            (response, failure) ->
+                connection.execute(
+                    () ->
+                        finishHandler(
+                            failure == null ? response : Response.createProblem(failure))));
+      }
+    }
+  }
+
+  private void finishHandler(Response response) {
+    if (connection.isOpen()) {
+      sendResponse(response);
+    } else {
+      releaseRequest();
+    }
+  }
+
+  private void releaseRequest() {
+    if (admitted != null) {
+      if (admitted.reservation != null) {
+        admitted.reservation.release();
+      }
+      server.metrics().finishRequest(admitted.match.route(), System.nanoTime() - startNanos);
+      admitted = null;
+      body = NO_BYTES;
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package io.epochsync.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.cluster.api.Transmission;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.Frame;
+import io.epochsync.server.json.GatedJson;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the record data of one request as a chunked response, under the rules of the send gate.
+ *
+ * <p>A transmission is withdrawable until its first slice is encrypted, because TLS cannot skip a
+ * record. From then on it is either acknowledged in full or ends in a reset. Any thread may call
+ * the methods of {@link ResponseChannel}; all state is owned by the connection's I/O thread.
+ */
+final class GatedChannel implements ResponseChannel {
+  /** Larger pages wait behind live writes and removals. */
+  private static final int MAX_URGENT_PAGE_BYTES = 16 << 10;
+
+  private static final byte[] CHUNK_END = "\r\n".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
+
+  private final Exchange exchange;
+  private final HttpConnection connection;
+  private final ServerContext server;
+  private final boolean acceptsFrames;
+
+  /** The transmission that the kernel has not accepted in full. */
+  private @Nullable Transmission current;
+
+  private boolean isCurrentStarted;
+  private boolean isHeadWritten;
+  private boolean isEnded;
+  private @Nullable ApiException pendingError;
+
+  GatedChannel(
+      Exchange exchange, HttpConnection connection, ServerContext server, boolean acceptsFrames) {
+    this.exchange = exchange;
+    this.connection = connection;
+    this.server = server;
+    this.acceptsFrames = acceptsFrames;
+  }
+
+  @Override
+  public void send(Transmission transmission) {
+    connection.execute(() -> startTransmission(transmission));
+  }
+
+  @Override
+  public void abort(Transmission transmission, long drainMillis) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(drainMillis);
+    connection.execute(
+        () -> {
+          if (transmission == current && !isCurrentStarted) {
+            withdrawCurrent();
+          } else {
+            DeliveryTracker tracker = connection.getTracker();
+            tracker.drainUntil(
+                deadlineNanos, () -> transmission == current || tracker.isTracking(transmission));
+          }
+        });
+  }
+
+  @Override
+  public void fail(ApiException error) {
+    connection.execute(
+        () -> {
+          pendingError = error;
+          sendPendingError();
+        });
+  }
+
+  @Override
+  public boolean isOpen() {
+    return connection.isOpen();
+  }
+
+  void onClosed() {
+    if (current != null) {
+      takeCurrent().onFinished(Transmission.Outcome.RESET);
+    }
+  }
+
+  private void startTransmission(Transmission transmission) {
+    if (!connection.isOpen()) {
+      transmission.onFinished(Transmission.Outcome.RESET);
+      return;
+    }
+    current = transmission;
+    isCurrentStarted = false;
+    if (acceptsFrames && transmission.getResponse() instanceof GatedResponse.Frames page) {
+      sendFrames(transmission, page.frames());
+    } else {
+      sendJson(transmission, new GatedJson(transmission.getResponse()));
+    }
+  }
+
+  private void sendFrames(Transmission transmission, List<Frame> frames) {
+    Deque<ByteBuffer> buffers = new ArrayDeque<>(2 * frames.size() + 4);
+    long recordBytes = 0;
+    for (Frame frame : frames) {
+      buffers.add(ByteBuffer.wrap(frame.encodeHeader()));
+      buffers.add(ByteBuffer.wrap(frame.payload()));
+      recordBytes += frame.type() == Frame.Type.NOTICES ? 0 : frame.getByteCount();
+    }
+    if (recordBytes <= MAX_URGENT_PAGE_BYTES) {
+      writeChunk(transmission, buffers, null);
+    } else {
+      connection.executeBulk(() -> writeChunk(transmission, buffers, null));
+    }
+  }
+
+  private void sendJson(Transmission transmission, GatedJson json) {
+    if (json.isSmall()) {
+      writeChunk(transmission, json.encodeNextPart(), json);
+      return;
+    }
+    CompletableFuture<Deque<ByteBuffer>> part =
+        CompletableFuture.supplyAsync(
+            () -> isOpen() ? json.encodeNextPart() : new ArrayDeque<>(), server.workers());
+    part.whenComplete(
+        (_, _) -> connection.execute(() -> writeChunk(transmission, part.join(), json)));
+  }
+
+  /** Writes {@code buffers} as one chunk. {@code json} is null for binary frames. */
+  private void writeChunk(
+      Transmission transmission, Deque<ByteBuffer> buffers, @Nullable GatedJson json) {
+    if (transmission != current) {
+      return;
+    }
+    if (!isCurrentStarted && !transmission.mayWrite()) {
+      withdrawCurrent();
+      return;
+    }
+    isCurrentStarted = true;
+    boolean isComplete = json == null || !json.hasNextPart();
+    isEnded =
+        isComplete
+            && !(transmission.getResponse() instanceof GatedResponse.Frames page && !page.isLast());
+    addFraming(buffers, json == null ? Frame.MEDIA_TYPE : Response.JSON);
+    Runnable onWritten =
+        isComplete ? this::completeCurrent : () -> sendJson(transmission, requireNonNull(json));
+    connection
+        .getWriter()
+        .writeOutput(
+            new ResponseWriter.Output(buffers, json == null, transmission::mayWrite, onWritten));
+  }
+
+  private void addFraming(Deque<ByteBuffer> buffers, String contentType) {
+    long byteCount = ResponseWriter.countBytes(buffers);
+    server.metrics().countGatedBytes(byteCount);
+    buffers.addFirst(
+        ByteBuffer.wrap(
+            (Long.toHexString(byteCount) + "\r\n").getBytes(StandardCharsets.US_ASCII)));
+    buffers.add(ByteBuffer.wrap(CHUNK_END));
+    if (!isHeadWritten) {
+      isHeadWritten = true;
+      buffers.addFirst(
+          ByteBuffer.wrap(
+              exchange.startResponse(200, contentType, "transfer-encoding: chunked\r\n")));
+    }
+    if (isEnded) {
+      buffers.add(ByteBuffer.wrap(LAST_CHUNK));
+    }
+  }
+
+  private void completeCurrent() {
+    Transmission transmission = takeCurrent();
+    if (transmission.getResponse() instanceof GatedResponse.Frames page) {
+      server.metrics().countPage(page.frames());
+    }
+    connection.getTracker().trackTransmission(transmission);
+    transmission.onWritten();
+    if (isEnded) {
+      exchange.completeResponse();
+    } else {
+      sendPendingError();
+    }
+  }
+
+  private void withdrawCurrent() {
+    takeCurrent().onFinished(Transmission.Outcome.WITHDRAWN);
+    sendPendingError();
+  }
+
+  private Transmission takeCurrent() {
+    Transmission transmission = requireNonNull(current);
+    current = null;
+    return transmission;
+  }
+
+  private void sendPendingError() {
+    if (pendingError == null || current != null || isEnded) {
+      return;
+    }
+    isEnded = true;
+    if (isHeadWritten) {
+      connection.getWriter().writeUnguarded(exchange::completeResponse, LAST_CHUNK);
+    } else {
+      exchange.sendResponse(Response.createProblem(pendingError));
+    }
+  }
+}

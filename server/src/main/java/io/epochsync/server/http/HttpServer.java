@@ -1,0 +1,158 @@
+package io.epochsync.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.server.auth.Authenticator;
+import io.epochsync.server.config.Address;
+import io.epochsync.server.config.NodeConfig;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves a list of routes over HTTP/1.1. Any thread may call its methods. */
+public final class HttpServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
+  private static final int ACCEPT_BACKLOG = 65_535;
+
+  /** The kernel accepts no more bytes for a socket while this many have not been sent. */
+  private static final long MAX_UNSENT_BYTES = 64 << 10;
+
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final ServerContext context;
+  private final @Nullable Supplier<SslContext> tlsContext;
+  private final EventLoopGroup eventLoops;
+  private final Map<EventExecutor, IoThread> threads = new HashMap<>();
+  private final AtomicInteger connectionCount = new AtomicInteger();
+
+  /**
+   * What a server uses and does not own.
+   *
+   * @param tlsContext read for each new connection; null for plain HTTP
+   * @param workers runs the parsing and encoding that would stall an I/O thread
+   */
+  public record Dependencies(
+      Authenticator authenticator,
+      @Nullable Supplier<SslContext> tlsContext,
+      MeterRegistry registry,
+      Executor workers) {}
+
+  public HttpServer(NodeConfig config, List<Route> routes, Dependencies dependencies) {
+    MeterRegistry registry = dependencies.registry();
+    Admission admission = new Admission(config.limits());
+    context =
+        new ServerContext(
+            config.limits(),
+            new Router(routes),
+            dependencies.authenticator(),
+            admission,
+            new Cors(config.cors().allowedOrigins()),
+            new HttpMetrics(registry, routes),
+            dependencies.workers());
+    tlsContext = dependencies.tlsContext();
+    int threadCount = config.threads().getHttpCount();
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("http"),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    eventLoops.forEach(
+        loop ->
+            threads.put(
+                loop, new IoThread(loop, config.limits().getResponseBudgetBytes() / threadCount)));
+    Gauge.builder("epochsync.http.connections", connectionCount::get).register(registry);
+    Gauge.builder("epochsync.http.request.memory.bytes", admission::getReservedBytes)
+        .register(registry);
+  }
+
+  /** Starts to accept connections, and returns the bound address. */
+  public InetSocketAddress listen(Address address) throws IOException {
+    ServerBootstrap bootstrap =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_LINGER, 0)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    initializeConnection(channel);
+                  }
+                });
+    if (Epoll.isAvailable()) {
+      bootstrap
+          .channel(EpollServerSocketChannel.class)
+          .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+          // Ends the stream of a tablet that has disappeared, whose small pages never block a
+          // write.
+          .childOption(
+              EpollChannelOption.TCP_USER_TIMEOUT,
+              (int) TimeUnit.NANOSECONDS.toMillis(2 * context.getWriteTimeoutNanos()));
+    } else {
+      LOGGER.warn(
+          "epoll is unavailable, so revokes and purges do not wait for bytes in the kernel's send queues; use Linux in production");
+      bootstrap.channel(NioServerSocketChannel.class);
+    }
+    ChannelFuture binding = bootstrap.bind(address.toSocketAddress()).awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on client.listen " + address + ": " + binding.cause().getMessage(),
+          binding.cause());
+    }
+    return (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  /** Resets every connection and stops the I/O threads. */
+  @Override
+  public void close() {
+    eventLoops
+        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .awaitUninterruptibly();
+  }
+
+  private void initializeConnection(Channel channel) {
+    IoThread thread = requireNonNull(threads.get(channel.eventLoop()));
+    SocketWriter socket = new SocketWriter();
+    HttpConnection connection = new HttpConnection(channel, socket, thread, context);
+    channel.pipeline().addLast(socket);
+    if (tlsContext != null) {
+      channel.pipeline().addLast(new HandshakeScheduler(connection, tlsContext));
+    }
+    channel
+        .pipeline()
+        .addLast(connection.createInputMonitor(), HttpSyntax.createDecoder(), connection);
+    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+    if (connectionCount.incrementAndGet() > context.limits().getConnectionLimit()) {
+      // The new connection is the only idle one if all others have requests in progress.
+      thread.evictIdleConnection();
+    }
+  }
+}

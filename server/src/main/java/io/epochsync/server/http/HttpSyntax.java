@@ -1,0 +1,52 @@
+package io.epochsync.server.http;
+
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.Limits;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+
+/** The limits and the interpretation of a request's head. */
+final class HttpSyntax {
+  private static final int MAX_REQUEST_LINE_BYTES = 2 << 10;
+  private static final int MAX_HEADER_BYTES = 8 << 10;
+
+  private HttpSyntax() {}
+
+  static HttpRequestDecoder createDecoder() {
+    return new HttpRequestDecoder(
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(Limits.MAX_REQUEST_BYTES));
+  }
+
+  /** The decoder's message is left out, because it can quote a token or a part of a body. */
+  static ApiException createRefusal(Throwable decoderFailure) {
+    return decoderFailure instanceof TooLongFrameException
+        ? new ApiException(
+            ErrorCode.TOO_LARGE,
+            "the request line exceeds "
+                + MAX_REQUEST_LINE_BYTES
+                + " bytes, or the headers exceed "
+                + MAX_HEADER_BYTES
+                + " bytes")
+        : new ApiException(
+            ErrorCode.INVALID_REQUEST,
+            "the request line, a header or the chunk framing is not valid HTTP/1.1");
+  }
+
+  static boolean isKeepAlive(HttpRequest head) {
+    return head.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(head);
+  }
+
+  static boolean acceptsFrames(HttpRequest head) {
+    return head.headers().get(HttpHeaderNames.ACCEPT, "").contains(Frame.MEDIA_TYPE);
+  }
+}

@@ -1,0 +1,113 @@
+package io.epochsync.server.http;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What the connections of one I/O thread share: its low-priority queue, its part of the response
+ * memory and its idle connections. Owned by that thread.
+ */
+final class IoThread {
+  /** How long bulk tasks run before the thread polls its sockets again. */
+  private static final long BULK_QUANTUM_NANOS = 500_000;
+
+  static final int MAX_SLICE_BYTES = 128 << 10;
+  private static final int MIN_SLICE_BYTES = 4 << 10;
+
+  private final EventExecutor executor;
+  private final long responseBudgetBytes;
+  private final Deque<Runnable> bulkTasks = new ArrayDeque<>();
+
+  /** The heap that each unwritten response holds, ordered by the time of its last progress. */
+  private final SequencedMap<ResponseWriter, Long> responseSizes = new LinkedHashMap<>();
+
+  private final SequencedSet<HttpConnection> idleConnections = new LinkedHashSet<>();
+  private boolean isBulkRunScheduled;
+  private long responseBytes;
+  private long sliceBytes;
+
+  IoThread(EventExecutor executor, long responseBudgetBytes) {
+    this.executor = executor;
+    this.responseBudgetBytes = responseBudgetBytes;
+  }
+
+  /** Queues {@code task} behind all socket events and ordinary tasks. */
+  void executeBulk(Runnable task) {
+    bulkTasks.add(task);
+    scheduleBulkRun();
+  }
+
+  /**
+   * Returns how many bytes a connection may encrypt at once. A stalled reader retains one slice, so
+   * slices shrink as they accumulate.
+   */
+  int getSliceLimit() {
+    return Math.clamp(
+        (long) (MAX_SLICE_BYTES * 2 * (1 - (double) sliceBytes / responseBudgetBytes)),
+        MIN_SLICE_BYTES,
+        MAX_SLICE_BYTES);
+  }
+
+  void addSliceBytes(int difference) {
+    sliceBytes += difference;
+  }
+
+  /**
+   * Records that {@code writer} has made progress and still holds {@code byteCount} bytes. Above
+   * the budget, resets the connections that have gone longest without progress.
+   */
+  void retainResponse(ResponseWriter writer, long byteCount) {
+    releaseResponse(writer);
+    while (responseBytes + byteCount > responseBudgetBytes && !responseSizes.isEmpty()) {
+      ResponseWriter oldest = responseSizes.firstEntry().getKey();
+      releaseResponse(oldest);
+      oldest.resetConnection(ResetCause.RESPONSE_MEMORY);
+    }
+    responseSizes.put(writer, byteCount);
+    responseBytes += byteCount;
+  }
+
+  void releaseResponse(ResponseWriter writer) {
+    Long byteCount = responseSizes.remove(writer);
+    responseBytes -= byteCount == null ? 0 : byteCount;
+  }
+
+  void setIdle(HttpConnection connection, boolean isIdle) {
+    if (isIdle) {
+      idleConnections.add(connection);
+    } else {
+      idleConnections.remove(connection);
+    }
+  }
+
+  /** Resets the connection that has been idle longest. */
+  void evictIdleConnection() {
+    idleConnections.removeFirst().resetConnection(ResetCause.CONNECTION_LIMIT);
+  }
+
+  private void scheduleBulkRun() {
+    if (!isBulkRunScheduled && !bulkTasks.isEmpty()) {
+      isBulkRunScheduled = true;
+      // Unlike execute, schedule makes the event loop poll its sockets first.
+      executor.schedule(this::runBulkTasks, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void runBulkTasks() {
+    long startNanos = System.nanoTime();
+    try {
+      while (!bulkTasks.isEmpty() && System.nanoTime() - startNanos < BULK_QUANTUM_NANOS) {
+        bulkTasks.remove().run();
+      }
+    } finally {
+      isBulkRunScheduled = false;
+      scheduleBulkRun();
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.epochsync.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.cluster.api.Caller;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.server.auth.Principal;
+import io.epochsync.server.json.Parameters;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An authorized request with its whole body. Getters throw {@link ApiException} for invalid input.
+ *
+ * @param principal null exactly if the route needs no token
+ * @param acceptsFrames whether the {@code Accept} header asks for the binary stream
+ */
+public record Request(
+    Router.Match match, @Nullable Principal principal, boolean acceptsFrames, byte[] body) {
+  private static final int DEFAULT_LIMIT = 1000;
+  private static final int MAX_LIMIT = 10_000;
+
+  public Caller getCaller() {
+    return requireNonNull(principal).caller();
+  }
+
+  /** Returns the subject of the token. */
+  public String getActor() {
+    return getCaller().user();
+  }
+
+  /** Returns the path segment {@code {name}}, which is a valid identifier. */
+  public String getPathParameter(String name) {
+    return match.getPathParameter(name);
+  }
+
+  public @Nullable String findQuery(String name) {
+    List<String> values = match.query().get(name);
+    return values == null ? null : values.getFirst();
+  }
+
+  public @Nullable String findQueryIdentifier(String name) {
+    String value = findQuery(name);
+    return value == null ? null : Parameters.requireIdentifier(name, value);
+  }
+
+  /** Returns the {@code limit} query parameter of a paged listing. */
+  public int getLimit() {
+    String text = findQuery("limit");
+    if (text == null) {
+      return DEFAULT_LIMIT;
+    }
+    if (!text.matches("[1-9][0-9]{0,8}") || Integer.parseInt(text) > MAX_LIMIT) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "limit must be an integer from 1 to " + MAX_LIMIT);
+    }
+    return Integer.parseInt(text);
+  }
+
+  /** Parses the body, which may have only {@code members}. */
+  public Parameters parseBody(String... members) {
+    return Parameters.parse(body, members);
+  }
+}

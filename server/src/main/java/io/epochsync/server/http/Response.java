@@ -1,0 +1,74 @@
+package io.epochsync.server.http;
+
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.server.json.Documents;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A complete response without record data.
+ *
+ * @param headers further header lines, each ending in CRLF
+ * @param body called once, on an I/O thread, so that the state thread encodes nothing
+ */
+public record Response(int status, String contentType, String headers, Supplier<byte[]> body) {
+  static final String JSON = "application/json";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Response.class);
+
+  /** Returns status 200 with the JSON text that {@code encoder} supplies. */
+  public static Response createJson(Supplier<byte[]> encoder) {
+    return new Response(200, JSON, "", encoder);
+  }
+
+  /** Returns status 200 with a JSON tree, a record, a map or a list. */
+  public static Response createDocument(Object document) {
+    return createJson(() -> Documents.encode(document));
+  }
+
+  /** Returns one part of a paged list, as the members {@code name} and {@code next}. */
+  public static <T> Response createListing(
+      String name, AdminService.Listing<T> listing, Function<T, ?> describeItem) {
+    return createJson(
+        () ->
+            Documents.encode(
+                Documents.createObject()
+                    .putPOJO(name, listing.items().stream().map(describeItem).toList())
+                    .put("next", listing.next())));
+  }
+
+  /** Returns status 200 with an empty object when {@code call} completes. */
+  public static CompletableFuture<Response> acknowledgeCall(CompletableFuture<?> call) {
+    return call.thenApply(_ -> createDocument(Map.of()));
+  }
+
+  /** Returns the problem response for {@code failure}, and logs it unless it is a refusal. */
+  public static Response createProblem(Throwable failure) {
+    ApiException error = convertFailure(failure);
+    int status = error.getCode().getHttpStatus();
+    String headers =
+        switch (status) {
+          case 401 -> "www-authenticate: Bearer\r\n";
+          case 503 -> "retry-after: 1\r\n";
+          default -> "";
+        };
+    return new Response(
+        status, "application/problem+json", headers, () -> Documents.encodeProblem(error));
+  }
+
+  private static ApiException convertFailure(Throwable failure) {
+    if ((failure instanceof CompletionException ? failure.getCause() : failure)
+        instanceof ApiException error) {
+      return error;
+    }
+    LOGGER.error("a request failed with an internal error", failure);
+    return new ApiException(ErrorCode.UNAVAILABLE, "internal error; the node's log has the cause");
+  }
+}

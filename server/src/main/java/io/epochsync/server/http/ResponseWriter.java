@@ -1,0 +1,146 @@
+package io.epochsync.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Writes a connection's output in slices. A slice is copied and encrypted only after the kernel has
+ * accepted the previous one, and all but the first have low priority. Owned by the connection's I/O
+ * thread.
+ */
+final class ResponseWriter {
+  /** Smaller outputs are bounded well enough by the number of connections. */
+  private static final int MIN_COUNTED_BYTES = 4 << 10;
+
+  private final Channel channel;
+  private final SocketWriter socket;
+  private final IoThread thread;
+  private final ServerContext server;
+  private final Deadline deadline;
+
+  /**
+   * Bytes to write.
+   *
+   * @param isShared whether the buffers belong to a cache, so that they are not counted here
+   * @param guard evaluated before each system call
+   * @param onWritten runs when the kernel has accepted every byte, and never if the connection
+   *     closes first
+   */
+  record Output(
+      Deque<ByteBuffer> buffers, boolean isShared, BooleanSupplier guard, Runnable onWritten) {}
+
+  ResponseWriter(Channel channel, SocketWriter socket, IoThread thread, ServerContext server) {
+    this.channel = channel;
+    this.socket = socket;
+    this.thread = thread;
+    this.server = server;
+    deadline = new Deadline(channel.eventLoop());
+  }
+
+  static long countBytes(Collection<ByteBuffer> buffers) {
+    long byteCount = 0;
+    for (ByteBuffer buffer : buffers) {
+      byteCount += buffer.remaining();
+    }
+    return byteCount;
+  }
+
+  /** Writes {@code parts}, which have no record data. */
+  void writeUnguarded(Runnable onWritten, byte[]... parts) {
+    Deque<ByteBuffer> buffers = new ArrayDeque<>(parts.length);
+    for (byte[] part : parts) {
+      buffers.add(ByteBuffer.wrap(part));
+    }
+    writeOutput(new Output(buffers, false, SocketWriter.UNGUARDED, onWritten));
+  }
+
+  /** Starts to write {@code output}. The previous output must have been written. */
+  void writeOutput(Output output) {
+    long byteCount = countBytes(output.buffers);
+    writeSlice(output, byteCount, output.isShared || byteCount < MIN_COUNTED_BYTES ? 0 : byteCount);
+  }
+
+  /** Sends the end of the stream after the written bytes, and leaves the socket open. */
+  void shutDownOutput() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
+        .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+  }
+
+  /**
+   * Closes the socket at once. Its {@code SO_LINGER} is 0, so the kernel discards its send queue.
+   */
+  void resetConnection(ResetCause cause) {
+    if (channel.isOpen()) {
+      server.metrics().countReset(cause);
+      // Starting below the TLS handler avoids waiting for its close_notify to be written.
+      channel.pipeline().context(socket).close();
+    }
+  }
+
+  void onClosed() {
+    deadline.close();
+    thread.releaseResponse(this);
+  }
+
+  private void writeSlice(Output output, long remainingBytes, long countedBytes) {
+    if (!channel.isOpen()) {
+      return;
+    }
+    if (countedBytes > 0) {
+      thread.retainResponse(this, countedBytes);
+    }
+    int byteCount = (int) Math.min(remainingBytes, thread.getSliceLimit());
+    thread.addSliceBytes(byteCount);
+    socket.setGuard(output.guard);
+    ChannelFuture write = channel.writeAndFlush(copySlice(output.buffers, byteCount));
+    if (!write.isDone()) {
+      deadline.start(
+          server.getWriteTimeoutNanos() + server.getTransferNanos(byteCount),
+          () -> resetConnection(ResetCause.WRITE_TIMEOUT));
+    }
+    write.addListener(
+        _ -> {
+          thread.addSliceBytes(-byteCount);
+          socket.setGuard(SocketWriter.UNGUARDED);
+          deadline.clear();
+          if (write.isSuccess()) {
+            continueOutput(output, remainingBytes - byteCount, countedBytes);
+          } else if (channel.isOpen()) {
+            channel.pipeline().fireExceptionCaught(write.cause());
+          }
+        });
+  }
+
+  private void continueOutput(Output output, long remainingBytes, long countedBytes) {
+    if (remainingBytes > 0) {
+      thread.executeBulk(() -> writeSlice(output, remainingBytes, countedBytes));
+      return;
+    }
+    if (countedBytes > 0) {
+      thread.releaseResponse(this);
+    }
+    output.onWritten.run();
+  }
+
+  private ByteBuf copySlice(Deque<ByteBuffer> buffers, int byteCount) {
+    ByteBuf slice = channel.alloc().directBuffer(byteCount, byteCount);
+    while (slice.isWritable()) {
+      ByteBuffer source = buffers.element();
+      int length = Math.min(source.remaining(), slice.writableBytes());
+      slice.writeBytes(source.array(), source.position(), length);
+      if (!source.position(source.position() + length).hasRemaining()) {
+        buffers.remove();
+      }
+    }
+    return slice;
+  }
+}

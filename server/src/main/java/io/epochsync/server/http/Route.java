@@ -1,0 +1,112 @@
+package io.epochsync.server.http;
+
+import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.server.auth.Authenticator;
+import io.epochsync.server.auth.Permission;
+import io.epochsync.server.auth.Principal;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * One operation of the API.
+ *
+ * @param segments the path's segments, in which {@code {name}} stands for an identifier
+ * @param permissions a token needs any one of them. If there are none, no token is needed.
+ */
+public record Route(
+    String method,
+    List<String> segments,
+    List<String> queryParameters,
+    List<Permission> permissions,
+    Set<Option> options,
+    Action action) {
+  /** Deviations from the ordinary handling of a request. */
+  public enum Option {
+    /** The handler decides what an expired token gets. */
+    ACCEPTS_EXPIRED_TOKEN,
+    /** The handler is too slow for an I/O thread, even without a body. */
+    RUNS_ON_WORKER,
+    /** A page of any origin may read the response. */
+    ALLOWS_ANY_ORIGIN
+  }
+
+  /** What answers a request. It must not block, and may throw {@link ApiException}. */
+  public sealed interface Action {}
+
+  /** Answers without record data. */
+  public non-sealed interface Handler extends Action {
+    CompletableFuture<Response> handleRequest(Request request);
+  }
+
+  /** Answers through the send gate. */
+  public non-sealed interface GatedHandler extends Action {
+    void handleRequest(Request request, ResponseChannel channel);
+  }
+
+  /** Returns a route for a {@code signature} such as {@code GET /v1/teams/{team}?after&limit}. */
+  public static Route create(String signature, Handler handler, Permission... permissions) {
+    return parseSignature(signature, handler, permissions);
+  }
+
+  /** As {@link #create}, for a response with record data. */
+  public static Route createGated(String signature, GatedHandler handler, Permission permission) {
+    return parseSignature(signature, handler, permission);
+  }
+
+  private static Route parseSignature(String signature, Action action, Permission... permissions) {
+    List<String> parts = List.of(signature.split("[ ?&]"));
+    return new Route(
+        parts.get(0),
+        List.of(parts.get(1).split("/", -1)),
+        parts.subList(2, parts.size()),
+        List.of(permissions),
+        Set.of(),
+        action);
+  }
+
+  public Route withOptions(Option... newOptions) {
+    return new Route(method, segments, queryParameters, permissions, Set.of(newOptions), action);
+  }
+
+  /** Returns the method and the path's pattern. */
+  public String getName() {
+    return method + " " + String.join("/", segments);
+  }
+
+  /** Throws {@link ApiException} unless {@code principal} may call this route. */
+  public void authorize(Principal principal) {
+    if (principal.isExpired() && !options.contains(Option.ACCEPTS_EXPIRED_TOKEN)) {
+      throw Authenticator.createExpiryRefusal();
+    }
+    if (Collections.disjoint(principal.permissions(), permissions)) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN,
+          getName()
+              + " needs a token with "
+              + permissions.stream()
+                  .map(Permission::getRequirement)
+                  .collect(Collectors.joining(" or ")));
+    }
+  }
+
+  boolean matchesPath(String[] path) {
+    if (path.length != segments.size()) {
+      return false;
+    }
+    for (int index = 0; index < path.length; index++) {
+      if (!segments.get(index).equals(path[index]) && !isParameter(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean isParameter(int segmentIndex) {
+    return segments.get(segmentIndex).startsWith("{");
+  }
+}

@@ -1,0 +1,83 @@
+package io.epochsync.server.http;
+
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.server.json.Parameters;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the route of a request, and validates its path and query. Immutable. */
+public final class Router {
+  private final List<Route> routes;
+
+  /** A route with the decoded path segments and query of one request. */
+  public record Match(Route route, List<String> segments, Map<String, List<String>> query) {
+    String getPathParameter(String name) {
+      return segments.get(route.segments().indexOf("{" + name + "}"));
+    }
+  }
+
+  /** The first matching element of {@code routes} wins. */
+  public Router(List<Route> routes) {
+    this.routes = List.copyOf(routes);
+  }
+
+  /** Returns the match, or throws {@link ApiException}. */
+  public Match findRoute(String method, String uri) {
+    QueryStringDecoder decoder = new QueryStringDecoder(uri);
+    String[] path = decoder.rawPath().split("/", -1);
+    for (Route route : routes) {
+      if (route.method().equals(method) && route.matchesPath(path)) {
+        try {
+          return new Match(
+              route, decodePath(route, path), validateQuery(route, decoder.parameters()));
+        } catch (IllegalArgumentException error) {
+          throw new ApiException(
+              ErrorCode.INVALID_REQUEST, "the URI has an invalid percent-encoding");
+        }
+      }
+    }
+    List<String> methods =
+        routes.stream().filter(route -> route.matchesPath(path)).map(Route::method).toList();
+    throw new ApiException(
+        ErrorCode.NOT_FOUND,
+        methods.isEmpty()
+            ? "the path does not exist"
+            : "the path supports only the methods " + methods);
+  }
+
+  private static List<String> decodePath(Route route, String[] path) {
+    for (int index = 0; index < path.length; index++) {
+      if (route.isParameter(index)) {
+        String pattern = route.segments().get(index);
+        path[index] =
+            Parameters.requireIdentifier(
+                pattern.substring(1, pattern.length() - 1),
+                QueryStringDecoder.decodeComponent(path[index]));
+      }
+    }
+    return Arrays.asList(path);
+  }
+
+  private static Map<String, List<String>> validateQuery(
+      Route route, Map<String, List<String>> query) {
+    query.forEach(
+        (name, values) -> {
+          if (!route.queryParameters().contains(name)) {
+            throw new ApiException(
+                ErrorCode.INVALID_REQUEST,
+                "the query has the unknown parameter '"
+                    + name
+                    + "', expected one of "
+                    + route.queryParameters());
+          }
+          if (values.size() > 1) {
+            throw new ApiException(
+                ErrorCode.INVALID_REQUEST, "the query has the parameter " + name + " twice");
+          }
+        });
+    return query;
+  }
+}

@@ -1,0 +1,38 @@
+package io.epochsync.server.http;
+
+import io.epochsync.server.auth.Authenticator;
+import io.epochsync.server.config.NodeConfig;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What all connections of an {@link HttpServer} share. Thread-safe.
+ *
+ * @param workers runs the parsing and encoding that would stall an I/O thread. Each connection has
+ *     a bounded number of tasks in its queue.
+ */
+record ServerContext(
+    NodeConfig.Limits limits,
+    Router router,
+    Authenticator authenticator,
+    Admission admission,
+    Cors cors,
+    HttpMetrics metrics,
+    Executor workers) {
+  long getReadTimeoutNanos() {
+    return TimeUnit.SECONDS.toNanos(limits.readTimeoutSeconds());
+  }
+
+  long getWriteTimeoutNanos() {
+    return TimeUnit.SECONDS.toNanos(limits.writeTimeoutSeconds());
+  }
+
+  long getIdleTimeoutNanos() {
+    return TimeUnit.SECONDS.toNanos(limits.idleTimeoutSeconds());
+  }
+
+  /** Returns the time that the slowest permitted client needs for {@code byteCount} bytes. */
+  long getTransferNanos(int byteCount) {
+    return TimeUnit.SECONDS.toNanos(byteCount) / limits.minBytesPerSecond();
+  }
+}

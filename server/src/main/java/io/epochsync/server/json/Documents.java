@@ -1,0 +1,90 @@
+package io.epochsync.server.json;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochsync.cluster.api.AdminService.HeldSummary;
+import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Locale;
+
+/** Encodes the response bodies that are not on a hot path. Enum constants appear in lower case. */
+public final class Documents {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE).build();
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+  private Documents() {}
+
+  public static ObjectNode createObject() {
+    return MAPPER.createObjectNode();
+  }
+
+  /** Encodes a JSON tree, a record, a map or a list. */
+  public static byte[] encode(Object document) {
+    try {
+      return MAPPER.writeValueAsBytes(document);
+    } catch (JsonProcessingException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  /** Returns an RFC 3339 time in UTC with milliseconds. */
+  public static String formatTime(long epochMillis) {
+    return TIME_FORMAT.format(Instant.ofEpochMilli(epochMillis));
+  }
+
+  public static byte[] encodeProblem(ApiException error) {
+    ObjectNode problem =
+        createObject()
+            .put("status", error.getCode().getHttpStatus())
+            .put("code", error.getCode().getWireName())
+            .put("detail", error.getMessage());
+    return encode(
+        error.getCode() == ErrorCode.WRONG_NODE
+            ? problem.putPOJO("replicas", error.getReplicas())
+            : problem);
+  }
+
+  public static ObjectNode describeHeldWrite(HeldSummary summary) {
+    return createObject()
+        .put("patient", summary.patient())
+        .put("key", summary.key())
+        .put("user", summary.user())
+        .put("device", summary.device())
+        .put("reason", summary.reason().getWireName())
+        .put("heldAt", formatTime(summary.heldAtMillis()));
+  }
+
+  public static byte[] encodeHeldWrite(GatedResponse.HeldWrite heldWrite) {
+    JsonOutput output = openObject(describeHeldWrite(heldWrite.summary())).writeName("operations");
+    EventWriter.writeOperations(output, heldWrite.operations());
+    return output.writeSymbol('}').toByteArray();
+  }
+
+  public static byte[] encodePatient(GatedResponse.Patient patient) {
+    JsonOutput output =
+        openObject(
+                createObject()
+                    .put("patient", patient.patient())
+                    .putPOJO("teams", patient.teams())
+                    .put("assignmentEpoch", patient.assignmentEpoch())
+                    .put("version", patient.version()))
+            .writeName("records");
+    EventWriter.writeRecords(output, patient.records());
+    return output.writeSymbol('}').toByteArray();
+  }
+
+  /** Returns the text of {@code object} without its closing brace. */
+  private static JsonOutput openObject(ObjectNode object) {
+    byte[] json = encode(object);
+    return new JsonOutput(2 * json.length).writeRaw(json, 0, json.length - 1);
+  }
+}

@@ -1,0 +1,158 @@
+package io.epochsync.server.json;
+
+import io.epochsync.protocol.ByteWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+
+/**
+ * Builds canonical UTF-8 JSON text around stored values, which are copied without being parsed.
+ *
+ * <p>In canonical text a string escapes only the quotation mark, the backslash, control characters
+ * and lone surrogates, each in its shortest form. Stored values use this form, and their bytes
+ * decide whether a key was reused, so it must never change. Not thread-safe.
+ */
+final class JsonOutput {
+  private static final String ESCAPED_CHARACTERS = "\"\\\b\f\n\r\t";
+  private static final String ESCAPE_LETTERS = "\"\\bfnrt";
+
+  private final ByteWriter writer;
+
+  JsonOutput(int initialCapacity) {
+    writer = new ByteWriter(initialCapacity);
+  }
+
+  /**
+   * Returns the bytes of a constant piece of JSON, written with apostrophes for quotation marks.
+   */
+  static byte[] compileFragment(String text) {
+    return text.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+  }
+
+  int size() {
+    return writer.size();
+  }
+
+  void clear() {
+    writer.clear();
+  }
+
+  /** Returns the text without copying it. */
+  ByteBuffer toByteBuffer() {
+    return ByteBuffer.wrap(writer.getArray(), 0, writer.size());
+  }
+
+  byte[] toByteArray() {
+    return writer.toByteArray();
+  }
+
+  JsonOutput writeSymbol(char symbol) {
+    writer.writeByte(symbol);
+    return this;
+  }
+
+  /** Writes a comma unless an object or an array has just been opened, or a name just written. */
+  JsonOutput writeSeparator() {
+    byte previous = writer.size() == 0 ? (byte) ':' : writer.getArray()[writer.size() - 1];
+    return previous == '{' || previous == '[' || previous == ':' ? this : writeSymbol(',');
+  }
+
+  JsonOutput writeRaw(byte[] json) {
+    return writeRaw(json, 0, json.length);
+  }
+
+  JsonOutput writeRaw(byte[] json, int start, int length) {
+    writer.writeRaw(json, start, length);
+    return this;
+  }
+
+  /** Writes the characters of a number or of a literal. */
+  JsonOutput writeAscii(char[] characters, int start, int length) {
+    for (int index = start; index < start + length; index++) {
+      writer.writeByte(characters[index]);
+    }
+    return this;
+  }
+
+  JsonOutput writeNumber(long value) {
+    return writeRaw(Long.toString(value).getBytes(StandardCharsets.US_ASCII));
+  }
+
+  JsonOutput writeBoolean(boolean value) {
+    return writeRaw(Boolean.toString(value).getBytes(StandardCharsets.US_ASCII));
+  }
+
+  /** Writes a member's name, after a comma if it is not the first member. */
+  JsonOutput writeName(String name) {
+    return writeSeparator().writeString(name).writeSymbol(':');
+  }
+
+  JsonOutput writeMember(String name, String value) {
+    return writeName(name).writeString(value);
+  }
+
+  JsonOutput writeString(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (!isPlainAscii(text.charAt(index))) {
+        return writeString(text.toCharArray(), 0, text.length());
+      }
+    }
+    return writeSymbol('"').writeRaw(text.getBytes(StandardCharsets.ISO_8859_1)).writeSymbol('"');
+  }
+
+  /** Writes the string whose UTF-8 bytes are given. */
+  JsonOutput writeString(byte[] utf8, int start, int length) {
+    for (int index = start; index < start + length; index++) {
+      if (!isPlainAscii(utf8[index])) {
+        return writeString(new String(utf8, start, length, StandardCharsets.UTF_8));
+      }
+    }
+    return writeSymbol('"').writeRaw(utf8, start, length).writeSymbol('"');
+  }
+
+  JsonOutput writeString(char[] characters, int start, int length) {
+    writeSymbol('"');
+    int end = start + length;
+    int index = start;
+    while (index < end) {
+      char next = characters[index];
+      if (isPlainAscii(next)) {
+        writer.writeByte(next);
+        index++;
+      } else {
+        int codePoint = Character.codePointAt(characters, index, end);
+        writeCodePoint(codePoint);
+        index += Character.charCount(codePoint);
+      }
+    }
+    return writeSymbol('"');
+  }
+
+  private static boolean isPlainAscii(int character) {
+    return character >= ' ' && character < 0x80 && character != '"' && character != '\\';
+  }
+
+  private void writeCodePoint(int codePoint) {
+    if (codePoint < 0x80
+        || (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE)) {
+      writeEscape((char) codePoint);
+      return;
+    }
+    int continuationCount = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+    writer.writeByte((0xFF80 >> continuationCount) | (codePoint >> (6 * continuationCount)));
+    for (int shift = 6 * (continuationCount - 1); shift >= 0; shift -= 6) {
+      writer.writeByte(0x80 | ((codePoint >> shift) & 0x3F));
+    }
+  }
+
+  private void writeEscape(char character) {
+    int index = ESCAPED_CHARACTERS.indexOf(character);
+    writeSymbol('\\');
+    if (index >= 0) {
+      writeSymbol(ESCAPE_LETTERS.charAt(index));
+    } else {
+      writeSymbol('u')
+          .writeRaw(HexFormat.of().toHexDigits(character).getBytes(StandardCharsets.US_ASCII));
+    }
+  }
+}

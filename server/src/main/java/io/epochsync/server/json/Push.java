@@ -1,0 +1,80 @@
+package io.epochsync.server.json;
+
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed push.
+ *
+ * @param entries one for each mutation of the request, in order
+ * @param mutations the valid mutations, in order
+ */
+public record Push(List<Entry> entries, List<Mutation> mutations) {
+  private static final int TYPICAL_RESULT_BYTES = 128;
+  private static final byte[] START = JsonOutput.compileFragment("{'results':[");
+  private static final byte[] KEY = JsonOutput.compileFragment("{'key':");
+  private static final byte[] APPLIED =
+      JsonOutput.compileFragment(",'status':'applied','version':");
+  private static final byte[] DUPLICATE =
+      JsonOutput.compileFragment(",'duplicate':true,'conflicts':[");
+  private static final byte[] NOT_DUPLICATE =
+      JsonOutput.compileFragment(",'duplicate':false,'conflicts':[");
+
+  /** A mutation's key and, if the parser refused the mutation, its result. */
+  public record Entry(String key, @Nullable MutationResult rejection) {}
+
+  /** Returns the response body, given one result for each element of {@link #mutations}. */
+  public byte[] encodeResults(List<MutationResult> results) {
+    if (results.size() != mutations.size()) {
+      throw new IllegalArgumentException(
+          "results has " + results.size() + " elements, expected " + mutations.size());
+    }
+    JsonOutput output =
+        new JsonOutput(START.length + entries.size() * TYPICAL_RESULT_BYTES).writeRaw(START);
+    Iterator<MutationResult> remainingResults = results.iterator();
+    for (Entry entry : entries) {
+      writeResult(
+          output.writeSeparator(),
+          entry.key(),
+          entry.rejection() == null ? remainingResults.next() : entry.rejection());
+    }
+    return output.writeSymbol(']').writeSymbol('}').toByteArray();
+  }
+
+  /** Returns one result as a JSON object. */
+  public static byte[] encodeResult(String key, MutationResult result) {
+    JsonOutput output = new JsonOutput(TYPICAL_RESULT_BYTES);
+    writeResult(output, key, result);
+    return output.toByteArray();
+  }
+
+  private static void writeResult(JsonOutput output, String key, MutationResult result) {
+    output.writeRaw(KEY).writeString(key);
+    if (result.reason() == null) {
+      output
+          .writeRaw(APPLIED)
+          .writeNumber(result.version())
+          .writeRaw(result.duplicate() ? DUPLICATE : NOT_DUPLICATE);
+      for (MutationResult.Conflict conflict : result.conflicts()) {
+        output
+            .writeSeparator()
+            .writeSymbol('{')
+            .writeMember("record", conflict.record())
+            .writeMember("field", conflict.field())
+            .writeSymbol('}');
+      }
+      output.writeSymbol(']');
+    } else {
+      output
+          .writeMember("status", result.status().getWireName())
+          .writeMember("reason", result.reason().getWireName());
+    }
+    if (result.detail() != null) {
+      output.writeMember("detail", result.detail());
+    }
+    output.writeSymbol('}');
+  }
+}

@@ -1,0 +1,214 @@
+package io.epochsync.server.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Parses the body of a push into canonical mutations. */
+public final class PushParser {
+  private static final List<String> MUTATION_MEMBERS =
+      List.of("key", "patient", "operations", "baseVersion", "team", "onConflict", "createPatient");
+  private static final List<String> OPERATION_MEMBERS = List.of("op", "record", "set", "unset");
+
+  private final JsonInput input;
+  private final Push push = new Push(new ArrayList<>(), new ArrayList<>());
+
+  private PushParser(JsonInput input) {
+    this.input = input;
+  }
+
+  /** Returns the push, or throws {@link ApiException} if the whole request is refused. */
+  public static Push parse(byte[] body) {
+    return JsonInput.readDocument(
+        ByteBuffer.wrap(body), "body", input -> new PushParser(input).readPush());
+  }
+
+  private Push readPush() throws IOException {
+    String name = input.isAt(JsonToken.START_OBJECT) ? input.nextMember() : null;
+    if ("mutations".equals(name)) {
+      if (!input.isAt(JsonToken.START_ARRAY)) {
+        throw JsonInput.createInvalid("mutations must be an array");
+      }
+      while (input.nextElement()) {
+        if (push.entries().size() == Limits.MAX_MUTATIONS_PER_PUSH) {
+          throw new ApiException(
+              ErrorCode.TOO_LARGE,
+              "mutations has more than " + Limits.MAX_MUTATIONS_PER_PUSH + " elements");
+        }
+        readMutation();
+      }
+      name = input.nextMember();
+      if (name == null) {
+        return push;
+      }
+    }
+    throw JsonInput.createInvalid(
+        "body must be an object whose only member is mutations"
+            + (name == null ? "" : ", but it has " + JsonInput.quoteName(name)));
+  }
+
+  private void readMutation() throws IOException {
+    String key = null;
+    String patient = "";
+    List<Operation> operations = List.of();
+    long baseVersion = Mutation.NO_BASE_VERSION;
+    String team = null;
+    boolean holdOnConflict = false;
+    boolean createPatient = false;
+    int seenMask = 0;
+    for (String name = input.isAt(JsonToken.START_OBJECT) ? input.nextMember() : null;
+        name != null;
+        name = input.nextMember()) {
+      seenMask = input.markMember(MUTATION_MEMBERS, seenMask, name, "mutation");
+      switch (input.isAt(JsonToken.VALUE_NULL) ? "" : name) {
+        case "key" ->
+            key =
+                input.expectToken(JsonToken.VALUE_STRING, name, "a string")
+                    ? input.readIdentifier(name)
+                    : key;
+        case "patient" -> patient = input.readString(name);
+        case "operations" -> operations = readOperations();
+        case "baseVersion" -> baseVersion = readBaseVersion();
+        case "team" -> team = input.readIdentifier(name);
+        case "onConflict" -> holdOnConflict = readHoldOnConflict();
+        case "createPatient" ->
+            createPatient =
+                !input.isAt(JsonToken.VALUE_FALSE)
+                    && input.expectToken(JsonToken.VALUE_TRUE, name, "a boolean");
+        default -> input.getParser().skipChildren();
+      }
+    }
+    if (key == null) {
+      throw JsonInput.createInvalid(
+          "mutations[" + push.entries().size() + "] must be an object with a string key");
+    }
+    input.checkIdentifier("patient", patient);
+    if (operations.isEmpty()) {
+      input.addFault("operations must have at least one element");
+    }
+    if (createPatient && team == null) {
+      input.addFault("createPatient requires team");
+    }
+    String fault = input.takeFault();
+    if (fault == null) {
+      addMutation(
+          new Mutation(
+              key,
+              patient,
+              Operations.encode(operations),
+              baseVersion,
+              team,
+              holdOnConflict,
+              createPatient));
+    } else {
+      push.entries()
+          .add(new Push.Entry(key, MutationResult.refused(MutationResult.Reason.INVALID, fault)));
+    }
+  }
+
+  private void addMutation(Mutation mutation) {
+    int byteCount = mutation.operations().getByteCount();
+    if (byteCount > Limits.MAX_MUTATION_BYTES) {
+      String detail =
+          "operations have " + byteCount + " bytes, and the limit is " + Limits.MAX_MUTATION_BYTES;
+      push.entries()
+          .add(
+              new Push.Entry(
+                  mutation.key(), MutationResult.refused(MutationResult.Reason.TOO_LARGE, detail)));
+    } else {
+      push.entries().add(new Push.Entry(mutation.key(), null));
+      push.mutations().add(mutation);
+    }
+  }
+
+  private long readBaseVersion() throws IOException {
+    JsonParser parser = input.getParser();
+    // The length is checked first, so that a number of many digits is never converted.
+    if (input.isAt(JsonToken.VALUE_NUMBER_INT)
+        && parser.getTextLength() <= 19
+        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER
+        && parser.getLongValue() >= 0) {
+      return parser.getLongValue();
+    }
+    input.rejectValue("baseVersion must be an integer from 0 to 2^63 - 1");
+    return Mutation.NO_BASE_VERSION;
+  }
+
+  private boolean readHoldOnConflict() throws IOException {
+    String policy = input.readString("onConflict");
+    if (!policy.equals("hold") && !policy.equals("overwrite")) {
+      input.addFault("onConflict must be hold or overwrite");
+    }
+    return policy.equals("hold");
+  }
+
+  private List<Operation> readOperations() throws IOException {
+    List<Operation> operations = new ArrayList<>(1);
+    if (input.expectToken(JsonToken.START_ARRAY, "operations", "an array")) {
+      while (input.nextElement()) {
+        if (input.hasFault()) {
+          input.getParser().skipChildren();
+        } else if (input.expectToken(
+            JsonToken.START_OBJECT, "each element of operations", "an object")) {
+          operations.add(readOperation());
+        }
+      }
+    }
+    return operations;
+  }
+
+  private Operation readOperation() throws IOException {
+    String kindName = "";
+    String record = "";
+    List<Field> set = List.of();
+    List<String> unset = List.of();
+    int seenMask = 0;
+    for (String name = input.nextMember(); name != null; name = input.nextMember()) {
+      seenMask = input.markMember(OPERATION_MEMBERS, seenMask, name, "operation");
+      switch (input.isAt(JsonToken.VALUE_NULL) ? "" : name) {
+        case "op" -> kindName = input.readString(name);
+        case "record" -> record = input.readString(name);
+        case "set" -> set = input.readFields(name);
+        case "unset" -> unset = readFieldNames();
+        default -> input.getParser().skipChildren();
+      }
+    }
+    Operation.Kind kind =
+        switch (kindName) {
+          case "create" -> Operation.Kind.CREATE;
+          case "update" -> Operation.Kind.UPDATE;
+          default -> Operation.Kind.DELETE;
+        };
+    if (kind == Operation.Kind.DELETE && !kindName.equals("delete")) {
+      input.addFault("op must be create, update or delete");
+    } else if (kind == Operation.Kind.DELETE && !(set.isEmpty() && unset.isEmpty())) {
+      input.addFault("a delete must not have set or unset");
+    }
+    return new Operation(kind, input.checkIdentifier("record", record), set, unset);
+  }
+
+  private List<String> readFieldNames() throws IOException {
+    SortedSet<String> names = new TreeSet<>();
+    if (input.expectToken(JsonToken.START_ARRAY, "unset", "an array")) {
+      while (input.nextElement()) {
+        String name = input.readString("each element of unset");
+        input.checkFieldName("unset", name);
+        names.add(name);
+      }
+    }
+    return new ArrayList<>(names);
+  }
+}

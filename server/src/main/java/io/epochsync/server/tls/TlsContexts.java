@@ -1,0 +1,181 @@
+package io.epochsync.server.tls;
+
+import io.epochsync.consensus.netty.PeerTls;
+import io.epochsync.server.config.ConfigException;
+import io.epochsync.server.config.NodeConfig;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The node's TLS contexts, which a thread of its own rebuilds when their files change. Open
+ * connections keep their context. If the new files are invalid, the previous contexts stay in use.
+ */
+public final class TlsContexts implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TlsContexts.class);
+  private static final int CHECK_INTERVAL_SECONDS = 2;
+
+  /** A replaced context is released this much later, because a thread may be about to use it. */
+  private static final int RELEASE_DELAY_SECONDS = 600;
+
+  private static final List<String> CIPHERS =
+      List.of(
+          "TLS_AES_128_GCM_SHA256",
+          "TLS_AES_256_GCM_SHA384",
+          "TLS_CHACHA20_POLY1305_SHA256",
+          "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+          "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
+          "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
+          "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384");
+
+  private final NodeConfig.Tls config;
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("tls-reload").daemon().factory());
+  private volatile Contexts contexts;
+  private List<String> fileContents;
+
+  private record Contexts(
+      SslContext api, SslContext peerServer, SslContext peerClient, Instant expiresAt) {}
+
+  /** Loads the files, or throws {@link ConfigException}. */
+  public TlsContexts(NodeConfig.Tls config) {
+    this.config = config;
+    fileContents = readFiles();
+    contexts = buildContexts();
+    var _ =
+        executor.scheduleWithFixedDelay(
+            this::reloadIfChanged,
+            CHECK_INTERVAL_SECONDS,
+            CHECK_INTERVAL_SECONDS,
+            TimeUnit.SECONDS);
+  }
+
+  /** Returns the context for connections from clients. */
+  public SslContext getApiContext() {
+    return contexts.api();
+  }
+
+  /**
+   * Returns the contexts for connections between nodes, on which both sides present a certificate.
+   */
+  public PeerTls getPeerTls() {
+    Contexts current = contexts;
+    return new PeerTls(current.peerServer(), current.peerClient());
+  }
+
+  /** Returns the earliest expiry of the certificates that this node presents. */
+  public Instant getCertificateExpiry() {
+    return contexts.expiresAt();
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  synchronized void reloadIfChanged() {
+    try {
+      List<String> contents = readFiles();
+      if (!contents.equals(fileContents)) {
+        fileContents = contents;
+        Contexts previous = contexts;
+        contexts = buildContexts();
+        LOGGER.info("reloaded the TLS certificates, which expire at {}", contexts.expiresAt());
+        var _ =
+            executor.schedule(
+                () ->
+                    Stream.of(previous.api(), previous.peerServer(), previous.peerClient())
+                        .forEach(ReferenceCountUtil::release),
+                RELEASE_DELAY_SECONDS,
+                TimeUnit.SECONDS);
+      }
+    } catch (ConfigException error) {
+      LOGGER.error("the previous TLS certificates stay in use: {}", error.getMessage());
+    }
+  }
+
+  private List<String> readFiles() {
+    List<String> contents = new ArrayList<>();
+    for (@Nullable Path file :
+        new @Nullable Path[] {
+          config.certificateFile(),
+          config.keyFile(),
+          config.authorityFile(),
+          config.clientCertificateFile(),
+          config.clientKeyFile()
+        }) {
+      try {
+        contents.add(file == null ? "" : Files.readString(file));
+      } catch (IOException error) {
+        throw new ConfigException(
+            "cannot read the PEM file " + file + ": " + error.getClass().getSimpleName(), error);
+      }
+    }
+    return contents;
+  }
+
+  private Contexts buildContexts() {
+    try {
+      Credential peer = Credential.read(config.certificateFile(), config.keyFile());
+      Credential api =
+          config.clientCertificateFile() == null
+              ? peer
+              : Credential.read(
+                  config.clientCertificateFile(), Objects.requireNonNull(config.clientKeyFile()));
+      var authorities = PemFiles.readCertificates(config.authorityFile());
+      return new Contexts(
+          buildContext(
+              SslContextBuilder.forServer(api.key(), api.chain()).protocols("TLSv1.3", "TLSv1.2")),
+          buildContext(
+              SslContextBuilder.forServer(peer.key(), peer.chain())
+                  .protocols("TLSv1.3")
+                  .trustManager(authorities)
+                  .clientAuth(ClientAuth.REQUIRE)),
+          // The authority signs only this cluster's nodes, so a peer's host name is not compared.
+          buildContext(
+              SslContextBuilder.forClient()
+                  .keyManager(peer.key(), peer.chain())
+                  .protocols("TLSv1.3")
+                  .trustManager(authorities)
+                  .endpointIdentificationAlgorithm(null)),
+          peer.getExpiry().isBefore(api.getExpiry()) ? peer.getExpiry() : api.getExpiry());
+    } catch (IOException | GeneralSecurityException error) {
+      throw new ConfigException("tls: " + error.getMessage(), error);
+    }
+  }
+
+  private static SslContext buildContext(SslContextBuilder builder) throws IOException {
+    SslContext context =
+        builder
+            .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
+            .ciphers(CIPHERS)
+            .option(OpenSslContextOption.USE_TASKS, false)
+            .build();
+    if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+      // Session tickets resume sessions without state on the server.
+      sessions.setSessionCacheEnabled(false);
+    }
+    return context;
+  }
+}
