@@ -144,6 +144,7 @@ public final class Node implements AutoCloseable {
         new Services(
             clusterNode::getSyncService,
             clusterNode::getAdminService,
+            clusterNode::getReportService,
             clusterNode::getClusterService,
             clusterNode::getReadiness);
     HttpServer.Dependencies dependencies =

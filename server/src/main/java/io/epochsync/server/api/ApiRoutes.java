@@ -18,7 +18,8 @@ public final class ApiRoutes {
             accessRoutes,
             List.of(Batch.createRoute(accessRoutes, workers)),
             new PatientRoutes(services.admin()).getRoutes(),
-            new ErasureRoutes(services.admin()).getRoutes(),
+            new ErasureRoutes(services).getRoutes(),
+            new ReportRoutes(services).getRoutes(),
             new ClusterRoutes(services.cluster()).getRoutes(),
             new PublicRoutes(services.readiness(), registry).getRoutes())
         .flatMap(List::stream)

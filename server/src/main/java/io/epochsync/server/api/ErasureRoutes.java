@@ -11,52 +11,93 @@ import io.epochsync.server.json.Documents;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** The calls that show the progress of purges. */
+/** The calls that start sweeps and show the progress of purges and revocations. */
 final class ErasureRoutes {
-  private final Supplier<AdminService> service;
+  private final Services services;
 
-  ErasureRoutes(Supplier<AdminService> service) {
-    this.service = service;
+  ErasureRoutes(Services services) {
+    this.services = services;
   }
 
   List<Route> getRoutes() {
     return List.of(
         Route.create(
+            "GET /v1/admin/purges?after&limit",
+            this::listPurges,
+            Permission.PURGE,
+            Permission.READ),
+        Route.create(
             "GET /v1/admin/purges/{purge}", this::getPurge, Permission.PURGE, Permission.READ),
-        Route.create("POST /v1/admin/erasure-sweeps", this::startSweep, Permission.PURGE));
+        Route.create("POST /v1/admin/erasure-sweeps", this::startSweep, Permission.PURGE),
+        Route.create(
+            "GET /v1/admin/patients/{patient}/pending-devices",
+            this::listPendingDevices,
+            Permission.READ));
+  }
+
+  private CompletableFuture<Response> listPurges(Request request) {
+    return services
+        .reports()
+        .get()
+        .listPurges(request.findQuery("after"), request.getLimit())
+        .thenApply(
+            listing -> Response.createListing("purges", listing, ErasureRoutes::describePurge));
   }
 
   private CompletableFuture<Response> getPurge(Request request) {
-    return service
+    return services
+        .admin()
         .get()
         .getPurge(request.getPathParameter("purge"))
-        .thenApply(status -> Response.createJson(() -> Documents.encode(describePurge(status))));
+        .thenApply(
+            status ->
+                Response.createJson(
+                    () ->
+                        encodeWithDevices(
+                            describePurge(status.purge())
+                                .putPOJO("pendingReplicas", status.pendingReplicas()),
+                            status.pendingDevices())));
   }
 
   private CompletableFuture<Response> startSweep(Request request) {
     request.parseBody();
-    return service
+    return services
+        .admin()
         .get()
         .startErasureSweep()
         .thenApply(count -> Response.createDocument(Map.of("pendingPurges", count)));
   }
 
-  private static ObjectNode describePurge(AdminService.PurgeStatus status) {
-    Purge purge = status.purge();
+  private CompletableFuture<Response> listPendingDevices(Request request) {
+    return services
+        .reports()
+        .get()
+        .listPendingDevices(request.getPathParameter("patient"))
+        .thenApply(
+            devices ->
+                Response.createJson(() -> encodeWithDevices(Documents.createObject(), devices)));
+  }
+
+  private static ObjectNode describePurge(Purge purge) {
+    boolean isErased = purge.stage() == Purge.Stage.ERASED;
     return Documents.createObject()
         .put("purge", purge.id())
-        .put("status", purge.erasedAtMillis() == 0 ? "fenced" : "erased")
+        .put("scope", purge.records().isEmpty() ? "patient" : "records")
+        .put("patient", purge.patient())
+        .putPOJO("records", purge.records())
+        .put("status", isErased ? "erased" : "fenced")
         .put("actor", purge.actor())
         .put("reference", purge.reference())
-        .put("fencedAt", formatOptionalTime(purge.fencedAtMillis()))
-        .put("erasedAt", formatOptionalTime(purge.erasedAtMillis()))
-        .putPOJO("pendingReplicas", status.pendingReplicas())
-        .putPOJO(
-            "pendingDevices",
-            status.pendingDevices().stream().map(ErasureRoutes::describeDevice).toList());
+        .put("fencedAt", Documents.formatTime(purge.fencedAtMillis()))
+        .put("erasedAt", isErased ? Documents.formatTime(purge.erasedAtMillis()) : null);
+  }
+
+  private static byte[] encodeWithDevices(
+      ObjectNode document, List<AdminService.PendingDevice> devices) {
+    return Documents.encode(
+        document.putPOJO(
+            "pendingDevices", devices.stream().map(ErasureRoutes::describeDevice).toList()));
   }
 
   private static ObjectNode describeDevice(AdminService.PendingDevice device) {
@@ -64,10 +105,6 @@ final class ErasureRoutes {
         .put("team", device.team())
         .put("user", device.user())
         .put("device", device.device())
-        .put("lastSyncAt", formatOptionalTime(device.lastSyncMillis()));
-  }
-
-  private static @Nullable String formatOptionalTime(long epochMillis) {
-    return epochMillis == 0 ? null : Documents.formatTime(epochMillis);
+        .put("lastSyncAt", Documents.formatTime(device.lastSyncMillis()));
   }
 }

@@ -3,6 +3,7 @@ package io.epochsync.server.api;
 import io.epochsync.cluster.Readiness;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import java.util.function.Supplier;
 
@@ -13,5 +14,6 @@ import java.util.function.Supplier;
 public record Services(
     Supplier<SyncService> sync,
     Supplier<AdminService> admin,
+    Supplier<ReportService> reports,
     Supplier<ClusterService> cluster,
     Supplier<Readiness> readiness) {}

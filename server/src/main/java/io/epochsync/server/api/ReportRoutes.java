@@ -1,0 +1,144 @@
+package io.epochsync.server.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochsync.cluster.api.ReportService;
+import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.team.Member;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.server.auth.Permission;
+import io.epochsync.server.http.Request;
+import io.epochsync.server.http.Response;
+import io.epochsync.server.http.Route;
+import io.epochsync.server.json.Documents;
+import io.epochsync.server.json.Parameters;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The listings, the audit trail and the explanation of a cursor. */
+final class ReportRoutes {
+  private final Services services;
+
+  ReportRoutes(Services services) {
+    this.services = services;
+  }
+
+  List<Route> getRoutes() {
+    return List.of(
+        createAccessRoute("GET /v1/admin/teams?after&limit", this::listTeams),
+        createAccessRoute("GET /v1/admin/teams/{team}/members?after&limit", this::listMembers),
+        createAccessRoute("GET /v1/admin/teams/{team}/patients?after&limit", this::listPatients),
+        Route.create(
+            "GET /v1/admin/audit?patient&user&since&after&limit",
+            this::listEvents,
+            Permission.READ),
+        Route.create("POST /v1/admin/explain-cursor", this::explainCursor, Permission.READ));
+  }
+
+  /** A system that sets memberships and assignments can reconcile them without reading records. */
+  private static Route createAccessRoute(String signature, Route.Handler handler) {
+    return Route.create(signature, handler, Permission.ACCESS, Permission.READ);
+  }
+
+  private CompletableFuture<Response> listTeams(Request request) {
+    return services
+        .cluster()
+        .get()
+        .listTeams(request.findQueryIdentifier("after"), request.getLimit())
+        .thenApply(listing -> Response.createListing("teams", listing, ReportRoutes::describeTeam));
+  }
+
+  private CompletableFuture<Response> listMembers(Request request) {
+    return services
+        .reports()
+        .get()
+        .listMembers(
+            request.getPathParameter("team"),
+            request.findQueryIdentifier("after"),
+            request.getLimit())
+        .thenApply(
+            listing -> Response.createListing("members", listing, ReportRoutes::describeMember));
+  }
+
+  private CompletableFuture<Response> listPatients(Request request) {
+    return services
+        .reports()
+        .get()
+        .listPatients(
+            request.getPathParameter("team"),
+            request.findQueryIdentifier("after"),
+            request.getLimit())
+        .thenApply(listing -> Response.createListing("patients", listing, Function.identity()));
+  }
+
+  private CompletableFuture<Response> listEvents(Request request) {
+    String since = request.findQuery("since");
+    var filter =
+        new ReportService.AuditFilter(
+            findTarget(request), since == null ? 0 : Parameters.parseTime("since", since));
+    return services
+        .reports()
+        .get()
+        .listAuditEvents(filter, request.findQuery("after"), request.getLimit())
+        .thenApply(
+            listing -> Response.createListing("events", listing, ReportRoutes::describeEvent));
+  }
+
+  private CompletableFuture<Response> explainCursor(Request request) {
+    Parameters body = request.parseBody("team", "user", "device", "cursor");
+    Author reader =
+        new Author(
+            body.getIdentifier("user"),
+            body.hasMember("device") ? body.getIdentifier("device") : "");
+    return services
+        .reports()
+        .get()
+        .explainCursor(
+            new ReportService.CursorQuery(
+                body.getIdentifier("team"), reader, body.getString("cursor")))
+        .thenApply(Response::createDocument);
+  }
+
+  private static @Nullable Target findTarget(Request request) {
+    String patient = request.findQueryIdentifier("patient");
+    String user = request.findQueryIdentifier("user");
+    if (patient == null) {
+      return user == null ? null : Target.ofUser(user);
+    }
+    if (user != null) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, "patient and user cannot be combined");
+    }
+    return Target.ofPatient(patient);
+  }
+
+  private static ObjectNode describeTeam(TeamRef team) {
+    return Documents.createObject().put("team", team.name()).put("partition", team.partition());
+  }
+
+  private static ObjectNode describeMember(Member member) {
+    return Documents.createObject()
+        .put("user", member.user())
+        .put("membershipEpoch", member.epoch())
+        .putPOJO("revokedDevices", member.revokedDevices());
+  }
+
+  private static ObjectNode describeEvent(AuditEvent event) {
+    boolean isPatient = event.target().kind() == Target.Kind.PATIENT;
+    return Documents.createObject()
+        .put("at", Documents.formatTime(event.timeMillis()))
+        .put("actor", event.actor())
+        .put("action", event.action().getWireName())
+        .put("patient", isPatient ? event.target().id() : null)
+        .put("user", isPatient ? null : event.target().id())
+        .putPOJO("teams", event.teams())
+        .putPOJO("records", event.records())
+        .put("device", event.device())
+        .put("key", event.key())
+        .put("purge", event.purge());
+  }
+}
