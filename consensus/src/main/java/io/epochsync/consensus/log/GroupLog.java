@@ -35,6 +35,7 @@ public final class GroupLog {
   private long obsoleteLocation;
   private long syncedIndex;
   private long lastBatchLocation;
+  private Runnable writeListener = () -> {};
   private Runnable syncListener = () -> {};
 
   GroupLog(WriteAheadLog wal, LogRecord.GroupState state) {
@@ -124,9 +125,10 @@ public final class GroupLog {
         && getPosition(position.index()).equals(position);
   }
 
-  /** Sets the task that runs after each sync of this group's records. */
-  public void setSyncListener(Runnable listener) {
-    syncListener = listener;
+  /** Sets the tasks that run when a write of this group's records starts, and after its sync. */
+  public void setListeners(Runnable onWriteStarted, Runnable onSynced) {
+    writeListener = onWriteStarted;
+    syncListener = onSynced;
   }
 
   /** Returns the last index that is stored before {@code segment}, or the base index. */
@@ -319,6 +321,10 @@ public final class GroupLog {
     apply(content, location, length);
     entries.evictThrough(Long.MAX_VALUE);
     syncedIndex = getLastIndex();
+  }
+
+  void onWriteStarted() {
+    writeListener.run();
   }
 
   void onSynced() {

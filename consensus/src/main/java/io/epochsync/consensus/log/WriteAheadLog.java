@@ -33,6 +33,15 @@ public final class WriteAheadLog {
   private static final int BATCH_BYTES = 4 << 20;
   private static final long SPACE_CHECK_MILLIS = 250;
 
+  /**
+   * The least time between two syncs while several groups write at once. A sync and its frames cost
+   * as much CPU as dozens of small entries. A single writer and a large batch never wait.
+   */
+  private static final long PACED_SYNC_MILLIS = 3;
+
+  private static final int PACED_GROUP_COUNT = 3;
+  private static final int UNPACED_BATCH_BYTES = 256 << 10;
+
   private final EventLoop loop;
   private final Disk disk;
   private final ConsensusConfig config;
@@ -50,6 +59,8 @@ public final class WriteAheadLog {
   private int headBytes;
   private int lastRecoveredSegment;
   private long writeStartMillis;
+  private long diskFullMillis;
+  private long nextWriteMillis = Long.MIN_VALUE;
   private long syncedLocation;
   private long syncCount;
   private long cachedBytes;
@@ -127,10 +138,11 @@ public final class WriteAheadLog {
     return isWriteBlocked;
   }
 
-  /** Returns whether the current write has taken more than two election timeouts. */
+  /** Returns whether one write has lasted, or the disk has been full, for two election timeouts. */
   public boolean isStalled() {
-    return isWriting
-        && loop.getMonotonicMillis() - writeStartMillis > 2 * config.electionTimeoutMillis();
+    long limitMillis = loop.getMonotonicMillis() - 2 * config.electionTimeoutMillis();
+    return (isWriting && writeStartMillis < limitMillis)
+        || (isDiskFull() && diskFullMillis < limitMillis);
   }
 
   /** Returns the last segment that can hold entries of a group that recovery has discarded. */
@@ -299,7 +311,12 @@ public final class WriteAheadLog {
     if (!isWriting && !unsyncedBatches.isEmpty()) {
       isWriting = true;
       writeStartMillis = loop.getMonotonicMillis();
-      loop.executeAfterBatch(writeTask);
+      if (writeStartMillis < nextWriteMillis
+          && unsyncedBatches.element().buffer().writerIndex() < UNPACED_BATCH_BYTES) {
+        loop.schedule(nextWriteMillis - writeStartMillis, () -> loop.executeAfterBatch(writeTask));
+      } else {
+        loop.executeAfterBatch(writeTask);
+      }
     }
   }
 
@@ -311,11 +328,15 @@ public final class WriteAheadLog {
     if (batch == openBatch) {
       openBatch = null;
     }
+    nextWriteMillis =
+        loop.getMonotonicMillis()
+            + (batch.logs().size() >= PACED_GROUP_COUNT ? PACED_SYNC_MILLIS : 0);
     SegmentFormat.sealBatch(batch.buffer(), batch.location());
     runOrHalt(
         EventLoop.Priority.LOG_WRITE,
         () -> files.writeBatch(batch.location(), batch.buffer()),
         this::finishWrite);
+    batch.logs().forEach(GroupLog::onWriteStarted);
   }
 
   private void finishWrite(boolean isWritten) {
@@ -360,6 +381,7 @@ public final class WriteAheadLog {
     isWriteBlocked = isBlocked;
     isSpaceLow = isLow;
     if (isDiskFull() && !wasFull) {
+      diskFullMillis = loop.getMonotonicMillis();
       LOGGER.error(
           "The disk is full. This node refuses writes until {} bytes are free.",
           config.minFreeDiskBytes());

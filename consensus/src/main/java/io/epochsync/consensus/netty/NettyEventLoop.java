@@ -29,6 +29,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
+  /**
+   * Above this rate of tasks the state thread polls its queue once per {@link #POLL_NANOS}, because
+   * a wake-up costs more CPU than a small task.
+   */
+  private static final int POLLING_TASKS_PER_WINDOW = 40;
+
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
@@ -38,6 +47,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final WorkerPools workers;
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
+  private volatile boolean isPolling;
+  private long windowStartNanos = System.nanoTime();
+  private int windowTaskCount;
 
   /**
    * Starts the state thread.
@@ -62,7 +74,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    enqueue(tasks, task);
+    if (!isStopped.get()) {
+      tasks.add(task);
+      if (!isPolling) {
+        ioLoop.wakeup();
+      }
+    }
   }
 
   @Override
@@ -89,7 +106,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             runOrHalt(
                 () -> {
                   T result = job.get();
-                  enqueue(queue, () -> continuation.accept(result));
+                  queue.add(() -> continuation.accept(result));
+                  ioLoop.wakeup();
                 }));
   }
 
@@ -153,13 +171,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return isFirstCall;
   }
 
-  private void enqueue(Queue<Runnable> queue, Runnable task) {
-    if (!isStopped.get()) {
-      queue.add(task);
-      ioLoop.wakeup();
-    }
-  }
-
   private void runIterations() {
     Runnable iteration = this::runIteration;
     while (!isStopped.get()) {
@@ -172,21 +183,35 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private void runIteration() {
-    ioLoop.run(0, SLICE_NANOS);
+    ioLoop.run(isPolling ? POLL_NANOS : 0, SLICE_NANOS);
     runSlice(urgentTasks);
-    runSlice(tasks);
+    updatePolling(runSlice(tasks));
     while (!afterBatchTasks.isEmpty()) {
       runOrHalt(afterBatchTasks.remove());
     }
   }
 
-  private void runSlice(Queue<Runnable> queue) {
+  private void updatePolling(int taskCount) {
+    windowTaskCount += taskCount;
+    long nowNanos = System.nanoTime();
+    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+      isPolling = windowTaskCount >= POLLING_TASKS_PER_WINDOW;
+      windowStartNanos = nowNanos;
+      windowTaskCount = 0;
+    }
+  }
+
+  /** Returns the number of tasks that ran. */
+  private int runSlice(Queue<Runnable> queue) {
     if (queue.isEmpty()) {
-      return;
+      return 0;
     }
     long startNanos = System.nanoTime();
+    int count = 0;
     do {
       runOrHalt(queue.remove());
+      count++;
     } while (!queue.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
+    return count;
   }
 }

@@ -31,7 +31,6 @@ public final class Messenger implements PeerRpc, Network.Receiver {
   private static final int FRAME_BYTES = 256 << 10;
   private static final int MAX_RPC_BYTES = Network.MAX_FRAME_BYTES - 2 * FRAME_BYTES;
   private static final int MAX_SPARE_BUFFERS = 8;
-  private static final long MAX_DEFERRAL_MILLIS = 5;
 
   private final EventLoop loop;
   private final Network network;
@@ -39,13 +38,11 @@ public final class Messenger implements PeerRpc, Network.Receiver {
   private final Listener listener;
   private final Map<Integer, Handler> handlers = new HashMap<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
-  private final NavigableMap<Integer, Frame> openFrames = new TreeMap<>();
-  private final Deque<Frame> dueFrames = new ArrayDeque<>();
+  private final NavigableMap<Integer, ByteBuf> openFrames = new TreeMap<>();
   private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
   private long nextCallId;
   private boolean isFlushScheduled;
-  private boolean isDeferredFlushScheduled;
 
   /** The Raft side of a node. */
   public interface Listener {
@@ -60,17 +57,6 @@ public final class Messenger implements PeerRpc, Network.Receiver {
 
   private record Call(int node, CompletableFuture<byte[]> future, EventLoop.Timer timer) {}
 
-  private static final class Frame {
-    final int node;
-    final ByteBuf buffer;
-    boolean isDue;
-
-    Frame(int node, ByteBuf buffer) {
-      this.node = node;
-      this.buffer = buffer;
-    }
-  }
-
   public Messenger(EventLoop loop, Network network, int localNode, Listener listener) {
     this.loop = loop;
     this.network = network;
@@ -84,21 +70,18 @@ public final class Messenger implements PeerRpc, Network.Receiver {
   public void send(int node, PeerMessage message) {
     if (node == localNode) {
       loop.execute(() -> dispatch(localNode, message));
-    } else {
-      markDue(addToFrame(node, message));
+      return;
     }
-  }
-
-  /** Sends {@code message} with the next frame to {@code node}, or alone after a short delay. */
-  public void sendDeferred(int node, PeerMessage message) {
-    if (!addToFrame(node, message).isDue && !isDeferredFlushScheduled) {
-      isDeferredFlushScheduled = true;
-      loop.schedule(
-          MAX_DEFERRAL_MILLIS,
-          () -> {
-            isDeferredFlushScheduled = false;
-            openFrames.values().forEach(this::markDue);
-          });
+    ByteBuf frame = openFrames.get(node);
+    if (frame == null) {
+      frame = spareBuffers.isEmpty() ? Encoding.allocate(1_024) : spareBuffers.pop();
+      openFrames.put(node, frame);
+      scheduleFlush();
+    }
+    MessageCodec.write(frame, message);
+    if (frame.writerIndex() >= FRAME_BYTES) {
+      openFrames.remove(node);
+      sendFrame(node, frame);
     }
   }
 
@@ -182,45 +165,19 @@ public final class Messenger implements PeerRpc, Network.Receiver {
     }
   }
 
-  private Frame addToFrame(int node, PeerMessage message) {
-    Frame frame = openFrames.get(node);
-    if (frame == null) {
-      frame =
-          new Frame(node, spareBuffers.isEmpty() ? Encoding.allocate(1_024) : spareBuffers.pop());
-      openFrames.put(node, frame);
-    }
-    MessageCodec.write(frame.buffer, message);
-    if (frame.buffer.writerIndex() >= FRAME_BYTES) {
-      sendFrame(frame);
-    }
-    return frame;
-  }
-
-  private void markDue(Frame frame) {
-    if (!frame.isDue) {
-      frame.isDue = true;
-      dueFrames.add(frame);
-      scheduleFlush();
-    }
-  }
-
   private void flush() {
     listener.beforeFlush();
     isFlushScheduled = false;
-    while (!dueFrames.isEmpty()) {
-      Frame frame = dueFrames.remove();
-      openFrames.remove(frame.node);
-      sendFrame(frame);
-      if (spareBuffers.size() < MAX_SPARE_BUFFERS && frame.buffer.capacity() <= 8 * FRAME_BYTES) {
-        spareBuffers.push(frame.buffer);
-      }
+    while (!openFrames.isEmpty()) {
+      Map.Entry<Integer, ByteBuf> entry = openFrames.pollFirstEntry();
+      sendFrame(entry.getKey(), entry.getValue());
     }
   }
 
-  private void sendFrame(Frame frame) {
-    if (frame.buffer.isReadable()) {
-      network.send(frame.node, frame.buffer.array(), frame.buffer.writerIndex());
-      frame.buffer.clear();
+  private void sendFrame(int node, ByteBuf frame) {
+    network.send(node, frame.array(), frame.writerIndex());
+    if (spareBuffers.size() < MAX_SPARE_BUFFERS && frame.capacity() <= 8 * FRAME_BYTES) {
+      spareBuffers.push(frame.clear());
     }
   }
 

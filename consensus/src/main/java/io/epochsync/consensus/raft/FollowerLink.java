@@ -110,10 +110,10 @@ final class FollowerLink {
     return index < log.getBaseIndex() ? Long.MAX_VALUE : index;
   }
 
-  void sendEntries() {
+  void sendEntries(long maxIndex) {
     while (!isSearching
         && !isReading
-        && nextIndex <= log.getLastIndex()
+        && nextIndex <= maxIndex
         && nextIndex > log.getBaseIndex()
         && unacknowledgedBytes < WINDOW_BYTES) {
       boolean isCached = log.isCached(nextIndex);
@@ -123,7 +123,7 @@ final class FollowerLink {
       long lastIndex =
           log.findBatchEnd(
               nextIndex,
-              Math.min(log.getLastIndex(), nextIndex + MAX_REQUEST_ENTRIES - 1),
+              Math.min(maxIndex, nextIndex + MAX_REQUEST_ENTRIES - 1),
               MAX_REQUEST_BYTES);
       if (isCached) {
         sendAppend(log.getCachedEntries(nextIndex, lastIndex));
@@ -133,11 +133,8 @@ final class FollowerLink {
     }
   }
 
-  /** Tells the member of a new commit index, unless a request has already done so. */
-  void sendCommitIndex() {
-    if (!isSearching && Math.min(log.getCommitIndex(), nextIndex - 1) > sentCommitIndex) {
-      context.sender().sendDeferred(log, member, createHeartbeat(0));
-    }
+  boolean lacksCommitIndex() {
+    return !isSearching && Math.min(log.getCommitIndex(), nextIndex - 1) > sentCommitIndex;
   }
 
   void sendHeartbeat(long sequence) {
@@ -276,7 +273,7 @@ final class FollowerLink {
           if (!isSearching && nextIndex == firstIndex && firstIndex > log.getBaseIndex()) {
             sendAppend(entries);
           }
-          sendEntries();
+          sendEntries(log.getLastIndex());
         },
         failure -> replica.fail("the log cannot be read: " + failure.getMessage(), failure));
   }

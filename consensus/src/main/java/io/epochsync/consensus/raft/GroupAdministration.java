@@ -72,7 +72,11 @@ final class GroupAdministration {
   /** Moves the leadership to any voter that can take it, because this node cannot write. */
   void transferToAnyVoter(Leadership leadership) {
     if (transfer == null) {
-      findSuccessors(leadership).findFirst().ifPresent(link -> startTransfer(leadership, link));
+      // Only a heartbeat response shows that the voter's own disk has space.
+      findSuccessors(leadership)
+          .filter(link -> link.getConfirmedSequence() > 0)
+          .findFirst()
+          .ifPresent(link -> startTransfer(leadership, link));
     }
   }
 

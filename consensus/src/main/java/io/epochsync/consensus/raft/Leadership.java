@@ -30,10 +30,12 @@ final class Leadership {
   private final PendingRequests pending = new PendingRequests();
   private final Runnable flushTask = this::flush;
   private @Nullable FollowerLink successor;
+  private long releasedIndex;
   private long sentSequence;
   private long confirmedSequence;
   private boolean isHeartbeatDue;
   private boolean isFlushScheduled;
+  private boolean isCommitNoticeScheduled;
   private boolean isElectionRequested;
   private boolean hasQuorumWithSpace = true;
   private boolean isClosed;
@@ -45,6 +47,7 @@ final class Leadership {
     this.log = replica.getLog();
     this.core = core;
     this.firstIndex = log.getLastIndex();
+    this.releasedIndex = firstIndex;
     updateLinks();
   }
 
@@ -120,6 +123,21 @@ final class Leadership {
     scheduleFlush();
   }
 
+  /**
+   * Lets the followers have all entries. Entries wait for the start of the leader's own write,
+   * which their commit needs anyway, so that one frame carries those of all groups.
+   */
+  void releaseEntries() {
+    releasedIndex = log.getLastIndex();
+    scheduleFlush();
+  }
+
+  /** Counts the leader's own synced entries towards the commit quorum. */
+  void onSynced() {
+    core.onLeaderSynced(log.getSyncedIndex());
+    scheduleFlush();
+  }
+
   void onApplied(long index, Object result) {
     pending.completeProposal(index, result);
     pending.completeReads(confirmedSequence, index);
@@ -136,7 +154,7 @@ final class Leadership {
         hasQuorum(link -> !link.isDiskFull() && link.isResponsive())
             || links.stream().noneMatch(FollowerLink::isDiskFull);
     links.forEach(FollowerLink::checkProgress);
-    scheduleFlush();
+    releaseEntries();
     pending.failStartedBefore(
         context.getActiveMillis()
             - REQUEST_TIMEOUT_FACTOR * context.config().electionTimeoutMillis(),
@@ -174,7 +192,7 @@ final class Leadership {
   }
 
   private CompletableFuture<Object> awaitLastEntry(int bytes) {
-    scheduleFlush();
+
     return pending.addProposal(log.getLastIndex(), bytes, context.getActiveMillis());
   }
 
@@ -200,12 +218,6 @@ final class Leadership {
     }
   }
 
-  /** Counts the leader's own synced entries towards the commit quorum. */
-  void onSynced() {
-    core.onLeaderSynced(log.getSyncedIndex());
-    scheduleFlush();
-  }
-
   private void flush() {
     isFlushScheduled = false;
     if (isClosed) {
@@ -215,17 +227,28 @@ final class Leadership {
     for (FollowerLink link : links) {
       // A member that is low on space gets entries only if they cannot commit without it.
       if (!link.isDiskFull() || !hasQuorumWithSpace) {
-        link.sendEntries();
+        link.sendEntries(releasedIndex);
       }
       if (isHeartbeatDue) {
         link.sendHeartbeat(sentSequence);
-      } else {
-        link.sendCommitIndex();
+      } else if (!isCommitNoticeScheduled && link.lacksCommitIndex()) {
+        isCommitNoticeScheduled = true;
+        context.scheduler().scheduleDeferred(this::sendCommitNotices);
       }
     }
     isHeartbeatDue = false;
     requestElectionIfDrained();
     completeReads();
+  }
+
+  /** Sends the commit index to the members that no later entry has carried it to. */
+  private void sendCommitNotices() {
+    isCommitNoticeScheduled = false;
+    for (FollowerLink link : links) {
+      if (!isClosed && link.lacksCommitIndex()) {
+        link.sendHeartbeat(0);
+      }
+    }
   }
 
   private void requestElectionIfDrained() {

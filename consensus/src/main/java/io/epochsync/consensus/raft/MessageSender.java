@@ -30,11 +30,6 @@ final class MessageSender {
     messenger.send(target.node(), createMessage(log, target, body));
   }
 
-  /** Like {@link #send}, for a message that is not worth a frame of its own. */
-  void sendDeferred(GroupLog log, Member target, RaftMessage body) {
-    messenger.sendDeferred(target.node(), createMessage(log, target, body));
-  }
-
   /** Sends a message once everything that {@code log} holds now is durable. */
   void sendAfterSync(GroupLog log, Member target, RaftMessage body) {
     if (isDurable(log)) {

@@ -1,7 +1,6 @@
 package io.epochsync.consensus.raft;
 
 import io.epochsync.consensus.Member;
-import io.epochsync.consensus.log.Configuration;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.log.LogPosition;
 import io.epochsync.consensus.peer.RaftMessage.ProbeResponse;
@@ -10,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The answers to one question of a {@link RestartGuard}, the guarded replica's own included. */
@@ -19,6 +19,7 @@ final class ProbeRound {
           .thenComparingLong(ProbeResponse::commitIndex)
           .thenComparingInt(response -> response.initialVoters().size());
 
+  private final Member member;
   private final long id;
   private final long startMillis;
   private final Map<Integer, Answer> answers = new TreeMap<>();
@@ -26,6 +27,7 @@ final class ProbeRound {
   private record Answer(Member sender, int term, ProbeResponse response) {}
 
   ProbeRound(long id, long startMillis, GroupLog log) {
+    this.member = log.getMember();
     this.id = id;
     this.startMillis = startMillis;
     addAnswer(log.getMember(), log.getCurrentTerm(), describeLog(id, Standing.RECOVERING, log));
@@ -69,11 +71,28 @@ final class ProbeRound {
         .toList();
   }
 
-  List<Integer> getSilentNodes() {
+  /** Returns the nodes of the voters that have not answered from a log of their own. */
+  List<Integer> getAwaitedNodes() {
     return getVoters().stream()
+        .filter(voter -> getStanding(voter) == Standing.ABSENT)
         .map(Member::node)
-        .filter(node -> !answers.containsKey(node))
         .toList();
+  }
+
+  /**
+   * Returns whether the nodes of all voters have answered, and every quorum includes another voter
+   * that still has a log. A configuration whose members were deleted may be long obsolete.
+   */
+  boolean hasAllAnswers() {
+    List<Member> voters = getVoters();
+    List<Member> latestVoters = getLatestResponse().configuration().voters();
+    return !voters.isEmpty()
+        && voters.stream().allMatch(voter -> answers.containsKey(voter.node()))
+        && intersectsEveryQuorum(
+            voter ->
+                !latestVoters.contains(voter)
+                    || latestVoters.equals(List.of(member))
+                    || (!voter.equals(member) && getStanding(voter) != Standing.ABSENT));
   }
 
   /**
@@ -81,10 +100,8 @@ final class ProbeRound {
    * the highest term has answered. That leader's log has everything that can still commit.
    */
   boolean hasCurrentQuorum() {
-    ProbeResponse latest = getLatestResponse();
     int term = getHighestTerm();
-    return intersectsEveryQuorum(latest.committedConfiguration())
-        && intersectsEveryQuorum(latest.configuration())
+    return intersectsEveryQuorum(voter -> getStanding(voter).compareTo(Standing.CURRENT) >= 0)
         && answers.values().stream()
             .anyMatch(
                 answer -> answer.term() == term && answer.response().standing() == Standing.LEADER);
@@ -106,14 +123,16 @@ final class ProbeRound {
         .orElse(LogPosition.ZERO);
   }
 
-  private boolean intersectsEveryQuorum(Configuration configuration) {
-    return !configuration.hasMajority(voter -> !isCurrent(voter));
+  private boolean intersectsEveryQuorum(Predicate<Member> isCounted) {
+    ProbeResponse latest = getLatestResponse();
+    return !latest.committedConfiguration().hasMajority(isCounted.negate())
+        && !latest.configuration().hasMajority(isCounted.negate());
   }
 
-  private boolean isCurrent(Member voter) {
+  private Standing getStanding(Member voter) {
     Answer answer = answers.get(voter.node());
-    return answer != null
-        && answer.sender().equals(voter)
-        && answer.response().standing().compareTo(Standing.CURRENT) >= 0;
+    return answer != null && answer.sender().equals(voter)
+        ? answer.response().standing()
+        : Standing.ABSENT;
   }
 }

@@ -255,7 +255,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
           null);
       return;
     }
-    log.setSyncListener(this::onSynced);
+    log.setListeners(this::onWriteStarted, this::onSynced);
     guard.start();
     finishEvent();
   }
@@ -295,7 +295,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
       snapshotReceiver.abortIfIdle();
       evictEntries();
       Leadership leadership = getLeadership();
-      if (leadership != null && (context.wal().isDiskFull() || context.wal().isStalled())) {
+      if (leadership != null && context.wal().isStalled()) {
         administration.transferToAnyVoter(leadership);
       }
     }
@@ -330,6 +330,13 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
     if (isLeader) {
       isLeader = false;
       stateMachine.onLeadershipChanged(false);
+    }
+  }
+
+  private void onWriteStarted() {
+    Leadership leadership = getLeadership();
+    if (leadership != null) {
+      leadership.releaseEntries();
     }
   }
 

@@ -3,15 +3,19 @@ package io.epochsync.consensus.raft;
 import io.epochsync.consensus.peer.Messenger;
 import io.epochsync.consensus.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /** Shares the event loop among the replicas of a node, and batches their work. */
 final class ReplicaScheduler {
   private static final long APPLY_SLICE_MILLIS = 2;
+  private static final long MAX_DEFERRAL_MILLIS = 20;
 
   private final EventLoop loop;
   private final Messenger messenger;
   private final Deque<Runnable> flushTasks = new ArrayDeque<>();
+  private final List<Runnable> deferredTasks = new ArrayList<>();
   private final Deque<Runnable> applyTasks = new ArrayDeque<>();
   private final Runnable applySlice = this::runApplySlice;
   private boolean isApplyScheduled;
@@ -42,6 +46,19 @@ final class ReplicaScheduler {
   void scheduleBeforeFlush(Runnable task) {
     flushTasks.add(task);
     messenger.scheduleFlush();
+  }
+
+  /** Runs {@code task} after a short delay, together with those of the other replicas. */
+  void scheduleDeferred(Runnable task) {
+    if (deferredTasks.isEmpty()) {
+      loop.schedule(
+          MAX_DEFERRAL_MILLIS,
+          () -> {
+            deferredTasks.forEach(this::scheduleBeforeFlush);
+            deferredTasks.clear();
+          });
+    }
+    deferredTasks.add(task);
   }
 
   void runFlushTasks() {

@@ -63,7 +63,7 @@ final class RestartGuard {
   }
 
   List<Integer> getAwaitedNodes() {
-    return isReleased() ? List.of() : round.getSilentNodes();
+    return isReleased() ? List.of() : round.getAwaitedNodes();
   }
 
   String describeWait() {
@@ -102,7 +102,7 @@ final class RestartGuard {
   void onResponse(Member sender, int term, RaftMessage.ProbeResponse response) {
     if (response.roundId() == round.getId() && !isCaughtUp()) {
       round.addAnswer(sender, term, response);
-      round.getSilentNodes().forEach(this::onContact);
+      round.getAwaitedNodes().forEach(this::onContact);
       evaluateRound();
     }
   }
@@ -122,7 +122,7 @@ final class RestartGuard {
     }
     completedRounds++;
     highestTerm = Math.max(highestTerm, round.getHighestTerm());
-    hasSkippedVoter |= !round.getSilentNodes().isEmpty();
+    hasSkippedVoter |= !round.hasAllAnswers();
     if (requiredPosition != null) {
       requiredPosition = Collections.min(List.of(requiredPosition, round.getBestVoterPosition()));
       round = createRound();
@@ -135,8 +135,8 @@ final class RestartGuard {
   }
 
   private boolean isRoundComplete() {
-    if (round.getSilentNodes().isEmpty()) {
-      return !round.getVoters().isEmpty();
+    if (round.hasAllAnswers()) {
+      return true;
     }
     // Skipping a voter costs an election, so a voter first gives it time to answer.
     long ageMillis = context.getActiveMillis() - round.getStartMillis();
@@ -167,7 +167,7 @@ final class RestartGuard {
   }
 
   private void sendProbes() {
-    contactNodes.addAll(round.getSilentNodes());
+    contactNodes.addAll(round.getAwaitedNodes());
     contactNodes.forEach(this::sendProbe);
   }
 

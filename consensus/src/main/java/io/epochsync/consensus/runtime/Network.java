@@ -17,7 +17,9 @@ public interface Network {
     void onFrame(int sourceNode, byte[] frame);
 
     /**
-     * Reports that frames to or from {@code node} may have been lost.
+     * Reports that frames to or from {@code node} may have been lost. A connection that closes is
+     * opened again at once, so the end of a peer's process is reported as a refusal without any
+     * send.
      *
      * @param isRefused whether the peer's host refused a connection, which means that the peer's
      *     process is not running

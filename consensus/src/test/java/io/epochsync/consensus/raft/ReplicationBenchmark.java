@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicationBenchmark {
   private static final int NODE_COUNT = 3;
-  private static final int WARMUP_SECONDS = 10;
+  private static final int WARMUP_SECONDS = 25;
 
   private final NettyEventLoop loop =
       new NettyEventLoop(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.consensus.ConsensusConfig;
 import io.epochsync.consensus.Member;
+import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.raft.HashChainStateMachine.State;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
@@ -136,6 +137,20 @@ final class TestCluster {
 
   void isolateNodes(int... ids) {
     network.isolateMachines(Arrays.stream(ids).mapToObj(id -> getNode(id).machine).toList());
+  }
+
+  void isolateNodes(List<TestNode> side) {
+    isolateNodes(side.stream().mapToInt(node -> node.id).toArray());
+  }
+
+  /** Adds node {@code id} to group 0 as a learner, and promotes it when it has caught up. */
+  void addVoter(int id) {
+    RaftReplica leader = awaitLeader().getReplica();
+    Member member = getNode(id).getMember();
+    await(leader.addLearner(member));
+    waitUntil(
+        "the learner has caught up", () -> leader.getStatus().followers().get(member).isCaughtUp());
+    await(leader.promoteLearner(member));
   }
 
   void checkAgreement(int group, State state) {

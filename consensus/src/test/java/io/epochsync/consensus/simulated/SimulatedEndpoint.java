@@ -102,7 +102,8 @@ final class SimulatedEndpoint implements Network {
   /** Resets the connections of a killed process, as its kernel does. */
   void closeConnections() {
     for (SimulatedEndpoint peer : connectedPeers) {
-      network.sendPacket(machine, peer.machine, () -> peer.reportFailure(localNode, false));
+      network.sendPacket(
+          machine, peer.machine, () -> peer.reportFailure(localNode, !machine.isRunning()));
     }
   }
 

@@ -1,0 +1,136 @@
+package io.epochsync.consensus.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.consensus.ConsensusConfig;
+import io.epochsync.consensus.Member;
+import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.consensus.simulated.SimulatedMachine;
+import io.epochsync.consensus.simulated.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+final class WriteAheadLogTest {
+  private static final ConsensusConfig CONFIG =
+      new ConsensusConfig(200, 1_000, 1_024, 4_096, 1_000, 16, 0, 1_024);
+  private static final List<Member> VOTERS =
+      List.of(new Member(0, 0), new Member(1, 0), new Member(2, 0));
+
+  private Scheduler scheduler;
+  private SimulatedMachine machine;
+  private SplittableRandom random;
+  private WriteAheadLog wal;
+  private final List<Content> history = new ArrayList<>();
+  private int syncedVersion;
+
+  /** A group's log, with a hash in place of each payload. */
+  private record Content(int term, long baseIndex, List<Integer> payloadHashes) {}
+
+  @Property(tries = 300, seed = "1")
+  void powerLossKeepsPrefixThatIncludesAllSyncedChanges(@ForAll long seed) {
+    createLog(seed);
+    for (int round = 0; round < 4; round++) {
+      machine.cutPowerAfter(random.nextInt(80));
+      while (machine.isRunning()) {
+        changeLog(true);
+      }
+      Content recovered = recoverContent();
+      assertThat(history.subList(syncedVersion, history.size())).contains(recovered);
+      syncedVersion = history.size();
+      history.add(recovered);
+    }
+  }
+
+  @Property(tries = 300, seed = "2")
+  void flippedBitNeverYieldsContentThatWasNotWritten(@ForAll long seed) {
+    createLog(seed);
+    for (int count = 0; count < 40; count++) {
+      changeLog(false);
+    }
+    await(wal.awaitSync());
+    machine.killProcess();
+    List<String> names = machine.getDisk().listFiles();
+    String name = names.get(1 + random.nextInt(names.size() - 1));
+    machine.getDisk().flipBit(name, random.nextInt(machine.getDisk().readFile(name).length));
+    assertThat(history).contains(recoverContent());
+  }
+
+  @Test
+  void missingSegmentCutsTheLogBeforeIt() {
+    createLog(1);
+    while (wal.getCurrentSegment() < 4) {
+      changeLog(false);
+    }
+    await(wal.awaitSync());
+    machine.killProcess();
+    machine.getDisk().deleteFile(SegmentFiles.getName(2));
+    assertThat(recoverContent()).isIn(history).isNotEqualTo(history.getLast());
+  }
+
+  private void createLog(long seed) {
+    scheduler = new Scheduler(seed);
+    random = scheduler.createRandom();
+    machine = new SimulatedNetwork(scheduler).addMachine("node:1");
+    openLog();
+    wal.createGroup(0, VOTERS.getFirst(), VOTERS);
+    await(wal.awaitSync());
+    history.clear();
+    history.add(new Content(0, 0, List.of()));
+    syncedVersion = 0;
+  }
+
+  private void openLog() {
+    machine.startProcess();
+    wal = await(WriteAheadLog.open(machine.getLoop(), machine.getDisk(), CONFIG));
+  }
+
+  private void changeLog(boolean compacts) {
+    GroupLog log = wal.findGroup(0);
+    List<Integer> hashes = new ArrayList<>(history.getLast().payloadHashes());
+    int term = history.getLast().term();
+    long baseIndex = history.getLast().baseIndex();
+    int choice = random.nextInt(10);
+    if (choice == 0) {
+      log.saveTerm(++term, null);
+    } else if (choice == 1 && compacts) {
+      int segment = wal.getCurrentSegment();
+      long index = log.findLastIndexBefore(segment);
+      hashes.subList(0, (int) (index - baseIndex)).clear();
+      baseIndex = index;
+      log.compactThrough(index);
+      wal.deleteSegmentsBefore(segment);
+    } else {
+      if (choice == 2) {
+        hashes.subList(random.nextInt(hashes.size() + 1), hashes.size()).clear();
+      }
+      byte[] payload = new byte[random.nextInt(300)];
+      random.nextBytes(payload);
+      hashes.add(Arrays.hashCode(payload));
+      log.append(baseIndex + hashes.size(), new Entry(1, Entry.Kind.COMMAND, payload));
+    }
+    int version = history.size();
+    history.add(new Content(term, baseIndex, hashes));
+    wal.awaitSync().thenRun(() -> syncedVersion = version);
+    scheduler.runFor(random.nextInt(3));
+  }
+
+  private Content recoverContent() {
+    openLog();
+    GroupLog log = wal.findGroup(0);
+    List<Entry> entries = await(log.readEntries(log.getBaseIndex() + 1, log.getLastIndex()));
+    return new Content(
+        log.getCurrentTerm(),
+        log.getBaseIndex(),
+        entries.stream().map(entry -> Arrays.hashCode(entry.payload())).toList());
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    return scheduler.awaitResult(future, 60_000);
+  }
+}

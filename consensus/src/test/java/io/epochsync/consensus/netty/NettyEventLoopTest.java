@@ -1,0 +1,104 @@
+package io.epochsync.consensus.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.consensus.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class NettyEventLoopTest {
+  private final CompletableFuture<Throwable> haltCause = new CompletableFuture<>();
+  private final NettyEventLoop loop = new NettyEventLoop(1, haltCause::complete);
+
+  @AfterEach
+  void closeLoop() {
+    loop.close();
+  }
+
+  @Test
+  void runsTasksOfAnotherThreadInOrder() {
+    List<Integer> actual = new ArrayList<>();
+    List<Integer> expected = IntStream.range(0, 100_000).boxed().toList();
+    expected.forEach(value -> loop.execute(() -> actual.add(value)));
+    assertThat(CompletableFuture.supplyAsync(() -> actual, loop::execute).join())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void endlessBacklogStarvesNoTimerFlushOrSync() {
+    CompletableFuture<String> result = new CompletableFuture<>();
+    loop.execute(this::repeatForever);
+    loop.execute(
+        () ->
+            loop.schedule(
+                5,
+                () ->
+                    loop.executeAfterBatch(
+                        () ->
+                            loop.runInBackground(
+                                EventLoop.Priority.LOG_WRITE,
+                                () -> Thread.currentThread().getName(),
+                                result::complete))));
+    assertThat(result.join()).startsWith("log-write");
+  }
+
+  @Test
+  void workersTakeJobsByPriority() {
+    List<EventLoop.Priority> expected =
+        List.of(EventLoop.Priority.URGENT, EventLoop.Priority.READ, EventLoop.Priority.BULK_READ);
+    List<EventLoop.Priority> actual = new ArrayList<>();
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          CompletableFuture<Boolean> submitted = new CompletableFuture<>();
+          loop.runInBackground(EventLoop.Priority.URGENT, submitted::join, _ -> {});
+          expected
+              .reversed()
+              .forEach(
+                  priority -> loop.runInBackground(priority, () -> actual.add(priority), _ -> {}));
+          loop.runInBackground(EventLoop.Priority.BULK_READ, () -> true, done::complete);
+          submitted.complete(true);
+        });
+    done.join();
+    assertThat(actual).isEqualTo(expected);
+  }
+
+  @Test
+  void cancelledTimerDoesNotRun() {
+    CompletableFuture<String> first = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.schedule(0, () -> first.complete("cancelled")).cancel();
+          loop.schedule(5, () -> first.complete("active"));
+        });
+    assertThat(first.join()).isEqualTo("active");
+  }
+
+  @Test
+  void failedJobHaltsTheLoop() {
+    AtomicBoolean hasRun = new AtomicBoolean();
+    loop.execute(
+        () ->
+            loop.runInBackground(
+                EventLoop.Priority.MAINTENANCE,
+                () -> {
+                  throw new IllegalStateException("job failure");
+                },
+                _ -> hasRun.set(true)));
+    assertThat(haltCause.join()).hasMessage("job failure");
+    loop.execute(() -> hasRun.set(true));
+    loop.close();
+    assertThat(hasRun).isFalse();
+  }
+
+  private void repeatForever() {
+    loop.execute(this::repeatForever);
+  }
+}

@@ -1,0 +1,272 @@
+package io.epochsync.consensus.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsync.consensus.log.RandomValues;
+import io.epochsync.consensus.runtime.Network;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class NettyNetworkTest {
+  private static final long CLUSTER_ID = 7;
+  private static final byte[] FRAME = {1, 2, 3};
+  private static final byte[] HANDSHAKE =
+      new Handshake(Handshake.Purpose.MESSAGES, CLUSTER_ID, 1, 1).encode();
+
+  private final List<Node> nodes = new ArrayList<>();
+
+  @AfterEach
+  void closeNodes() {
+    nodes.forEach(node -> node.loop.close());
+  }
+
+  @Test
+  void deliversFramesInOrderAndRepliesOnTheSameConnection() throws Exception {
+    Node sender = new Node(CLUSTER_ID, 0, null);
+    Node receiver = new Node(CLUSTER_ID, 1, null);
+    byte[] large = new byte[Network.MAX_FRAME_BYTES];
+    new SplittableRandom(1).nextBytes(large);
+    sender.sendFrame(receiver, large);
+    sender.sendFrame(receiver, FRAME);
+    assertThat(Arrays.equals(receiver.frames.take(), large)).isTrue();
+    assertThat(receiver.frames.take()).isEqualTo(FRAME);
+
+    receiver.loop.execute(() -> receiver.network.send(0, FRAME, 2));
+    assertThat(sender.frames.take()).containsExactly(1, 2);
+    sender.loop.execute(() -> sender.network.sendBulk(1, FRAME, 1));
+    assertThat(receiver.frames.take()).containsExactly(1);
+  }
+
+  @Test
+  void reportsRefusalAfterPeerExitsWithoutFurtherSends() throws Exception {
+    Node sender = new Node(CLUSTER_ID, 0, null);
+    Node receiver = new Node(CLUSTER_ID, 1, null);
+    sender.sendFrame(receiver, FRAME);
+    receiver.frames.take();
+    receiver.network.close();
+    assertThat(sender.refusingNode.join()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesNodeOfAnotherCluster() throws Exception {
+    assertUndeliverable(new Node(CLUSTER_ID + 1, 0, null), new Node(CLUSTER_ID, 1, null));
+  }
+
+  @Test
+  void sendsNothingToAnotherNodeAtTheExpectedAddress() throws Exception {
+    Node sender = new Node(CLUSTER_ID, 0, null);
+    Node receiver = new Node(CLUSTER_ID, 1, null);
+    sender.loop.execute(
+        () -> {
+          sender.network.setAddress(2, receiver.getAddress());
+          sender.network.send(2, FRAME, FRAME.length);
+        });
+    assertThat(sender.failedNode.join()).isEqualTo(2);
+    assertThat(receiver.frames).isEmpty();
+  }
+
+  @Test
+  void requiresTrustedCertificateAndReloadsIt() throws Exception {
+    X509Bundle authority = createAuthority();
+    PeerTls trusted = createTls(authority, authority);
+    PeerTls anonymous =
+        new PeerTls(
+            trusted.serverContext(),
+            SslContextBuilder.forClient().trustManager(authority.getCertificate()).build());
+    Node receiver = new Node(CLUSTER_ID, 0, () -> trusted);
+    assertUndeliverable(new Node(CLUSTER_ID, 1, null), receiver);
+    assertUndeliverable(new Node(CLUSTER_ID, 2, () -> anonymous), receiver);
+    AtomicReference<PeerTls> current =
+        new AtomicReference<>(createTls(createAuthority(), authority));
+    Node sender = new Node(CLUSTER_ID, 3, current::get);
+    assertUndeliverable(sender, receiver);
+
+    current.set(trusted);
+    sender.sendFrame(receiver, FRAME);
+    assertThat(receiver.frames.take()).isEqualTo(FRAME);
+  }
+
+  @Test
+  void closesConnectionOnInvalidFrame() throws Exception {
+    Node receiver = new Node(CLUSTER_ID, 0, null);
+    for (int damagedOffset : new int[] {0, 4, 9}) {
+      try (Socket socket = connectAsPeer(receiver, HANDSHAKE)) {
+        byte[] encoded = encodeFrame(FRAME);
+        encoded[damagedOffset] ^= 0x40;
+        socket.getOutputStream().write(encoded);
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+    assertThat(receiver.frames).isEmpty();
+  }
+
+  @Test
+  void newProcessOfPeerClosesConnectionOfItsEarlierOne() throws Exception {
+    Node receiver = new Node(CLUSTER_ID, 0, null);
+    try (Socket earlier = connectAsPeer(receiver, HANDSHAKE);
+        Socket later =
+            connectAsPeer(
+                receiver, new Handshake(Handshake.Purpose.MESSAGES, CLUSTER_ID, 1, 2).encode())) {
+      assertThat(earlier.getInputStream().read()).isEqualTo(-1);
+      later.getOutputStream().write(encodeFrame(FRAME));
+      assertThat(receiver.frames.take()).isEqualTo(FRAME);
+    }
+  }
+
+  @Test
+  void dropsFramesPastTheQueueLimit() throws Exception {
+    Node sender = new Node(CLUSTER_ID, 0, null);
+    Node receiver = new Node(CLUSTER_ID, 1, null);
+    byte[] large = new byte[Sockets.MAX_QUEUED_BYTES / 4];
+    sender.loop.execute(
+        () -> {
+          sender.network.setAddress(1, receiver.getAddress());
+          IntStream.range(0, 8).forEach(_ -> sender.network.send(1, large, large.length));
+        });
+    assertThat(sender.failedNode.join()).isEqualTo(1);
+    for (int count = 0; count < 4; count++) {
+      assertThat(receiver.frames.take().length).isEqualTo(large.length);
+    }
+    sender.sendFrame(receiver, FRAME);
+    assertThat(receiver.frames.take().length).isEqualTo(FRAME.length);
+  }
+
+  @Test
+  void discoveryCrossesClustersAndReportsFailures() throws Exception {
+    Node client = new Node(CLUSTER_ID + 1, 0, null);
+    Node server = new Node(CLUSTER_ID, 1, null);
+    assertThatThrownBy(() -> client.discoverNode(server.getAddress()))
+        .hasMessageContaining("the node is starting");
+    assertThatThrownBy(() -> client.discoverNode("127.0.0.1"))
+        .hasMessageContaining("not of the form host:port");
+    CompletableFuture.runAsync(
+            () -> server.network.setDiscoveryHandler(CompletableFuture::completedFuture),
+            server.loop::execute)
+        .join();
+    assertThat(client.discoverNode(server.getAddress())).isEqualTo(FRAME);
+  }
+
+  @Test
+  void handshakeParserNamesVersionAndSurvivesMutations() {
+    byte[] newer = HANDSHAKE.clone();
+    newer[5] = 2;
+    assertThatThrownBy(() -> Handshake.decode(newer))
+        .hasMessageContaining("format version 2, expected 1");
+    LongStream.range(0, 50)
+        .forEach(seed -> new RandomValues(seed).fuzzParser(HANDSHAKE, Handshake::decode));
+  }
+
+  private static void assertUndeliverable(Node sender, Node receiver) {
+    sender.sendFrame(receiver, FRAME);
+    assertThat(sender.failedNode.join()).isEqualTo(receiver.id);
+    assertThat(receiver.frames).isEmpty();
+  }
+
+  private static Socket connectAsPeer(Node node, byte[] handshake) throws IOException {
+    Socket socket = new Socket("127.0.0.1", node.network.getLocalAddress().getPort());
+    byte[] encoded = encodeFrame(handshake);
+    socket.getOutputStream().write(encoded);
+    assertThat(socket.getInputStream().readNBytes(encoded.length)).hasSameSizeAs(encoded);
+    return socket;
+  }
+
+  private static byte[] encodeFrame(byte[] content) {
+    ByteBuf frame = Connection.encodeFrame(content, content.length);
+    byte[] bytes = ByteBufUtil.getBytes(frame);
+    frame.release();
+    return bytes;
+  }
+
+  private static X509Bundle createAuthority() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=authority")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  private static PeerTls createTls(X509Bundle issuer, X509Bundle trusted) throws Exception {
+    X509Bundle leaf =
+        new CertificateBuilder()
+            .subject("CN=node")
+            .addSanIpAddress("127.0.0.1")
+            .buildIssuedBy(issuer);
+    return new PeerTls(
+        SslContextBuilder.forServer(leaf.toKeyManagerFactory())
+            .trustManager(trusted.getCertificate())
+            .build(),
+        SslContextBuilder.forClient()
+            .keyManager(leaf.toKeyManagerFactory())
+            .trustManager(trusted.getCertificate())
+            .build());
+  }
+
+  private final class Node implements Network.Receiver {
+    final int id;
+    final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+    final CompletableFuture<Integer> failedNode = new CompletableFuture<>();
+    final CompletableFuture<Integer> refusingNode = new CompletableFuture<>();
+    final NettyEventLoop loop = new NettyEventLoop(1, failedNode::completeExceptionally);
+    final NettyNetwork network;
+
+    Node(long clusterId, int id, Supplier<PeerTls> tls) throws IOException {
+      this.id = id;
+      nodes.add(this);
+      network = NettyNetwork.bind(loop, new InetSocketAddress("127.0.0.1", 0), tls);
+      CompletableFuture.runAsync(() -> network.start(clusterId, id, this), loop::execute).join();
+    }
+
+    String getAddress() {
+      return "127.0.0.1:" + network.getLocalAddress().getPort();
+    }
+
+    void sendFrame(Node target, byte[] frame) {
+      loop.execute(
+          () -> {
+            network.setAddress(target.id, target.getAddress());
+            network.send(target.id, frame, frame.length);
+          });
+    }
+
+    byte[] discoverNode(String address) {
+      return CompletableFuture.supplyAsync(
+              () -> network.discover(address, FRAME, 30_000), loop::execute)
+          .join()
+          .join();
+    }
+
+    @Override
+    public void onFrame(int sourceNode, byte[] frame) {
+      frames.add(frame);
+    }
+
+    @Override
+    public void onConnectionFailure(int node, boolean isRefused) {
+      failedNode.complete(node);
+      if (isRefused) {
+        refusingNode.complete(node);
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.epochsync.consensus.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.consensus.log.Encoding;
+import io.epochsync.consensus.log.RandomValues;
+import java.util.ArrayList;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+final class MessageCodecTest {
+  @Property(tries = 100, seed = "1")
+  void everyMessageRoundTrips(@ForAll long seed) {
+    List<PeerMessage> expected = createMessages(new RandomValues(seed));
+    assertThat(MessageCodec.readFrame(encodeFrame(expected)))
+        .usingRecursiveComparison()
+        .isEqualTo(expected);
+  }
+
+  @Property(tries = 300, seed = "2")
+  void parserSurvivesMutatedFrames(@ForAll long seed) {
+    RandomValues values = new RandomValues(seed);
+    values.fuzzParser(encodeFrame(createMessages(values)), MessageCodec::readFrame);
+  }
+
+  private static byte[] encodeFrame(List<PeerMessage> messages) {
+    return Encoding.encode(
+        output -> messages.forEach(message -> MessageCodec.write(output, message)));
+  }
+
+  private static List<PeerMessage> createMessages(RandomValues values) {
+    List<RaftMessage> bodies =
+        List.of(
+            new RaftMessage.Append(
+                values.createPosition(),
+                values.createLong(),
+                values.createInt(),
+                List.of(values.createEntry(), values.createEntry())),
+            new RaftMessage.AppendAccepted(values.createLong()),
+            new RaftMessage.AppendRejected(values.createInt(), values.createLong()),
+            new RaftMessage.Heartbeat(values.createPosition(), values.createLong()),
+            new RaftMessage.HeartbeatResponse(
+                values.createLong(), values.createLong(), values.createBoolean()),
+            new RaftMessage.VoteRequest(
+                values.createBoolean(), values.createBoolean(), values.createPosition()),
+            new RaftMessage.VoteResponse(values.createBoolean(), values.createBoolean()),
+            new RaftMessage.StartElection(values.createPosition()),
+            new RaftMessage.Probe(values.createLong()),
+            new RaftMessage.ProbeResponse(
+                values.createLong(),
+                RaftMessage.Standing.CURRENT,
+                values.createPosition(),
+                values.createLong(),
+                values.createMembers(),
+                values.createConfiguration(),
+                values.createConfiguration()));
+    assertThat(bodies).hasSameSizeAs(RaftMessage.class.getPermittedSubclasses());
+    List<PeerMessage> messages = new ArrayList<>();
+    bodies.forEach(
+        body ->
+            messages.add(
+                new PeerMessage.GroupMessage(
+                    values.createGroup(),
+                    values.createLong(),
+                    values.createLong(),
+                    values.createInt(),
+                    body)));
+    messages.add(
+        new PeerMessage.RpcRequest(values.createLong(), values.createInt(), values.createBytes()));
+    messages.add(
+        new PeerMessage.RpcResponse(
+            values.createLong(), values.createBoolean(), values.createBytes()));
+    return messages;
+  }
+}
