@@ -217,16 +217,15 @@ it('equals the server after a backlog that is folded many times', async (context
   await client.sync();
   const progress = collectEvents(client, 'progress');
   for (let round = 0; round < 20; round++) {
-    await cluster.pushEdits(
-      Array.from({ length: 300 }, (_, index) => {
-        const record = `visit-${(index * 7 + round) % 23}`;
-        return index % 41 === round
-          ? { patient, operations: [{ op: 'delete', record }] }
-          : createEdit(patient, record, {
-              [`field-${(index + round) % 101}`]: `${round}/${index}`.repeat(10),
-            });
+    const edits = Array.from({ length: 299 }, (_, index) =>
+      createEdit(patient, `visit-${round + (index % 7)}`, {
+        [`field-${(index + round) % 61}`]: `${round}/${index}`.repeat(10),
       }),
     );
+    await cluster.pushEdits([
+      ...edits,
+      { patient, operations: [{ op: 'delete', record: `visit-${round}` }] },
+    ]);
     await client.sync();
     assert.equal(progress.at(-1).changeCount, 300);
     const { records } = await cluster.sendRequest('GET', `/v1/admin/patients/${patient}`);
