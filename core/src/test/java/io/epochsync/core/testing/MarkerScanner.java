@@ -35,11 +35,19 @@ public final class MarkerScanner {
   public static Set<String> findMarkers(byte[] bytes) {
     String text = new String(bytes, StandardCharsets.ISO_8859_1);
     Set<String> names = new TreeSet<>();
-    MARKER.matcher(text).results().forEach(match -> names.add(match.group(1)));
-    for (int start = text.indexOf(ZSTD_MAGIC);
-        start >= 0;
-        start = text.indexOf(ZSTD_MAGIC, start + 1)) {
-      names.addAll(findMarkers(Zstd.decompressFrame(bytes, start)));
+    for (int start = 0; start < bytes.length; ) {
+      int frameStart = text.indexOf(ZSTD_MAGIC, start);
+      // A frame's own bytes are left out, because its literals can form parts of markers.
+      MARKER
+          .matcher(text)
+          .region(start, frameStart < 0 ? bytes.length : frameStart)
+          .results()
+          .forEach(match -> names.add(match.group(1)));
+      if (frameStart < 0) {
+        break;
+      }
+      names.addAll(findMarkers(Zstd.decompressFrame(bytes, frameStart)));
+      start = frameStart + (int) Zstd.findFrameCompressedSize(bytes, frameStart);
     }
     return names;
   }

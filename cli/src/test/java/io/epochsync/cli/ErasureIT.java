@@ -1,0 +1,232 @@
+package io.epochsync.cli;
+
+import static io.epochsync.core.testing.MarkerScanner.createMarkedField;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.cli.admin.AdminRunner;
+import io.epochsync.client.ClientConfig;
+import io.epochsync.client.Edit;
+import io.epochsync.client.SyncClient;
+import io.epochsync.client.sqlite.SqliteStorage;
+import io.epochsync.core.testing.MarkerScanner;
+import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Operation;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Purges marked data from three server processes and two Java clients, and searches their files.
+ * Each marker's name starts with the record that it was written to.
+ */
+@Timeout(400)
+final class ErasureIT {
+  private static final int NODE_COUNT = 3;
+  private static final int STOPPED_NODE = 2;
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(90);
+  private static final List<String> RECORDS = List.of("visit", "chart");
+
+  @TempDir private Path clusterDirectory;
+  @TempDir private Path tabletDirectory;
+  @TempDir private Path inputDirectory;
+  private LocalCluster cluster;
+  private AdminRunner admin;
+  private SyncClient formerTablet;
+  private SyncClient currentTablet;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster =
+        LocalCluster.start(
+            LocalClusterOptions.of(
+                    clusterDirectory,
+                    NODE_COUNT,
+                    8,
+                    LocalClusterOptions.findFreeBasePort(NODE_COUNT))
+                .withJvmOptions(List.of("-Xmx512m")));
+    admin = new AdminRunner("--data-dir", clusterDirectory.toString());
+    for (String team : List.of("north", "south", "east")) {
+      admin.runSuccessfully("team create", team);
+      admin.runSuccessfully("team grant", team, team + "-nurse");
+    }
+    formerTablet = openClient("north-nurse");
+    currentTablet = openClient("south-nurse");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    formerTablet.close();
+    currentTablet.close();
+    cluster.close();
+  }
+
+  @Test
+  void noFileHoldsAPurgedRecordOrPatientOnceItIsErased() throws Exception {
+    writeHistory();
+    rebuildNodeFromSnapshots();
+    for (int node = 0; node < NODE_COUNT; node++) {
+      assertThat(MarkerScanner.findMarkers(cluster.getDataDirectory(node)))
+          .containsAll(listMarkers("visit", "chart"));
+    }
+    assertThat(MarkerScanner.findMarkers(tabletDirectory))
+        .containsAll(listMarkers("visit", "chart"));
+
+    purgeWhileANodeIsDown("purge records p1 visit", "visit");
+    syncTablets();
+    assertOnlyMarkersOf("chart");
+    assertThat(admin.readJson("patient show p1").findValuesAsText("record"))
+        .containsExactly("chart");
+    assertThat(currentTablet.getPatient("p1").orElseThrow().records()).containsOnlyKeys("chart");
+
+    String purge = purgeWhileANodeIsDown("purge patient p1", "chart");
+    waitUntil(() -> listPendingUsers(purge).equals(List.of("south-nurse")));
+    syncTablets();
+    assertOnlyMarkersOf();
+    waitUntil(() -> listPendingUsers(purge).isEmpty());
+  }
+
+  /** Imports, shares and reassigns patient p1, and leaves a held write and an overwritten value. */
+  private void writeHistory() throws IOException {
+    Path input =
+        Files.write(
+            inputDirectory.resolve("patients.jsonl"),
+            List.of(formatImport("p1", RECORDS), formatImport("p2", List.of("other"))));
+    admin.runSuccessfully("import", input);
+    syncTablets();
+    admin.runSuccessfully("patient assign p1 north south");
+    syncTablets();
+    writeMarkers(formerTablet, "home");
+    writeMarkers(currentTablet, "mirror");
+    syncTablets();
+    admin.runSuccessfully("patient assign p1 east south");
+    writeMarkers(formerTablet, "held");
+    writeMarkers(currentTablet, "moved");
+    syncTablets();
+    assertThat(admin.readJson("held list").findValuesAsText("reason"))
+        .containsExactly("access_revoked");
+  }
+
+  /**
+   * The sweep of another purge erases the logs, so an empty node can only catch up by snapshots.
+   */
+  private void rebuildNodeFromSnapshots() throws Exception {
+    admin.runSuccessfully("patient unassign p3");
+    admin.runSuccessfully("purge patient p3 --wait");
+    cluster.killNode(STOPPED_NODE);
+    Files.move(cluster.getDataDirectory(STOPPED_NODE), inputDirectory.resolve("discarded-data"));
+    cluster.restartNode(STOPPED_NODE);
+    writeMarkers(currentTablet, "logged");
+    syncTablets();
+    waitUntil(
+        () ->
+            MarkerScanner.findMarkers(cluster.getDataDirectory(STOPPED_NODE))
+                .contains("visit-logged"));
+  }
+
+  private String purgeWhileANodeIsDown(String command, String record) throws Exception {
+    cluster.killNode(STOPPED_NODE);
+    String purge = admin.readJson(command).get("purge").asText();
+    assertThat(admin.readJson("purge sweep").get("pendingPurges").asInt()).isEqualTo(1);
+    waitUntil(
+        () -> readPurge(purge).get("pendingReplicas").toString().equals("[" + STOPPED_NODE + "]"));
+    assertThat(readPurge(purge).get("status").asText()).isEqualTo("fenced");
+    assertThat(MarkerScanner.findMarkers(cluster.getDataDirectory(0)))
+        .noneMatch(marker -> marker.startsWith(record));
+    assertThat(MarkerScanner.findMarkers(cluster.getDataDirectory(STOPPED_NODE)))
+        .containsAll(listMarkers(record));
+
+    cluster.restartNode(STOPPED_NODE);
+    waitUntil(() -> readPurge(purge).get("status").asText().equals("erased"));
+    return purge;
+  }
+
+  private void assertOnlyMarkersOf(String... records) throws IOException {
+    List<String> expected = listMarkers(records);
+    assertThat(MarkerScanner.findMarkers(clusterDirectory))
+        .containsExactlyInAnyOrderElementsOf(expected);
+    // A former team's tablet is not told which record was purged, so it erases its whole held
+    // write.
+    expected.remove("chart-held");
+    assertThat(MarkerScanner.findMarkers(tabletDirectory))
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  /** Returns the markers of {@code records} of p1, and that of the patient that is not purged. */
+  private static List<String> listMarkers(String... records) {
+    List<String> markers = new ArrayList<>(List.of("other-imported"));
+    for (String record : records) {
+      Stream.of("imported", "home", "mirror", "held", "moved", "logged")
+          .forEach(step -> markers.add(record + "-" + step));
+    }
+    return markers;
+  }
+
+  private static void writeMarkers(SyncClient tablet, String step) {
+    tablet.write(
+        Edit.of(
+            "p1",
+            RECORDS.stream()
+                .map(
+                    record ->
+                        Operation.update(
+                            record, new Field(step, createMarkedField(record + "-" + step).json())))
+                .toArray(Operation[]::new)));
+  }
+
+  private static String formatImport(String patient, List<String> records) {
+    return records.stream()
+        .map(
+            record ->
+                "{'record':'%s','fields':{'note':%s}}"
+                    .formatted(
+                        record,
+                        new String(
+                            createMarkedField(record + "-imported").json(),
+                            StandardCharsets.UTF_8)))
+        .collect(
+            Collectors.joining(
+                ",", "{'patient':'" + patient + "','teams':['north'],'records':[", "]}"))
+        .replace('\'', '"');
+  }
+
+  private JsonNode readPurge(String purge) throws IOException {
+    return admin.readJson("purge show", purge);
+  }
+
+  private List<String> listPendingUsers(String purge) throws IOException {
+    return readPurge(purge).get("pendingDevices").findValuesAsText("user");
+  }
+
+  private SyncClient openClient(String user) {
+    return SyncClient.open(
+        ClientConfig.of(cluster.getClientUrls(), () -> cluster.createDeviceToken(user, "tablet")),
+        SqliteStorage.open(tabletDirectory.resolve(user + ".db")));
+  }
+
+  /** A former team gets no removal for a purge, so its tablet learns of one from its held write. */
+  private void syncTablets() {
+    formerTablet.recheckHeldWrites();
+    formerTablet.sync(SYNC_TIMEOUT).join();
+    currentTablet.sync(SYNC_TIMEOUT).join();
+  }
+
+  /** Relies on the test's timeout. */
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(100);
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package io.epochsync.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.cli.LocalCluster;
+import io.epochsync.cli.LocalClusterOptions;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the listings, the audit trail and explain-cursor against three server processes. */
+@Timeout(180)
+final class ReportsIT {
+  @TempDir private static Path directory;
+  private static LocalCluster cluster;
+  private static AdminRunner admin;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        LocalCluster.start(
+            LocalClusterOptions.of(directory, 3, 8, LocalClusterOptions.findFreeBasePort(3))
+                .withJvmOptions(List.of("-Xmx512m")));
+    admin = new AdminRunner("--data-dir", directory.toString());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void listsEachItemOnceInOrderAtAnyPageSize() throws Exception {
+    admin.runSuccessfully("team create empty");
+    admin.runSuccessfully("team create listed");
+    for (String id : List.of("e", "a", "d", "b", "c")) {
+      admin.runSuccessfully("team grant listed", id);
+      admin.runSuccessfully("patient assign", id, "listed");
+      admin.runSuccessfully("purge records", id, "visit");
+    }
+    admin.runSuccessfully("team revoke listed d");
+    admin.runSuccessfully("patient unassign b");
+
+    assertThat(readListing("team list", "teams").findValuesAsText("team"))
+        .isSorted()
+        .contains("empty", "listed");
+    assertThat(readListing("team members listed", "teams/listed/members").findValuesAsText("user"))
+        .containsExactly("a", "b", "c", "e");
+    assertThat(
+            readListing("team patients listed", "teams/listed/patients")
+                .findValuesAsText("patient"))
+        .containsExactly("a", "c", "d", "e");
+    assertThat(readListing("purge list", "purges").findValuesAsText("patient"))
+        .containsExactly("c", "b", "d", "a", "e");
+    assertThat(readListing("audit", "audit").findValuesAsText("at"))
+        .isSorted()
+        .hasSizeGreaterThanOrEqualTo(17);
+    assertThat(admin.runSuccessfully("team patients empty")).contains("No results.");
+  }
+
+  @Test
+  void auditTrailNamesEveryDecisionWithoutFieldValues() throws Exception {
+    for (String command :
+        List.of(
+            "team create audited",
+            "team grant audited author",
+            "patient assign p1 audited",
+            "team revoke audited author",
+            "device revoke author tablet")) {
+      admin.runSuccessfully(command);
+    }
+    for (String key : List.of("first", "second")) {
+      var operation = Map.of("op", "create", "record", key, "set", Map.of("note", "confidential"));
+      sendAsTablet(
+          "author",
+          "/v1/push",
+          Map.of(
+              "mutations",
+              List.of(Map.of("key", key, "patient", "p1", "operations", List.of(operation)))));
+    }
+    admin.runSuccessfully("held release p1 first");
+    admin.runSuccessfully("held release p1 first");
+    admin.runSuccessfully("held discard p1 second");
+
+    JsonNode events = admin.readJson("audit --patient p1").get("events");
+    assertThat(events.findValuesAsText("action"))
+        .containsExactly("patient_assigned", "held_write_released", "held_write_discarded");
+    assertThat(events.findValuesAsText("actor")).containsOnly("administrator");
+    assertThat(events.toString()).doesNotContain("confidential");
+    assertThat(
+            admin
+                .readJson("audit --patient p1 --since " + events.at("/1/at").asText())
+                .findValuesAsText("key"))
+        .containsExactly("first", "second");
+    assertThat(admin.readJson("audit --user author").findValuesAsText("action"))
+        .containsExactly("membership_granted", "membership_revoked", "device_revoked");
+  }
+
+  @Test
+  void explainsACursorAndListsItsDeviceUntilItConfirmsTheRemoval() throws Exception {
+    for (String command :
+        List.of(
+            "team create pulled",
+            "team grant pulled reader",
+            "patient assign p2 pulled",
+            "patient assign p3 pulled")) {
+      admin.runSuccessfully(command);
+    }
+    String cursor = pullCursor(Map.of());
+    admin.runSuccessfully("patient unassign p2");
+
+    assertThat(admin.runSuccessfully("explain-cursor pulled reader", cursor))
+        .contains("access epoch: 2", "access epoch: 3", "action: catch_up", "removal count: 1");
+    assertThat(admin.runSuccessfully("explain-cursor pulled reader damaged"))
+        .contains("cursor: -", "reason: cursor_invalid");
+    waitUntilPendingUsersAre("p2", "reader");
+    pullCursor(Map.of("cursor", pullCursor(Map.of("cursor", cursor))));
+    waitUntilPendingUsersAre("p2");
+
+    waitUntilPendingUsersAre("p3");
+    admin.runSuccessfully("device revoke reader tablet");
+    assertThat(admin.runSuccessfully("explain-cursor --device tablet pulled reader", cursor))
+        .contains("action: remove_team", "reason: device_revoked");
+    waitUntilPendingUsersAre("p3", "reader");
+    pullCursor(Map.of("cursor", cursor));
+    waitUntilPendingUsersAre("p3");
+  }
+
+  @Test
+  void refusesInvalidParameters() throws Exception {
+    assertThat(admin.runUnsuccessfully("team members unknown"))
+        .contains("HTTP 404", "team unknown");
+    assertThat(admin.runUnsuccessfully("patient pending-devices unknown")).contains("HTTP 404");
+    assertThat(admin.runUnsuccessfully("audit --patient p1 --user author"))
+        .contains("cannot be combined");
+    assertThat(admin.runUnsuccessfully("audit --since yesterday")).contains("since must be");
+    for (String path :
+        List.of("audit?after=x", "purges?after=99999999999999999999-x", "teams?after=~")) {
+      assertThat(getAsAdministrator(path).get("detail").asText()).startsWith("after must be");
+    }
+  }
+
+  /**
+   * Returns the items that {@code command} prints, after comparing them with pages of two items.
+   */
+  private static JsonNode readListing(String command, String path) throws Exception {
+    Map.Entry<String, JsonNode> listing = admin.readJson(command).properties().iterator().next();
+    List<JsonNode> items = new ArrayList<>();
+    for (String query = ""; query != null; ) {
+      JsonNode page = getAsAdministrator(path + "?limit=2" + query);
+      assertThat(page.get(listing.getKey())).hasSizeBetween(1, 2);
+      page.get(listing.getKey()).forEach(items::add);
+      query = page.get("next").isNull() ? null : "&after=" + page.get("next").asText();
+    }
+    assertThat(items).containsExactlyElementsOf(listing.getValue());
+    return listing.getValue();
+  }
+
+  /** Relies on the test's timeout. */
+  private static void waitUntilPendingUsersAre(String patient, String... users) throws Exception {
+    while (!admin
+        .readJson("patient pending-devices", patient)
+        .findValuesAsText("user")
+        .equals(List.of(users))) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static String pullCursor(Map<String, String> request) throws Exception {
+    return sendAsTablet("reader", "/v1/teams/pulled/pull", request).get("cursor").textValue();
+  }
+
+  private static JsonNode getAsAdministrator(String path) throws Exception {
+    return sendRequest(HttpRequest.newBuilder(), "/v1/admin/" + path, cluster.createAdminToken());
+  }
+
+  private static JsonNode sendAsTablet(String user, String path, Object body) throws Exception {
+    return sendRequest(
+        HttpRequest.newBuilder()
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body))),
+        path,
+        cluster.createDeviceToken(user, "tablet"));
+  }
+
+  private static JsonNode sendRequest(HttpRequest.Builder request, String path, String token)
+      throws Exception {
+    request
+        .uri(URI.create(cluster.getClientUrl(0) + path))
+        .header("Authorization", "Bearer " + token);
+    return Json.MAPPER.readTree(
+        cluster.getHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofString()).body());
+  }
+}
