@@ -256,8 +256,6 @@ final class Participant {
       core.becomeLeader(replica.getStateMachine().createLeaderEntry());
       election.onLeaderContact();
       leadership = new Leadership(context, replica, core);
-      LOGGER.debug(
-          "Group {} is led by this node in term {}.", log.getGroup(), log.getCurrentTerm());
     }
   }
 }

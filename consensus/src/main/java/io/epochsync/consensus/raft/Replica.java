@@ -179,6 +179,9 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
     if (index == leadership.getFirstIndex()) {
       isLeader = true;
       lastLedTerm = log.getCurrentTerm();
+      if (lastLedTerm > 1) {
+        LOGGER.info("This node leads group {} in term {}.", log.getGroup(), lastLedTerm);
+      }
       stateMachine.onLeadershipChanged(true);
     }
     leadership.onApplied(index, result);

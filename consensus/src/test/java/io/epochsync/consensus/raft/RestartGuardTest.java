@@ -177,8 +177,9 @@ final class RestartGuardTest {
   }
 
   /** Node 1 acknowledges a write and loses it, and node 2 receives it after answering the guard. */
-  @Test
-  void guardWaitsForLeaderThatMayHoldEarlierAcknowledgement() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeThatCommitsWithForgottenAcknowledgementSurvives(boolean isLeaderWiped) {
     TestCluster cluster = TestCluster.start(5, 0);
     TestNode wiped = cluster.getNode(1);
     cluster.isolateNodes(0, 1);
@@ -195,6 +196,13 @@ final class RestartGuardTest {
     cluster.network.setFrameFilter((_, _, _) -> false);
     cluster.isolateNodes(0, 2);
     long index = cluster.await(write);
+    if (isLeaderWiped) {
+      cluster.getNode(0).machine.cutPower();
+      cluster.getNode(0).machine.getDisk().wipe();
+      cluster.network.unblockLinks();
+      cluster.isolateNodes(2);
+      cluster.getNode(0).start();
+    }
     cluster.scheduler.runFor(20_000);
     assertThat(cluster.findLeader(0)).isEmpty();
     cluster.network.unblockLinks();
