@@ -83,19 +83,19 @@ public final class ImportParser {
     }
   }
 
-  private static ImportedPatient readPatient(JsonInput input) throws IOException {
+  private static ImportedPatient readPatient(JsonInput input) {
     String patient = "";
     List<String> teams = null;
     List<Operation> records = List.of();
     if (input.expectToken(JsonToken.START_OBJECT, "line", "an object")) {
       int seenMask = 0;
-      for (String name = input.nextMember(); name != null; name = input.nextMember()) {
+      for (String name = input.nextMember(LINE_MEMBERS); name != null; name = input.nextMember(LINE_MEMBERS)) {
         seenMask = input.markMember(LINE_MEMBERS, seenMask, name, "line");
         switch (name) {
           case "patient" -> patient = input.readString(name);
           case "teams" -> teams = readTeams(input);
           case "records" -> records = readRecords(input);
-          default -> input.getParser().skipChildren();
+          default -> input.skipValue();
         }
       }
     }
@@ -107,7 +107,7 @@ public final class ImportParser {
     return new ImportedPatient(patient, teams, Operations.encode(records));
   }
 
-  private static List<String> readTeams(JsonInput input) throws IOException {
+  private static List<String> readTeams(JsonInput input) {
     Set<String> teams = new LinkedHashSet<>();
     if (input.expectToken(JsonToken.START_ARRAY, "teams", "an array")) {
       while (input.nextElement()) {
@@ -121,13 +121,13 @@ public final class ImportParser {
     return List.copyOf(teams);
   }
 
-  private static List<Operation> readRecords(JsonInput input) throws IOException {
+  private static List<Operation> readRecords(JsonInput input) {
     List<Operation> records = new ArrayList<>();
     Set<String> identifiers = new HashSet<>();
     if (input.expectToken(JsonToken.START_ARRAY, "records", "an array")) {
       while (input.nextElement()) {
         if (input.hasFault()) {
-          input.getParser().skipChildren();
+          input.skipValue();
         } else if (input.expectToken(
             JsonToken.START_OBJECT, "each element of records", "an object")) {
           Operation record = readRecord(input);
@@ -141,16 +141,16 @@ public final class ImportParser {
     return records;
   }
 
-  private static Operation readRecord(JsonInput input) throws IOException {
+  private static Operation readRecord(JsonInput input) {
     String record = "";
     List<Field> fields = List.of();
     int seenMask = 0;
-    for (String name = input.nextMember(); name != null; name = input.nextMember()) {
+    for (String name = input.nextMember(RECORD_MEMBERS); name != null; name = input.nextMember(RECORD_MEMBERS)) {
       seenMask = input.markMember(RECORD_MEMBERS, seenMask, name, "an element of records");
       switch (name) {
         case "record" -> record = input.readString(name);
         case "fields" -> fields = input.readFields(name);
-        default -> input.getParser().skipChildren();
+        default -> input.skipValue();
       }
     }
     return new Operation(

@@ -1,5 +1,8 @@
 package io.epochsync.server.json;
 
+import java.util.function.Function;
+
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -30,75 +33,25 @@ import org.jspecify.annotations.Nullable;
  * Not thread-safe.
  */
 final class JsonInput {
-  /** Reads one document, starting at its first token. */
-  interface DocumentReader<T> {
-    T read(JsonInput input) throws IOException;
-  }
 
-  /** Bounds the parser's stack. Up to this depth, a deep value rejects only its own mutation. */
-  private static final int MAX_DOCUMENT_DEPTH = 1 << 17;
 
   private static final int MAX_QUOTED_LENGTH = 64;
+private static final String MAX_VERSION = Long.toString(Long.MAX_VALUE);
   private static final Comparator<Field> FIELD_ORDER = Comparator.comparing(Field::name);
 
-  /**
-   * Names are not canonicalized, because the shared symbol table would retain what clients send.
-   */
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(MAX_DOCUMENT_DEPTH)
-                  .maxNameLength(Limits.MAX_REQUEST_BYTES)
-                  .maxNumberLength(Limits.MAX_REQUEST_BYTES)
-                  .build())
-          .build();
-
-  private final JsonParser parser;
+  private final JsonTokenizer tokens;
   private final JsonOutput value = new JsonOutput(128);
   private @Nullable String fault;
 
-  private JsonInput(JsonParser parser) {
-    this.parser = parser;
-  }
+  private JsonInput(JsonTokenizer tokens) { this.tokens = tokens; }
 
   /** Reads {@code utf8}, which must be exactly one JSON value, or throws {@link ApiException}. */
-  static <T> T readDocument(ByteBuffer utf8, String subject, DocumentReader<T> reader) {
-    CharBuffer text = decodeUtf8(utf8, subject);
-    try (JsonParser parser = FACTORY.createParser(text.array(), 0, text.limit())) {
-      parser.nextToken();
-      T result = reader.read(new JsonInput(parser));
-      if (parser.nextToken() != null) {
-        throw createInvalid(subject + " has content after its JSON value");
-      }
-      return result;
-    } catch (JsonProcessingException error) {
-      throw createSyntaxError(subject, error);
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
-  }
-
-  static CharBuffer decodeUtf8(ByteBuffer utf8, String subject) {
-    try {
-      return StandardCharsets.UTF_8.newDecoder().decode(utf8);
-    } catch (CharacterCodingException error) {
-      throw createInvalid(subject + " is not valid UTF-8");
-    }
-  }
-
-  static ApiException createSyntaxError(String subject, JsonProcessingException error) {
-    String position =
-        error.getLocation() == null ? "" : " at character " + error.getLocation().getCharOffset();
-    return createInvalid(
-        subject
-            + " is not valid JSON"
-            + position
-            + ": "
-            + error
-                .getOriginalMessage()
-                .replaceFirst("(?s)( \\((start marker|for \\w+ starting)|, from `).*", ""));
+  static <T> T readDocument(ByteBuffer utf8, String subject, Function<JsonInput, T> reader) {
+    JsonTokenizer tokens = new JsonTokenizer(utf8.array(), utf8.position(), utf8.limit(), subject);
+    tokens.nextToken();
+    T result = reader.apply(new JsonInput(tokens));
+    tokens.requireEndOfInput();
+    return result;
   }
 
   static ApiException createInvalid(String detail) {
@@ -112,26 +65,35 @@ final class JsonInput {
         + "'";
   }
 
-  JsonParser getParser() {
-    return parser;
-  }
+  boolean isAt(JsonToken token) { return tokens.getToken() == token; }
 
-  boolean isAt(JsonToken token) {
-    return parser.currentToken() == token;
-  }
+  void skipValue() { tokens.skipChildren(); }
 
-  /** Advances to the value of the object's next member and returns its name, or null at the end. */
-  @Nullable String nextMember() throws IOException {
-    String name = parser.nextFieldName();
-    if (name != null) {
-      parser.nextToken();
+  /**
+   * Advances to the value of the object's next member and returns its name, or null at the end. A
+   * name in {@code expectedNames} is returned without allocation.
+   */
+  @Nullable String nextMember(List<String> expectedNames) {
+    if (tokens.nextToken() == JsonToken.END_OBJECT) {
+      return null;
     }
+    String name = getName(expectedNames);
+    tokens.nextToken();
     return name;
   }
 
+  private String getName(List<String> expectedNames) {
+    for (int index = 0; index < expectedNames.size(); index++) {
+      if (tokens.matchesText(expectedNames.get(index))) {
+        return expectedNames.get(index);
+      }
+    }
+    return tokens.getText();
+  }
+
   /** Advances to the array's next element. Returns false at the end. */
-  boolean nextElement() throws IOException {
-    return parser.nextToken() != JsonToken.END_ARRAY;
+  boolean nextElement() {
+    return tokens.nextToken() != JsonToken.END_ARRAY;
   }
 
   /** Records {@code detail} unless an earlier fault is pending. */
@@ -153,13 +115,13 @@ final class JsonInput {
   }
 
   /** Skips the current value because of {@code detail}. */
-  void rejectValue(String detail) throws IOException {
+  void rejectValue(String detail) {
     addFault(detail);
-    parser.skipChildren();
+    tokens.skipChildren();
   }
 
   /** Returns whether the current value starts with {@code token}, and rejects it otherwise. */
-  boolean expectToken(JsonToken token, String name, String expectation) throws IOException {
+  boolean expectToken(JsonToken token, String name, String expectation) {
     if (isAt(token)) {
       return true;
     }
@@ -191,11 +153,22 @@ final class JsonInput {
   }
 
   /** Returns the current string, or the empty string after a fault. */
-  String readString(String name) throws IOException {
-    return expectToken(JsonToken.VALUE_STRING, name, "a string") ? parser.getText() : "";
+  String readString(String name) {
+    return expectToken(JsonToken.VALUE_STRING, name, "a string") ? tokens.getText() : "";
   }
 
-  String readIdentifier(String name) throws IOException {
+  /** Returns the current non-negative integer, or 0 after a fault. */
+  long readVersion(String name) {
+    String digits = isAt(JsonToken.VALUE_NUMBER_INT) ? tokens.getText() : "-";
+    int lengthOrder = Integer.compare(digits.length(), MAX_VERSION.length());
+    if (digits.startsWith("-") || (lengthOrder == 0 ? digits.compareTo(MAX_VERSION) : lengthOrder) > 0) {
+      rejectValue(name + " must be an integer from 0 to 2^63 - 1");
+      return 0;
+    }
+    return Long.parseLong(digits);
+  }
+
+  String readIdentifier(String name) {
     return checkIdentifier(name, readString(name));
   }
 
@@ -207,16 +180,16 @@ final class JsonInput {
   }
 
   /** Reads an object of field values, and returns them in canonical form and in name order. */
-  List<Field> readFields(String name) throws IOException {
+  List<Field> readFields(String name) {
     List<Field> fields = new ArrayList<>(2);
     if (!expectToken(JsonToken.START_OBJECT, name, "an object")) {
       return fields;
     }
-    for (String fieldName = nextMember(); fieldName != null; fieldName = nextMember()) {
+    for (String fieldName = nextMember(List.of()); fieldName != null; fieldName = nextMember(List.of())) {
       checkFieldName(name, fieldName);
-      copyValue(name);
+      byte[] json = readValue(name);
       if (!hasFault()) {
-        fields.add(new Field(fieldName, value.toByteArray()));
+        fields.add(new Field(fieldName, json));
       }
     }
     fields.sort(FIELD_ORDER);
@@ -249,36 +222,21 @@ final class JsonInput {
     }
   }
 
-  private void copyValue(String name) throws IOException {
+  /** Reads any value, and returns its canonical text unless there is a fault. */
+  byte[] readValue(String name) {
     value.clear();
-    int depth = 0;
-    for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
-      switch (token) {
-        case START_OBJECT, START_ARRAY -> {
-          value.writeSeparator().writeSymbol(token == JsonToken.START_OBJECT ? '{' : '[');
-          if (++depth > Limits.MAX_VALUE_DEPTH && !hasFault()) {
-            addFault(
-                name + " has a value that is nested more than " + Limits.MAX_VALUE_DEPTH + " deep");
-          }
+    int outerDepth = tokens.getDepth() - (tokens.getToken().isStructStart() ? 1 : 0);
+    for (JsonToken token = tokens.getToken(); ; token = tokens.nextToken()) {
+      if (!hasFault()) {
+        tokens.copyToken(token.isStructEnd() ? value : value.writeSeparator());
+        if (token == JsonToken.FIELD_NAME) {
+          value.writeSymbol(':');
+        } else if (tokens.getDepth() - outerDepth > Limits.MAX_VALUE_DEPTH) {
+          addFault(name + " has a value that is nested more than " + Limits.MAX_VALUE_DEPTH + " deep");
         }
-        case END_OBJECT, END_ARRAY -> {
-          value.writeSymbol(token == JsonToken.END_OBJECT ? '}' : ']');
-          depth--;
-        }
-        case FIELD_NAME -> value.writeName(parser.currentName());
-        case VALUE_STRING ->
-            value
-                .writeSeparator()
-                .writeString(
-                    parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
-        default ->
-            value
-                .writeSeparator()
-                .writeAscii(
-                    parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
       }
-      if (depth == 0) {
-        return;
+      if (tokens.getDepth() == outerDepth) {
+        return value.toByteArray();
       }
     }
   }

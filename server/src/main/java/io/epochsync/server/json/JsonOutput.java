@@ -13,8 +13,8 @@ import java.util.HexFormat;
  * decide whether a key was reused, so it must never change. Not thread-safe.
  */
 final class JsonOutput {
-  private static final String ESCAPED_CHARACTERS = "\"\\\b\f\n\r\t";
-  private static final String ESCAPE_LETTERS = "\"\\bfnrt";
+  static final String ESCAPED_CHARACTERS = "\"\\\b\f\n\r\t";
+  static final String ESCAPE_LETTERS = "\"\\bfnrt";
 
   private final ByteWriter writer;
 
@@ -29,9 +29,6 @@ final class JsonOutput {
     return text.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
   }
 
-  int size() {
-    return writer.size();
-  }
 
   void clear() {
     writer.clear();
@@ -66,13 +63,6 @@ final class JsonOutput {
     return this;
   }
 
-  /** Writes the characters of a number or of a literal. */
-  JsonOutput writeAscii(char[] characters, int start, int length) {
-    for (int index = start; index < start + length; index++) {
-      writer.writeByte(characters[index]);
-    }
-    return this;
-  }
 
   JsonOutput writeNumber(long value) {
     return writeRaw(Long.toString(value).getBytes(StandardCharsets.US_ASCII));
@@ -110,7 +100,7 @@ final class JsonOutput {
     return writeSymbol('"').writeRaw(utf8, start, length).writeSymbol('"');
   }
 
-  JsonOutput writeString(char[] characters, int start, int length) {
+  private JsonOutput writeString(char[] characters, int start, int length) {
     writeSymbol('"');
     int end = start + length;
     int index = start;
@@ -128,7 +118,7 @@ final class JsonOutput {
     return writeSymbol('"');
   }
 
-  private static boolean isPlainAscii(int character) {
+  static boolean isPlainAscii(int character) {
     return character >= ' ' && character < 0x80 && character != '"' && character != '\\';
   }
 

@@ -1,5 +1,8 @@
 package io.epochsync.server.json;
 
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -55,11 +58,11 @@ public final class Parameters {
     if (body.length == 0) {
       return new Parameters(MissingNode.getInstance());
     }
-    CharBuffer text = JsonInput.decodeUtf8(ByteBuffer.wrap(body), "body");
+    CharBuffer text = decodeUtf8(ByteBuffer.wrap(body), "body");
     try (JsonParser parser = MAPPER.createParser(text.array(), 0, text.limit())) {
       return create(MAPPER.readValue(parser, JsonNode.class), "body", List.of(members));
     } catch (JsonProcessingException error) {
-      throw JsonInput.createSyntaxError("body", error);
+      throw createSyntaxError("body", error);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
@@ -81,6 +84,21 @@ public final class Parameters {
       throw JsonInput.createInvalid(
           name + " must be an RFC 3339 time, such as 2027-01-07T06:58:01Z");
     }
+  }
+
+  private static CharBuffer decodeUtf8(ByteBuffer utf8, String subject) {
+    try {
+      return StandardCharsets.UTF_8.newDecoder().decode(utf8);
+    } catch (CharacterCodingException error) {
+      throw JsonInput.createInvalid(subject + " is not valid UTF-8");
+    }
+  }
+
+  /** The parser's message is cut short, because its remainder can quote a field value. */
+  private static ApiException createSyntaxError(String subject, JsonProcessingException error) {
+    String position = error.getLocation() == null ? "" : " at character " + error.getLocation().getCharOffset();
+    String remainder = error instanceof StreamConstraintsException ? ", from `.*`" : "(?s) ?[:('\"`].*";
+    return JsonInput.createInvalid(subject + " is not valid JSON" + position + ": " + error.getOriginalMessage().replaceFirst(remainder, ""));
   }
 
   private static Parameters create(JsonNode object, String subject, List<String> members) {

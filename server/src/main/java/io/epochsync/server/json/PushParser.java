@@ -19,6 +19,7 @@ import java.util.TreeSet;
 
 /** Parses the body of a push into canonical mutations. */
 public final class PushParser {
+  private static final List<String> BODY_MEMBERS = List.of("mutations");
   private static final List<String> MUTATION_MEMBERS =
       List.of("key", "patient", "operations", "baseVersion", "team", "onConflict", "createPatient");
   private static final List<String> OPERATION_MEMBERS = List.of("op", "record", "set", "unset");
@@ -36,8 +37,8 @@ public final class PushParser {
         ByteBuffer.wrap(body), "body", input -> new PushParser(input).readPush());
   }
 
-  private Push readPush() throws IOException {
-    String name = input.isAt(JsonToken.START_OBJECT) ? input.nextMember() : null;
+  private Push readPush() {
+    String name = input.isAt(JsonToken.START_OBJECT) ? input.nextMember(BODY_MEMBERS) : null;
     if ("mutations".equals(name)) {
       if (!input.isAt(JsonToken.START_ARRAY)) {
         throw JsonInput.createInvalid("mutations must be an array");
@@ -50,7 +51,7 @@ public final class PushParser {
         }
         readMutation();
       }
-      name = input.nextMember();
+      name = input.nextMember(BODY_MEMBERS);
       if (name == null) {
         return push;
       }
@@ -60,7 +61,7 @@ public final class PushParser {
             + (name == null ? "" : ", but it has " + JsonInput.quoteName(name)));
   }
 
-  private void readMutation() throws IOException {
+  private void readMutation() {
     String key = null;
     String patient = "";
     List<Operation> operations = List.of();
@@ -69,9 +70,9 @@ public final class PushParser {
     boolean holdOnConflict = false;
     boolean createPatient = false;
     int seenMask = 0;
-    for (String name = input.isAt(JsonToken.START_OBJECT) ? input.nextMember() : null;
+    for (String name = input.isAt(JsonToken.START_OBJECT) ? input.nextMember(MUTATION_MEMBERS) : null;
         name != null;
-        name = input.nextMember()) {
+        name = input.nextMember(MUTATION_MEMBERS)) {
       seenMask = input.markMember(MUTATION_MEMBERS, seenMask, name, "mutation");
       switch (input.isAt(JsonToken.VALUE_NULL) ? "" : name) {
         case "key" ->
@@ -81,14 +82,14 @@ public final class PushParser {
                     : key;
         case "patient" -> patient = input.readString(name);
         case "operations" -> operations = readOperations();
-        case "baseVersion" -> baseVersion = readBaseVersion();
+        case "baseVersion" -> baseVersion = input.readVersion(name);
         case "team" -> team = input.readIdentifier(name);
         case "onConflict" -> holdOnConflict = readHoldOnConflict();
         case "createPatient" ->
             createPatient =
                 !input.isAt(JsonToken.VALUE_FALSE)
                     && input.expectToken(JsonToken.VALUE_TRUE, name, "a boolean");
-        default -> input.getParser().skipChildren();
+        default -> input.skipValue();
       }
     }
     if (key == null) {
@@ -134,20 +135,8 @@ public final class PushParser {
     }
   }
 
-  private long readBaseVersion() throws IOException {
-    JsonParser parser = input.getParser();
-    // The length is checked first, so that a number of many digits is never converted.
-    if (input.isAt(JsonToken.VALUE_NUMBER_INT)
-        && parser.getTextLength() <= 19
-        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER
-        && parser.getLongValue() >= 0) {
-      return parser.getLongValue();
-    }
-    input.rejectValue("baseVersion must be an integer from 0 to 2^63 - 1");
-    return Mutation.NO_BASE_VERSION;
-  }
 
-  private boolean readHoldOnConflict() throws IOException {
+  private boolean readHoldOnConflict() {
     String policy = input.readString("onConflict");
     if (!policy.equals("hold") && !policy.equals("overwrite")) {
       input.addFault("onConflict must be hold or overwrite");
@@ -155,12 +144,12 @@ public final class PushParser {
     return policy.equals("hold");
   }
 
-  private List<Operation> readOperations() throws IOException {
+  private List<Operation> readOperations() {
     List<Operation> operations = new ArrayList<>(1);
     if (input.expectToken(JsonToken.START_ARRAY, "operations", "an array")) {
       while (input.nextElement()) {
         if (input.hasFault()) {
-          input.getParser().skipChildren();
+          input.skipValue();
         } else if (input.expectToken(
             JsonToken.START_OBJECT, "each element of operations", "an object")) {
           operations.add(readOperation());
@@ -170,20 +159,20 @@ public final class PushParser {
     return operations;
   }
 
-  private Operation readOperation() throws IOException {
+  private Operation readOperation() {
     String kindName = "";
     String record = "";
     List<Field> set = List.of();
     List<String> unset = List.of();
     int seenMask = 0;
-    for (String name = input.nextMember(); name != null; name = input.nextMember()) {
+    for (String name = input.nextMember(OPERATION_MEMBERS); name != null; name = input.nextMember(OPERATION_MEMBERS)) {
       seenMask = input.markMember(OPERATION_MEMBERS, seenMask, name, "operation");
       switch (input.isAt(JsonToken.VALUE_NULL) ? "" : name) {
         case "op" -> kindName = input.readString(name);
         case "record" -> record = input.readString(name);
         case "set" -> set = input.readFields(name);
         case "unset" -> unset = readFieldNames();
-        default -> input.getParser().skipChildren();
+        default -> input.skipValue();
       }
     }
     Operation.Kind kind =
@@ -200,7 +189,7 @@ public final class PushParser {
     return new Operation(kind, input.checkIdentifier("record", record), set, unset);
   }
 
-  private List<String> readFieldNames() throws IOException {
+  private List<String> readFieldNames() {
     SortedSet<String> names = new TreeSet<>();
     if (input.expectToken(JsonToken.START_ARRAY, "unset", "an array")) {
       while (input.nextElement()) {

@@ -1,0 +1,970 @@
+openapi: 3.1.0
+info:
+  title: epochsync
+  version: 0.1.0
+  description: >-
+    Sync for offline devices whose access changes. docs/api.md explains the behavior. Each `security`
+    entry of an operation is an alternative. `device` stands for a token with a `device` claim, and the
+    scope `admin` includes every `admin:` scope. A member of a request that is null counts as absent.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - {url: "http://127.0.0.1:7400", description: Node 0 of `epochsync dev`}
+
+paths:
+  /v1/teams:
+    get:
+      operationId: listOwnTeams
+      summary: List the user's teams and their replicas, leader first
+      security: [{token: ["device"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/TeamRoutes"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/push:
+    post:
+      operationId: pushMutations
+      summary: Apply mutations, each atomically and at most once
+      security: [{token: ["device"]}, {token: ["admin:write"]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Push"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PushResults"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/teams/{team}/pull:
+    parameters:
+      - $ref: "#/components/parameters/team"
+    post:
+      operationId: pullPages
+      summary: Read what follows a cursor
+      security: [{token: ["device"]}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Pull"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Page"}}
+            application/vnd.epochsync.pages: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/teams:
+    get:
+      operationId: listTeams
+      summary: List teams in ID order
+      security: [{token: ["admin:access"]}, {token: ["admin:read"]}]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/TeamList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/teams/{team}:
+    parameters:
+      - $ref: "#/components/parameters/team"
+    put:
+      operationId: createTeam
+      summary: Create a team
+      security: [{token: ["admin:access"]}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/teams/{team}/members:
+    parameters:
+      - $ref: "#/components/parameters/team"
+    get:
+      operationId: listMembers
+      summary: List a team's members in ID order
+      security: [{token: ["admin:access"]}, {token: ["admin:read"]}]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/MemberList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/teams/{team}/members/{user}:
+    parameters:
+      - $ref: "#/components/parameters/team"
+      - $ref: "#/components/parameters/user"
+    put:
+      operationId: grantMembership
+      summary: Add a user to a team
+      security: [{token: ["admin:access"]}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: revokeMembership
+      summary: Remove a user from a team, and wait for the fence
+      security: [{token: ["admin:access"]}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/teams/{team}/patients:
+    parameters:
+      - $ref: "#/components/parameters/team"
+    get:
+      operationId: listPatients
+      summary: List a team's patients in ID order
+      security: [{token: ["admin:access"]}, {token: ["admin:read"]}]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PatientList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/users/{user}/devices/{device}:
+    parameters:
+      - $ref: "#/components/parameters/user"
+      - $ref: "#/components/parameters/device"
+    delete:
+      operationId: revokeDevice
+      summary: Revoke a device, and wait for the fence
+      security: [{token: ["admin:access"]}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+    get:
+      operationId: getPatient
+      summary: Read a patient with its records
+      security: [{token: ["admin:read"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Patient"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}/teams:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+    put:
+      operationId: assignPatient
+      summary: Create or reassign a patient, and wait for the fence
+      security: [{token: ["admin:access"]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Assignment"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/AssignmentResult"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}/pending-devices:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+    get:
+      operationId: listPendingDevices
+      summary: List the devices that lost a patient and may still hold it
+      security: [{token: ["admin:read"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PendingDevices"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}/held/{key}:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+      - $ref: "#/components/parameters/key"
+    get:
+      operationId: getHeldWrite
+      summary: Read a held mutation
+      security: [{token: ["admin:read"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/HeldWrite"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}/held/{key}/release:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+      - $ref: "#/components/parameters/key"
+    post:
+      operationId: releaseHeldWrite
+      summary: Apply a held mutation
+      security: [{token: ["admin:write"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/MutationResult"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}/held/{key}/discard:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+      - $ref: "#/components/parameters/key"
+    post:
+      operationId: discardHeldWrite
+      summary: Discard a held mutation
+      security: [{token: ["admin:write"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/MutationResult"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/held:
+    get:
+      operationId: listHeldWrites
+      summary: List held mutations without their operations
+      security: [{token: ["admin:read"]}]
+      parameters:
+        - $ref: "#/components/parameters/teamFilter"
+        - $ref: "#/components/parameters/patientFilter"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/HeldWriteList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/import:
+    post:
+      operationId: importPatients
+      summary: Create patients with their records, one per line
+      security: [{token: ["admin:write"]}]
+      requestBody:
+        required: true
+        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ImportLine"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ImportResult"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/batch:
+    post:
+      operationId: runBatch
+      summary: Run team, member, device, assignment and purge calls, each authorized by itself
+      security: [{token: ["admin:access"]}, {token: ["admin:purge"]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/BatchResult"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/purges:
+    get:
+      operationId: listPurges
+      summary: List purges, newest first
+      security: [{token: ["admin:purge"]}, {token: ["admin:read"]}]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PurgeList"}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: purgeData
+      summary: Purge a patient or some records, and wait for the fence
+      security: [{token: ["admin:purge"]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PurgeRequest"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PurgeResult"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/purges/{purge}:
+    parameters:
+      - $ref: "#/components/parameters/purge"
+    get:
+      operationId: getPurge
+      summary: Read the progress of a purge
+      security: [{token: ["admin:purge"]}, {token: ["admin:read"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Purge"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/erasure-sweeps:
+    post:
+      operationId: startErasureSweep
+      summary: Start to erase fenced purges from every disk
+      security: [{token: ["admin:purge"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SweepResult"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/audit:
+    get:
+      operationId: listAuditEvents
+      summary: List access changes, purges and decisions on held writes, oldest first
+      security: [{token: ["admin:read"]}]
+      parameters:
+        - $ref: "#/components/parameters/patientFilter"
+        - $ref: "#/components/parameters/userFilter"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/AuditEventList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/explain-cursor:
+    post:
+      operationId: explainCursor
+      summary: Say what a cursor holds and what its next pull would get
+      security: [{token: ["admin:read"]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CursorQuery"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/CursorExplanation"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/truncate:
+    post:
+      operationId: truncateFeeds
+      summary: Drop the changes committed before a time from every feed
+      security: [{token: ["admin:cluster"]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Truncation"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster:
+    get:
+      operationId: getCluster
+      summary: Read nodes, placement, leaders and lag
+      security: [{token: ["admin:cluster"]}, {token: ["admin:read"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Cluster"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/nodes/{node}/add:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    post:
+      operationId: addNode
+      summary: Make a spare, drained or removed node take replicas
+      security: [{token: ["admin:cluster"]}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/nodes/{node}/drain:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    post:
+      operationId: drainNode
+      summary: Start to move every replica off a node
+      security: [{token: ["admin:cluster"]}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/nodes/{node}/remove:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    post:
+      operationId: removeNode
+      summary: Start to drain a node and then remove it
+      security: [{token: ["admin:cluster"]}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/nodes/{node}/replace:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    post:
+      operationId: replaceNode
+      summary: Activate another node and remove this one
+      security: [{token: ["admin:cluster"]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Replacement"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/nodes/{node}/confirm-disk:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    post:
+      operationId: confirmDisk
+      summary: State that a node's disk is not an old copy
+      security: [{token: ["admin:cluster"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/DiskConfirmation"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/cursor-keys:
+    post:
+      operationId: rotateCursorKey
+      summary: Sign cursors with a new key, keeping earlier cursors valid
+      security: [{token: ["admin:cluster"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/CursorKey"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /health/live:
+    get:
+      operationId: checkLiveness
+      summary: Answer while the process serves HTTP
+      security: []
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Health"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /health/ready:
+    get:
+      operationId: checkReadiness
+      summary: Answer 503, with the reason, unless the node should receive requests
+      security: []
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Health"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read the metrics in the Prometheus text format
+      security: []
+      responses:
+        "200":
+          description: Success
+          content:
+            text/plain: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /openapi.yaml:
+    get:
+      operationId: getApiDescription
+      summary: Read this document
+      security: []
+      responses:
+        "200":
+          description: Success
+          content:
+            application/yaml: {}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, bearerFormat: JWT}
+
+  parameters:
+    team: {name: team, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    user: {name: user, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    device: {name: device, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    patient: {name: patient, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    purge: {name: purge, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    node: {name: node, in: path, required: true, schema: {type: integer, minimum: 0}}
+    teamFilter: {name: team, in: query, schema: {$ref: "#/components/schemas/Id"}}
+    patientFilter: {name: patient, in: query, schema: {$ref: "#/components/schemas/Id"}}
+    userFilter: {name: user, in: query, schema: {$ref: "#/components/schemas/Id"}}
+    since: {name: since, in: query, schema: {$ref: "#/components/schemas/Time"}}
+    after: {name: after, in: query, description: The `next` of the previous response., schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+
+  responses:
+    Done:
+      description: The call is complete.
+      content: {application/json: {schema: {type: object, properties: {}}}}
+    Problem:
+      description: A refusal. After status 503 the outcome is unknown, so repeat the same request.
+      headers:
+        Retry-After: {description: Seconds to wait after status 503., schema: {type: integer}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    Id: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:@|-]{0,127}$"}
+    Time: {type: string, format: date-time}
+    Fields: {type: object, description: Names of 1 to 128 bytes with any values nested up to 64 deep.}
+    Problem:
+      type: object
+      required: [status, code, detail]
+      properties:
+        status: {type: integer}
+        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, patient_purged, conflict, too_large, wrong_node, unavailable, overloaded]}
+        detail: {type: string}
+        replicas: {type: array, items: {type: string}}
+    TeamRoutes:
+      type: object
+      required: [teams]
+      properties:
+        teams: {type: array, items: {$ref: "#/components/schemas/TeamRoute"}}
+    TeamRoute:
+      type: object
+      required: [team, replicas]
+      properties:
+        team: {$ref: "#/components/schemas/Id"}
+        replicas: {type: array, items: {type: string}}
+    Push:
+      type: object
+      required: [mutations]
+      properties:
+        mutations: {type: array, maxItems: 5000, items: {$ref: "#/components/schemas/Mutation"}}
+      examples:
+        - mutations:
+            - {key: k2, patient: p1, operations: [{op: create, record: chart, set: {pulse: 72}}]}
+    Mutation:
+      type: object
+      required: [key, patient, operations]
+      properties:
+        key: {$ref: "#/components/schemas/Id"}
+        patient: {$ref: "#/components/schemas/Id"}
+        operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
+        baseVersion: {type: integer, format: int64, minimum: 0}
+        team: {$ref: "#/components/schemas/Id"}
+        onConflict: {enum: [overwrite, hold]}
+        createPatient: {type: boolean}
+    Operation:
+      type: object
+      required: [op, record]
+      properties:
+        op: {enum: [create, update, delete]}
+        record: {$ref: "#/components/schemas/Id"}
+        set: {$ref: "#/components/schemas/Fields"}
+        unset: {type: array, items: {type: string}}
+    PushResults:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/MutationResult"}}
+    MutationResult:
+      type: object
+      required: [key, status]
+      properties:
+        key: {type: string}
+        status: {enum: [applied, held, rejected, retry]}
+        version: {type: integer, format: int64}
+        duplicate: {type: boolean}
+        conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
+        reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict,
+          forbidden, purged, key_reused, invalid, too_large, discarded, unavailable]}
+        detail: {type: string}
+    Conflict:
+      type: object
+      required: [record, field]
+      properties:
+        record: {$ref: "#/components/schemas/Id"}
+        field: {type: string}
+    Pull:
+      type: object
+      properties:
+        cursor: {type: [string, "null"]}
+        from: {enum: [head]}
+        maxBytes: {type: integer, minimum: 1024, maximum: 8388608}
+        waitSeconds: {type: integer, minimum: 0, maximum: 300}
+        follow: {type: boolean}
+      examples:
+        - {cursor: null, maxBytes: 1048576, waitSeconds: 0}
+    Page:
+      type: object
+      required: [events, cursor, hasMore]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        cursor: {type: [string, "null"]}
+        hasMore: {type: boolean}
+    Event:
+      oneOf:
+        - $ref: "#/components/schemas/RemoveEvent"
+        - $ref: "#/components/schemas/ResyncEvent"
+        - $ref: "#/components/schemas/StateEvent"
+        - $ref: "#/components/schemas/ChangeEvent"
+    RemoveEvent:
+      type: object
+      required: [type, scope, reason]
+      properties:
+        type: {enum: [remove]}
+        scope: {enum: [team, patient, record]}
+        reason: {enum: [membership_revoked, device_revoked, access_revoked, purged]}
+        patient: {$ref: "#/components/schemas/Id"}
+        record: {$ref: "#/components/schemas/Id"}
+    ResyncEvent:
+      type: object
+      required: [type, scope, reason, detail]
+      properties:
+        type: {enum: [resync]}
+        scope: {enum: [team, changed_patients, patient]}
+        reason: {enum: [initial_sync, cursor_invalid, history_changed, membership_changed,
+          tombstone_horizon_passed, access_gained]}
+        detail: {type: string}
+        patient: {$ref: "#/components/schemas/Id"}
+    StateEvent:
+      type: object
+      required: [type, patient, version, first, last, records]
+      properties:
+        type: {enum: [state]}
+        patient: {$ref: "#/components/schemas/Id"}
+        version: {type: integer, format: int64}
+        first: {type: boolean}
+        last: {type: boolean}
+        throughVersion: {type: integer, format: int64}
+        records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+    ChangeEvent:
+      type: object
+      required: [type, patient, version, user, committedAt, operations]
+      properties:
+        type: {enum: [change]}
+        patient: {$ref: "#/components/schemas/Id"}
+        version: {type: integer, format: int64}
+        user: {type: string}
+        committedAt: {$ref: "#/components/schemas/Time"}
+        operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
+    Record:
+      type: object
+      required: [record, fields]
+      properties:
+        record: {$ref: "#/components/schemas/Id"}
+        fields: {$ref: "#/components/schemas/Fields"}
+    TeamList:
+      type: object
+      required: [teams, next]
+      properties:
+        teams: {type: array, items: {$ref: "#/components/schemas/Team"}}
+        next: {type: [string, "null"]}
+    Team:
+      type: object
+      required: [team, partition]
+      properties:
+        team: {$ref: "#/components/schemas/Id"}
+        partition: {type: integer}
+    Membership:
+      type: object
+      properties:
+        sourceVersion: {type: integer, format: int64, minimum: 0}
+      examples:
+        - {sourceVersion: 7}
+    MemberList:
+      type: object
+      required: [members, next]
+      properties:
+        members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        next: {type: [string, "null"]}
+    Member:
+      type: object
+      required: [user, membershipEpoch, revokedDevices]
+      properties:
+        user: {$ref: "#/components/schemas/Id"}
+        membershipEpoch: {type: integer, format: int64}
+        revokedDevices: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    PatientList:
+      type: object
+      required: [patients, next]
+      properties:
+        patients: {type: array, items: {$ref: "#/components/schemas/Patient"}}
+        next: {type: [string, "null"]}
+    Patient:
+      type: object
+      required: [patient, teams, assignmentEpoch, version]
+      properties:
+        patient: {$ref: "#/components/schemas/Id"}
+        teams: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        assignmentEpoch: {type: integer, format: int64}
+        version: {type: integer, format: int64}
+        records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+    Assignment:
+      type: object
+      required: [teams]
+      properties:
+        teams: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Id"}}
+        sourceVersion: {type: integer, format: int64, minimum: 0}
+      examples:
+        - {teams: [north]}
+    AssignmentResult:
+      type: object
+      required: [assignmentEpoch]
+      properties:
+        assignmentEpoch: {type: integer, format: int64}
+    PendingDevices:
+      type: object
+      required: [pendingDevices]
+      properties:
+        pendingDevices: {type: array, items: {$ref: "#/components/schemas/PendingDevice"}}
+    PendingDevice:
+      type: object
+      required: [team, user, device, lastSyncAt]
+      properties:
+        team: {$ref: "#/components/schemas/Id"}
+        user: {$ref: "#/components/schemas/Id"}
+        device: {$ref: "#/components/schemas/Id"}
+        lastSyncAt: {$ref: "#/components/schemas/Time"}
+    HeldWriteList:
+      type: object
+      required: [held, next]
+      properties:
+        held: {type: array, items: {$ref: "#/components/schemas/HeldWrite"}}
+        next: {type: [string, "null"]}
+    HeldWrite:
+      type: object
+      required: [patient, key, user, device, reason, heldAt]
+      properties:
+        patient: {$ref: "#/components/schemas/Id"}
+        key: {$ref: "#/components/schemas/Id"}
+        user: {$ref: "#/components/schemas/Id"}
+        device: {type: string}
+        reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict]}
+        heldAt: {$ref: "#/components/schemas/Time"}
+        operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
+    ImportLine:
+      type: object
+      required: [patient, teams]
+      properties:
+        patient: {$ref: "#/components/schemas/Id"}
+        teams: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Id"}}
+        records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+      examples:
+        - {patient: p3, teams: [north], records: [{record: chart, fields: {pulse: 64}}]}
+    ImportResult:
+      type: object
+      required: [created, existing, errors]
+      properties:
+        created: {type: integer}
+        existing: {type: integer}
+        errors: {type: array, items: {$ref: "#/components/schemas/ImportError"}}
+    ImportError:
+      type: object
+      required: [line, detail]
+      properties:
+        line: {type: integer}
+        detail: {type: string}
+    Batch:
+      type: object
+      required: [requests]
+      properties:
+        requests: {type: array, maxItems: 5000, items: {$ref: "#/components/schemas/BatchRequest"}}
+      examples:
+        - {requests: [{method: PUT, path: /v1/admin/patients/p1/teams, body: {teams: [north]}}]}
+    BatchRequest:
+      type: object
+      required: [method, path]
+      properties:
+        method: {enum: [PUT, POST, DELETE]}
+        path: {type: string}
+        body: {type: object}
+    BatchResult:
+      type: object
+      required: [responses]
+      properties:
+        responses: {type: array, items: {$ref: "#/components/schemas/BatchResponse"}}
+    BatchResponse:
+      type: object
+      required: [status, body]
+      properties:
+        status: {type: integer}
+        body: {type: object}
+    PurgeRequest:
+      type: object
+      required: [scope, patient]
+      properties:
+        scope: {enum: [patient, records]}
+        patient: {$ref: "#/components/schemas/Id"}
+        records: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Id"}}
+        reference: {type: string}
+      examples:
+        - {scope: records, patient: p1, records: [visit-2], reference: case-81}
+    PurgeResult:
+      type: object
+      required: [purge, status]
+      properties:
+        purge: {$ref: "#/components/schemas/Id"}
+        status: {enum: [fenced]}
+    PurgeList:
+      type: object
+      required: [purges, next]
+      properties:
+        purges: {type: array, items: {$ref: "#/components/schemas/Purge"}}
+        next: {type: [string, "null"]}
+    Purge:
+      type: object
+      required: [purge, scope, patient, records, status, actor, reference, fencedAt, erasedAt]
+      properties:
+        purge: {$ref: "#/components/schemas/Id"}
+        scope: {enum: [patient, records]}
+        patient: {$ref: "#/components/schemas/Id"}
+        records: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        status: {enum: [fenced, erased]}
+        actor: {$ref: "#/components/schemas/Id"}
+        reference: {type: [string, "null"]}
+        fencedAt: {$ref: "#/components/schemas/Time"}
+        erasedAt: {anyOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
+        pendingReplicas: {type: array, items: {type: integer}}
+        pendingDevices: {type: array, items: {$ref: "#/components/schemas/PendingDevice"}}
+    SweepResult:
+      type: object
+      required: [pendingPurges]
+      properties:
+        pendingPurges: {type: integer, format: int64}
+    AuditEventList:
+      type: object
+      required: [events, next]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/AuditEvent"}}
+        next: {type: [string, "null"]}
+    AuditEvent:
+      type: object
+      required: [at, actor, action, patient, user, teams, records, device, key, purge]
+      properties:
+        at: {$ref: "#/components/schemas/Time"}
+        actor: {$ref: "#/components/schemas/Id"}
+        action: {enum: [patient_created, patient_assigned, patient_purged, records_purged, membership_granted,
+          membership_revoked, device_revoked, held_write_released, held_write_discarded]}
+        patient: {type: [string, "null"]}
+        user: {type: [string, "null"]}
+        teams: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        records: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        device: {type: [string, "null"]}
+        key: {type: [string, "null"]}
+        purge: {type: [string, "null"]}
+    CursorQuery:
+      type: object
+      required: [team, user, cursor]
+      properties:
+        team: {$ref: "#/components/schemas/Id"}
+        user: {$ref: "#/components/schemas/Id"}
+        device: {$ref: "#/components/schemas/Id"}
+        cursor: {type: string}
+      examples:
+        - {team: north, user: nurse, cursor: opaque}
+    CursorExplanation:
+      type: object
+      required: [cursor, current, nextPull]
+      properties:
+        cursor: {anyOf: [{$ref: "#/components/schemas/CursorStamps"}, {type: "null"}]}
+        current: {anyOf: [{$ref: "#/components/schemas/CursorStamps"}, {type: "null"}]}
+        nextPull: {$ref: "#/components/schemas/NextPull"}
+    CursorStamps:
+      type: object
+      required: [membershipEpoch, accessEpoch, offset, tombstoneHorizon]
+      properties:
+        membershipEpoch: {type: integer, format: int64}
+        accessEpoch: {type: integer, format: int64}
+        offset: {type: integer, format: int64}
+        tombstoneHorizon: {type: integer, format: int64}
+    NextPull:
+      type: object
+      required: [action, reason, detail, backlog]
+      properties:
+        action: {enum: [remove_team, resync, continue_resync, catch_up, none]}
+        reason: {type: [string, "null"]}
+        detail: {type: [string, "null"]}
+        backlog: {$ref: "#/components/schemas/Backlog"}
+    Backlog:
+      type: object
+      required: [removalCount, gainedPatientCount, changeCount]
+      properties:
+        removalCount: {type: integer, format: int64}
+        gainedPatientCount: {type: integer, format: int64}
+        changeCount: {type: integer, format: int64}
+    Truncation:
+      type: object
+      required: [before]
+      properties:
+        before: {$ref: "#/components/schemas/Time"}
+      examples:
+        - {before: "2020-01-01T00:00:00Z"}
+    Cluster:
+      type: object
+      required: [clusterId, isCurrent, reportingNode, isSettled, replicationFactor, teamCount, signingKeyId, nodes, controller, partitions]
+      properties:
+        clusterId: {type: string}
+        isCurrent: {type: boolean}
+        reportingNode: {type: integer}
+        isSettled: {type: boolean}
+        replicationFactor: {type: integer}
+        teamCount: {type: integer}
+        signingKeyId: {type: integer}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        controller: {$ref: "#/components/schemas/RaftGroup"}
+        partitions: {type: array, items: {$ref: "#/components/schemas/RaftGroup"}}
+    Node:
+      type: object
+      required: [id, peerAddress, clientUrl, zone, mode, health, replicaCount, leaderCount, loadPerSecond]
+      properties:
+        id: {type: integer}
+        peerAddress: {type: string}
+        clientUrl: {type: string}
+        zone: {type: string}
+        mode: {enum: [active, spare, draining, removing, removed]}
+        health: {enum: [up, stopping, down, dead, unknown]}
+        replicaCount: {type: integer}
+        leaderCount: {type: integer}
+        loadPerSecond: {type: integer, format: int64}
+    RaftGroup:
+      type: object
+      required: [id, leader, teamCount, replicas]
+      properties:
+        id: {type: integer}
+        leader: {type: integer}
+        teamCount: {type: integer}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+    Replica:
+      type: object
+      required: [node, role, appliedIndex, lag, waitingFor]
+      properties:
+        node: {type: integer}
+        role: {enum: [leader, follower, learner]}
+        appliedIndex: {type: integer, format: int64}
+        lag: {type: integer, format: int64}
+        waitingFor: {type: [string, "null"]}
+    Replacement:
+      type: object
+      required: [replacement]
+      properties:
+        replacement: {type: integer}
+      examples:
+        - {replacement: 3}
+    DiskConfirmation:
+      type: object
+      required: [confirmedReplicas]
+      properties:
+        confirmedReplicas: {type: integer}
+    CursorKey:
+      type: object
+      required: [keyId]
+      properties:
+        keyId: {type: integer}
+    Health:
+      type: object
+      required: [status]
+      properties:
+        status: {enum: [live, ready]}

@@ -1,0 +1,21 @@
+package io.epochsync.server;
+
+import java.util.concurrent.Callable;
+import java.time.Duration;
+import java.time.Instant;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Waits for what other threads do. */
+public final class Conditions {
+  public static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private Conditions() {}
+
+  public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    Instant deadline = Instant.now().plus(TIMEOUT);
+    while (!condition.call()) {
+      assertThat(Instant.now()).as("waiting until " + description).isBefore(deadline);
+      Thread.sleep(10);
+    }
+  }
+}

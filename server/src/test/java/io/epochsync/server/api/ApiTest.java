@@ -1,0 +1,151 @@
+package io.epochsync.server.api;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.stream.Collectors;
+import io.epochsync.core.cursor.Cursor;
+import java.nio.file.Files;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameReader;
+import java.io.InputStream;
+import java.time.Instant;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Objects;
+import java.nio.file.Path;
+import io.epochsync.server.http.Route;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.net.http.HttpResponse;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The routes on a real node. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(120)
+class ApiTest {
+  private final TestNode node;
+
+  ApiTest(@TempDir Path directory) throws Exception { node = new TestNode(directory); }
+
+  @AfterAll
+  void stopNode() { node.close(); }
+
+  @Test
+  void descriptionHasExactlyTheRoutesOfTheServer() throws Exception {
+    Services services = new Services(Assertions::fail, Assertions::fail, Assertions::fail, Assertions::fail, Assertions::fail);
+    List<Route> routes = ApiRoutes.createRoutes(services, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), Runnable::run);
+    assertThat(routes.stream().map(route -> route.getName() + route.queryParameters()).filter(name -> !name.startsWith("GET /console")))
+        .containsExactlyInAnyOrderElementsOf(ApiDescription.listEndpoints().stream().map(endpoint -> endpoint.toString() + endpoint.getQueryParameters()).toList());
+    assertThat(node.sendRequest("GET /openapi.yaml", "", null).body()).startsWith("openapi: 3.1");
+  }
+
+  @Test
+  void pageHasEveryKindOfEvent() throws Exception {
+    node.createTeam("events", "nurse", "kept", "first");
+    node.createTeam("events", "nurse", "lost", "first");
+    String token = node.createDeviceToken("nurse", "tablet");
+    String cursor = node.callSuccessfully("POST /v1/teams/events/pull", "", token).get("cursor").asText();
+    node.callSuccessfully("POST /v1/push", "{'mutations':[{'key':'k','patient':'kept','operations':[{'op':'create','record':'visit','set':{'dose':1.50},'unset':['x']}]}]}", token);
+    node.callAsAdmin("PUT /v1/admin/patients/lost/teams", "{'teams':[]}");
+    node.callAsAdmin("POST /v1/admin/purges", "{'scope':'records','patient':'kept','records':['chart']}");
+    node.createTeam("events", "nurse", "gained", "first");
+    HttpResponse<String> page = node.sendRequest("POST /v1/teams/events/pull", "{'cursor':'" + cursor + "'}", token);
+    assertThat(TestNode.parseJson(page).findValuesAsText("type")).startsWith("remove", "remove").containsExactlyInAnyOrder("remove", "remove", "change", "change", "resync", "state");
+    assertThat(page.body()).contains("\"set\":{\"dose\":1.50},\"unset\":[\"x\"]");
+  }
+
+  @Test
+  void followedStreamDeliversChangesAndEndsWhenItsTokenExpires() throws Exception {
+    node.createTeam("stream", "nurse", "followed", "first");
+    long expirySeconds = Instant.now().getEpochSecond() + 5;
+    try (InputStream stream = node.openStream("stream", "{'from':'head','follow':true}", node.getSecret().createDeviceToken("nurse", "tablet", Instant.ofEpochSecond(expirySeconds)))) {
+      node.callAsAdmin("POST /v1/push", "{'mutations':[{'key':'k','patient':'followed','operations':[{'op':'delete','record':'chart'}]}]}");
+      ByteBuffer bytes = ByteBuffer.wrap(stream.readAllBytes());
+      assertThat(Instant.now().getEpochSecond()).isGreaterThanOrEqualTo(expirySeconds);
+      FrameReader reader = new FrameReader();
+      assertThat(Stream.generate(() -> reader.readFrame(bytes)).takeWhile(Objects::nonNull).map(Frame::type)).containsExactly(Frame.Type.PAGE_END, Frame.Type.CHANGES, Frame.Type.PAGE_END);
+    }
+  }
+
+  @Test
+  void batchCreatesTeamsFirstAndKeepsTheOrderOfEachTarget() throws Exception {
+    int patientCount = 300;
+    List<String> requests = new ArrayList<>();
+    for (int index = 0; index < patientCount; index++) {
+      String assignment = "{'method':'PUT','path':'/v1/admin/patients/b" + index + "/teams','body':{'teams':['batch']}}";
+      requests.addAll(List.of(assignment, "{'method':'POST','path':'/v1/admin/purges','body':{'scope':'patient','patient':'b" + index + "'}}", assignment));
+    }
+    requests.add("{'method':'PUT','path':'/v1/admin/teams/batch'}");
+    JsonNode responses = node.callAsAdmin("POST /v1/admin/batch", "{'requests':" + requests + "}").get("responses");
+    assertThat(responses.valueStream().map(response -> response.get("status").asText()).collect(Collectors.joining(" "))).isEqualTo("200 200 409 ".repeat(patientCount) + "200");
+  }
+
+  @Test
+  void decodesPercentEncodedIdentifiers() throws Exception {
+    node.callAsAdmin("PUT /v1/admin/teams/encoded", "");
+    node.callAsAdmin("PUT /v1/admin/teams/encoded/members/provider%7C7", "");
+    assertThat(node.callSuccessfully("GET /v1/teams", "", node.createDeviceToken("provider|7", "tablet")).findValuesAsText("team")).containsExactly("encoded");
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+      POST /v1/teams/t/pull | {'maxBytes':1023} | 400 | maxBytes must be
+      POST /v1/teams/t/pull | {'waitSeconds':'1'} | 400 | waitSeconds must be
+      POST /v1/teams/t/pull | {'cursor':7} | 400 | cursor must be a string
+      POST /v1/teams/t/pull | {'Cursor':'c'} | 400 | unknown member 'Cursor'
+      POST /v1/teams/t/pull | {'cursor':'a','cursor':'b'} | 400 | Duplicate
+      POST /v1/teams/t/pull | {'from':'head','cursor':'c'} | 400 | from must be
+      POST /v1/teams/t/pull | {'follow':true} | 400 | follow needs Accept
+      POST /v1/teams/t/pull | null | 400 | body must be an object
+      POST /v1/teams/t/pull | [[[[[[[[[[[[[[[[[[[[ | 400 | nesting depth
+      POST /v1/teams/a%20b/pull | {} | 400 | team must be
+      PUT /v1/admin/patients/p/teams | {} | 400 | teams must be an array
+      PUT /v1/admin/patients/p/teams | {'teams':['unknown']} | 404 | team unknown
+      POST /v1/admin/purges | {'scope':'records','patient':'p','records':[]} | 400 | scope must be
+      POST /v1/admin/purges | {'scope':'records','patient':'p'} | 400 | scope must be
+      POST /v1/admin/purges | {'scope':'patient','patient':'p','records':['r']} | 400 | scope must be
+      POST /v1/admin/truncate | {'before':'yesterday'} | 400 | before must be
+      POST /v1/admin/truncate | {'before':'+999999999-01-01T00:00:00Z'} | 400 | before must be
+      POST /v1/admin/cluster/nodes/first/drain | {} | 400 | node must be
+      GET /v1/admin/held?limit=0 | `` | 400 | limit must be
+      GET /v1/admin/held?teams=t | `` | 400 | unknown parameter 'teams'
+      GET /v1/admin/held?team=a&team=b | `` | 400 | team twice
+      GET /v1/admin/purges/unknown | `` | 404 | purge
+      GET /v1/push | `` | 404 | [POST]
+      GET /console/..%2Fconfig%2Fdefaults.yaml | `` | 400 | file must be
+      GET /console/missing.js | `` | 404 | does not exist
+      """)
+  void refusalNamesItsCause(String target, String body, int status, String expectedDetail) throws Exception {
+    HttpResponse<String> response = node.sendRequest(target, body, target.endsWith("/pull") ? node.createDeviceToken("nurse", "tablet") : node.createAdminToken("admin"));
+    assertThat(response.statusCode()).isEqualTo(status);
+    assertThat(TestNode.parseJson(response).get("detail").asText()).contains(expectedDetail);
+  }
+
+  @Test
+  void servesTheConsoleWithAContentSecurityPolicy() throws Exception {
+    HttpResponse<String> response = node.sendRequest("GET /console/", "", null);
+    assertThat(response.body()).contains("<html");
+    assertThat(response.headers().firstValue("content-security-policy").orElseThrow()).contains("default-src 'self'");
+  }
+
+  @Test
+  void exportsEveryMetricThatTheAlertRulesAndTheManualName() throws Exception {
+    String references = Files.readString(Path.of("../deploy/prometheus-alerts.yaml")) + Files.readString(Path.of("../docs/monitoring.md"));
+    List<String> names = Pattern.compile("\\b(epochsync|process|jvm)_[a-z_]+").matcher(references).results().map(MatchResult::group)
+        // These exist only with TLS, and only after a garbage collection.
+        .filter(name -> !name.startsWith("epochsync_certificate") && !name.startsWith("jvm_gc_pause")).toList();
+    assertThat(node.sendRequest("GET /metrics", "", null).body()).contains(names);
+  }
+}

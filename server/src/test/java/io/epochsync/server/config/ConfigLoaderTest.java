@@ -1,0 +1,42 @@
+package io.epochsync.server.config;
+
+import io.epochsync.cluster.ControlConfig;
+import java.io.IOException;
+import java.util.Map;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import io.epochsync.server.TestConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConfigLoaderTest {
+  @Test
+  void resolvesPathsAgainstTheFileAndAppliesDefaults(@TempDir Path directory) throws IOException {
+    NodeConfig config = TestConfig.load(directory, Map.of("cluster", Map.of("transferMegabytesPerSecond", 7)));
+    assertThat(config.dataDirectory()).isEqualTo(directory.resolve("data"));
+    assertThat(config.cors().allowedOrigins()).isEmpty();
+    assertThat(config.toClusterConfig().control()).isEqualTo(ControlConfig.DEFAULT);
+    assertThat(config.toClusterConfig().consensus().snapshotBytesPerSecond()).isEqualTo(7 << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+      client | listen | 192.0.2.1:7400 | tls is required
+      peer | listen | 192.0.2.1:7500 | tls is required
+      client | listen | 0.0.0.0:7400 | client.advertisedUrl is required
+      client | listen | localhost | expected HOST:PORT
+      cluster | replicas | 2 | cluster.replicas is 2
+      cluster | partitions | many | cluster.partitions
+      limits | maxConection | 5 | unknown key limits.maxConection
+      limits | readTimeoutSeconds | 0 | limits.readTimeoutSeconds is 0
+      auth | jwksUrl | file:///keys.json | exactly one of auth.secretFile and auth.jwksUrl
+      tls | certificateFile | node.pem | tls.keyFile is required
+      """)
+  void namesTheInvalidKey(String section, String key, String value, String expectedMessage, @TempDir Path directory) {
+    assertThatThrownBy(() -> TestConfig.load(directory, Map.of(section, Map.of(key, value)))).isInstanceOf(ConfigException.class).hasMessageContaining(expectedMessage);
+  }
+}

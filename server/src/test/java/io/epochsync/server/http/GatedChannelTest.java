@@ -1,0 +1,190 @@
+package io.epochsync.server.http;
+
+import org.junit.jupiter.api.AfterEach;
+import io.epochsync.protocol.ApiException;
+import java.util.concurrent.CompletableFuture;
+import io.epochsync.server.Conditions;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameCodec;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import java.nio.file.Path;
+import io.epochsync.cluster.api.ResponseChannel;
+import org.junit.jupiter.api.Test;
+import io.epochsync.server.TestConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static io.epochsync.server.Conditions.waitUntil;
+
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.epochsync.cluster.api.Transmission.Outcome;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The contract of {@link ResponseChannel} on real sockets, with and without TLS. */
+@EnabledOnOs(OS.LINUX)
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class GatedChannelTest {
+  /** More than the reader's receive buffer holds, and less than the sender's kernel accepts. */
+  private static final int QUEUED_PAGE_BYTES = 48 << 10;
+
+  private static final int LARGE_PAGE_BYTES = 2 << 20;
+  private static final int MAX_RECEIVED_BYTES = 3 * RawConnection.RECEIVE_BUFFER_BYTES;
+
+  private final TestServer server;
+  private final RawConnection reader;
+
+  GatedChannelTest(boolean usesTls, @TempDir Path directory) throws Exception {
+    server = new TestServer(directory, usesTls ? Map.of("tls", TestConfig.TLS) : Map.of());
+    reader = server.connect("tablet");
+  }
+
+  @AfterEach
+  void closeServer() throws IOException {
+    reader.close();
+    server.close();
+  }
+
+  @Test
+  void deliversPagesAndKeepsTheConnection() throws Exception {
+    ResponseChannel channel = openStream();
+    TestTransmission first = sendPage(channel, LARGE_PAGE_BYTES, false);
+    assertThat(reader.readHead()).contains(Frame.MEDIA_TYPE);
+    assertThat(reader.readChunk()).isEqualTo(first.encodeFrames());
+    waitUntil("the first page is written", first::isWritten);
+    TestTransmission last = sendPage(channel, 10, true);
+    assertThat(reader.readChunk()).isEqualTo(last.encodeFrames());
+    assertThat(reader.readChunk()).isEmpty();
+    first.awaitOutcome(Outcome.DELIVERED);
+    last.awaitOutcome(Outcome.DELIVERED);
+    channel.abort(first, 0);
+    assertThat(reader.requestEcho("next").body()).isEqualTo("next");
+  }
+
+  @Test
+  void pageInTheKernelIsUnfinishedAndAnAbortDiscardsIt() throws Exception {
+    ResponseChannel channel = openStream();
+    TestTransmission page = sendPage(channel, QUEUED_PAGE_BYTES, true);
+    waitUntil("the page is written", page::isWritten);
+    deliverOnAnotherConnection();
+    assertThat(page.getOutcomes()).isEmpty();
+    channel.abort(page, 50);
+    page.awaitOutcome(Outcome.RESET);
+    assertThat(reader.countBytesUntilClosed()).isLessThan(MAX_RECEIVED_BYTES);
+  }
+
+  @Test
+  void abortResetsAHalfSentPage() throws Exception {
+    ResponseChannel channel = openStream();
+    TestTransmission page = sendPage(channel, LARGE_PAGE_BYTES, true);
+    waitUntil("the page has started", () -> page.getCheckCount() > 0);
+    channel.abort(page, 50);
+    page.awaitOutcome(Outcome.RESET);
+    assertThat(page.isWritten()).isFalse();
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(reader.countBytesUntilClosed()).isLessThan(MAX_RECEIVED_BYTES);
+  }
+
+  @Test
+  void readerThatDrainsAnAbortedPageKeepsItsConnection() throws Exception {
+    ResponseChannel channel = openStream();
+    TestTransmission page = sendPage(channel, LARGE_PAGE_BYTES, true);
+    waitUntil("the page has started", () -> page.getCheckCount() > 0);
+    channel.abort(page, Conditions.TIMEOUT.toMillis());
+    assertThat(reader.readChunkedBody()).isEqualTo(page.encodeFrames());
+    page.awaitOutcome(Outcome.DELIVERED);
+    assertThat(reader.requestEcho("next").body()).isEqualTo("next");
+  }
+
+  @Test
+  void leaseIsCheckedBeforeTheRestOfAnEncryptedSliceIsWritten() throws Exception {
+    TestTransmission page = sendPage(openStream(), IoThread.MAX_SLICE_BYTES - 1000, true);
+    deliverOnAnotherConnection();
+    assertThat(page.getCheckCount()).isPositive();
+    assertThat(page.isWritten()).isFalse();
+    page.endLease();
+    assertThat(reader.countBytesUntilClosed()).isLessThan(page.encodeFrames().length);
+    page.awaitOutcome(Outcome.RESET);
+  }
+
+  @Test
+  void pageWithoutALeaseIsWithdrawnAndTheRequestCanStillFail() throws Exception {
+    ResponseChannel channel = openStream();
+    TestTransmission page = TestTransmission.createPage(LARGE_PAGE_BYTES, true);
+    page.endLease();
+    channel.send(page);
+    page.awaitOutcome(Outcome.WITHDRAWN);
+    channel.fail(new ApiException(ErrorCode.UNAVAILABLE, "no lease"));
+    assertThat(reader.readReply().head()).startsWith("HTTP/1.1 503").contains("retry-after");
+  }
+
+  @Test
+  void abortWithdrawsAPageThatIsStillBeingEncoded() throws Exception {
+    ResponseChannel channel = server.openChannel(reader, "application/json");
+    CompletableFuture<Boolean> workerRelease = server.blockWorker();
+    TestTransmission page = createStates("removed", 40);
+    channel.send(page);
+    channel.abort(page, 0);
+    page.awaitOutcome(Outcome.WITHDRAWN);
+    channel.send(createStates("kept", 40));
+    workerRelease.complete(true);
+    JsonNode body = new JsonMapper().readTree(reader.readChunkedBody());
+    assertThat(body.findValuesAsText("patient")).hasSize(40).allMatch(patient -> patient.startsWith("kept"));
+    assertThat(body.get("cursor").asText()).isEqualTo("cursor");
+    assertThat(page.getOutcomes()).hasSize(1);
+  }
+
+  @Test
+  void failureDuringAPageEndsTheStreamAfterThatPage() throws Exception {
+    ResponseChannel channel = openStream();
+    TestTransmission page = sendPage(channel, LARGE_PAGE_BYTES, false);
+    channel.fail(new ApiException(ErrorCode.UNAUTHENTICATED, "expired"));
+    assertThat(reader.readChunkedBody()).isEqualTo(page.encodeFrames());
+  }
+
+  @Test
+  void closedConnectionFinishesEveryTransmission() throws Exception {
+    ResponseChannel channel = openStream();
+    TestTransmission written = sendPage(channel, QUEUED_PAGE_BYTES, false);
+    waitUntil("the first page is written", written::isWritten);
+    TestTransmission started = sendPage(channel, LARGE_PAGE_BYTES, false);
+    waitUntil("the second page has started", () -> started.getCheckCount() > 0);
+    reader.close();
+    started.awaitOutcome(Outcome.RESET);
+    // A TLS client reads its pending input when it closes, so either outcome is possible.
+    assertThat(written.getOutcomes()).hasSize(1);
+    sendPage(channel, 10, true).awaitOutcome(Outcome.RESET);
+    server.waitForGauge("active.requests", 0);
+  }
+
+  private ResponseChannel openStream() throws Exception { return server.openChannel(reader, Frame.MEDIA_TYPE); }
+
+  /** Takes at least one interval at which the server inspects send queues. */
+  private void deliverOnAnotherConnection() throws Exception {
+    try (RawConnection other = server.connect("other")) {
+      sendPage(server.openChannel(other, Frame.MEDIA_TYPE), 10, true).awaitOutcome(Outcome.DELIVERED);
+    }
+  }
+
+  private static TestTransmission sendPage(ResponseChannel channel, int byteCount, boolean isLast) {
+    TestTransmission page = TestTransmission.createPage(byteCount, isLast);
+    channel.send(page);
+    return page;
+  }
+
+  private static TestTransmission createStates(String patientPrefix, int count) {
+    Operations records = Operations.of(Operation.create("chart", Field.of("note", '"' + "x".repeat(20_000) + '"')));
+    return new TestTransmission(IntStream.range(0, count).mapToObj(index -> FrameCodec.encodeState(new Event.State(patientPrefix + index, 1, true, true, 1, records))).toList(), true);
+  }
+}

@@ -1,0 +1,119 @@
+package io.epochsync.server.http;
+
+import org.junit.jupiter.api.AfterEach;
+import io.epochsync.protocol.Limits;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Message framing, refusals and CORS. */
+class HttpServerTest {
+  private final TestServer server;
+  private final RawConnection client;
+
+  HttpServerTest(@TempDir Path directory) throws Exception {
+    server = new TestServer(directory, Map.of("cors", Map.of("allowedOrigins", List.of("https://app.example"))));
+    client = server.connect("tablet");
+  }
+
+  @AfterEach
+  void checkThatEverythingIsReleased() throws Exception {
+    client.close();
+    for (String gauge : List.of("connections", "active.requests", "request.memory.bytes")) {
+      server.waitForGauge(gauge, 0);
+    }
+    server.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 4096, 4097, 70_000, Limits.MAX_REQUEST_BYTES})
+  void readsABodyUpToTheLimit(int byteCount) throws Exception {
+    String body = "0123456".repeat(byteCount / 7 + 1).substring(0, byteCount);
+    assertThat(client.requestEcho(body).body()).isEqualTo(body);
+  }
+
+  @Test
+  void refusesAnOversizedBodyBeforeItIsSentAndThenDiscardsIt() throws Exception {
+    client.sendHead("POST /echo", "Content-Length: " + (Limits.MAX_REQUEST_BYTES + 1));
+    assertThat(client.readReply().body()).contains("too_large", "8388608");
+    client.sendText("x".repeat(Limits.MAX_REQUEST_BYTES + 1));
+    assertThat(client.requestEcho("next").body()).isEqualTo("next");
+  }
+
+  @Test
+  void readsAChunkedBodyAndRefusesAnOversizedOne() throws Exception {
+    client.sendHead("POST /echo", "Transfer-Encoding: chunked");
+    client.sendText(("100000\r\n" + "x".repeat(1 << 20) + "\r\n").repeat(9) + "0\r\n\r\n");
+    assertThat(client.readReply().getStatus()).isEqualTo(413);
+    client.sendHead("POST /echo", "Transfer-Encoding: chunked");
+    client.sendText("2\r\nab\r\n1\r\nc\r\n0\r\n\r\n");
+    assertThat(client.readReply().body()).isEqualTo("abc");
+  }
+
+  @Test
+  void sendsContinueOnlyForAnAdmittedRequest() throws Exception {
+    client.sendHead("POST /echo", "Content-Length: 3", "Expect: 100-continue");
+    assertThat(client.readHead()).startsWith("HTTP/1.1 100");
+    client.sendText("abc");
+    assertThat(client.readReply().body()).isEqualTo("abc");
+    client.sendHead("POST /echo", "Content-Length: 99999999", "Expect: 100-continue");
+    assertThat(client.readReply().head()).startsWith("HTTP/1.1 413").contains("connection: close");
+    assertThat(client.countBytesUntilClosed()).isZero();
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    String echo = client.formatHead("POST /echo", "Content-Length: 1");
+    client.sendText(echo + "a" + client.formatHead("POST /missing", "Content-Length: 1") + "b" + client.formatHead("HEAD /echo") + echo + "c");
+    assertThat(client.readReply().body()).isEqualTo("a");
+    assertThat(client.readReply().getStatus()).isEqualTo(404);
+    assertThat(client.readHead()).startsWith("HTTP/1.1 404");
+    assertThat(client.readReply()).satisfies(reply -> assertThat(reply.getStatus()).isEqualTo(200)).extracting(RawConnection.Reply::body).isEqualTo("c");
+  }
+
+  @Test
+  void resetsAClientThatPipelinesWithoutLimit() throws Exception {
+    client.sendText(client.formatHead("GET /gated").repeat(40));
+    server.waitForReset(ResetCause.EXCESS_INPUT);
+  }
+
+  @Test
+  void deliversTheWholeResponseBeforeARequestedClose() throws Exception {
+    client.sendHead("GET /large", "Connection: close");
+    assertThat(client.readReply().body()).hasSize(4 << 20);
+    assertThat(client.getSocket().getInputStream().read()).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Content-Length: -1", "Content-Length: 1\r\nContent-Length: 2", "Content-Length: 99999999999999999999", "no colon",
+      "Transfer-Encoding: chunked\r\n\r\nzz", "Transfer-Encoding: chunked\r\nContent-Length: 5\r\n\r\n0"})
+  void refusesMalformedFramingAndCloses(String headers) throws Exception {
+    client.sendHead("POST /echo", headers);
+    assertThat(client.readReply().body()).contains("invalid_request");
+    assertThat(client.countBytesUntilClosed()).isZero();
+  }
+
+  @Test
+  void refusesOversizedHeaders() throws Exception {
+    client.sendHead("POST /echo", "Padding: " + "x".repeat(20_000));
+    assertThat(client.readReply().body()).contains("too_large", "headers");
+  }
+
+  @Test
+  void allowsOnlyConfiguredOrigins() throws Exception {
+    client.sendHead("OPTIONS /echo", "Origin: https://app.example", "Access-Control-Request-Method: POST");
+    assertThat(client.readReply().head()).startsWith("HTTP/1.1 200").contains("allow-origin: https://app.example", "authorization");
+    client.sendHead("POST /missing", "Origin: https://app.example");
+    assertThat(client.readReply().head()).startsWith("HTTP/1.1 404").contains("allow-origin: https://app.example");
+    client.sendHead("OPTIONS /echo", "Origin: https://other.example", "Access-Control-Request-Method: POST");
+    assertThat(client.readReply().head()).startsWith("HTTP/1.1 403").doesNotContain("allow-origin");
+    client.sendHead("POST /echo", "Origin: https://other.example");
+    assertThat(client.readReply().head()).doesNotContain("allow-origin");
+  }
+}

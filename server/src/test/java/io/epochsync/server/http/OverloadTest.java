@@ -1,0 +1,128 @@
+package io.epochsync.server.http;
+
+import java.util.ArrayList;
+import io.epochsync.server.Conditions;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.Limits;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import io.epochsync.cluster.api.ResponseChannel;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each limit stops the client that exceeds it, and leaves the others alone. */
+class OverloadTest {
+  private final Path directory;
+
+  OverloadTest(@TempDir Path directory) { this.directory = directory; }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetsASlowSender(boolean completesHead) throws Exception {
+    try (TestServer server = startServer("readTimeoutSeconds", 2); RawConnection client = server.connect("tablet")) {
+      client.sendText(completesHead ? client.formatHead("POST /echo", "Content-Length: 100") + "x" : "POST /ec");
+      server.waitForReset(ResetCause.READ_TIMEOUT);
+      server.waitForGauge("active.requests", 0);
+    }
+  }
+
+  @Test
+  void closesAnIdleConnectionButNotOneThatWaitsForNews() throws Exception {
+    try (TestServer server = startServer("idleTimeoutSeconds", 1); RawConnection waiting = server.connect("tablet"); RawConnection idle = server.connect("tablet")) {
+      waiting.requestEcho("");
+      ResponseChannel channel = server.openChannel(waiting, Frame.MEDIA_TYPE);
+      idle.requestEcho("");
+      assertThat(idle.countBytesUntilClosed()).isZero();
+      channel.send(TestTransmission.createPage(10, true));
+      assertThat(waiting.readChunkedBody()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void disconnectsAStalledReader() throws Exception {
+    try (TestServer server = new TestServer(directory, Map.of("limits", Map.of("writeTimeoutSeconds", 1, "minBytesPerSecond", 1 << 30))); RawConnection client = server.connect("tablet")) {
+      client.sendHead("GET /large");
+      client.readHead();
+      server.waitForGauge("connections", 0);
+      assertThat(client.countBytesUntilClosed()).isLessThan(1 << 20);
+    }
+  }
+
+  @Test
+  void resetsTheOldestStalledReaderWhenResponseMemoryIsFull() throws Exception {
+    try (TestServer server = startServer("inFlightResponseMegabytes", 6); RawConnection stalled = server.connect("stalled"); RawConnection active = server.connect("active")) {
+      stalled.sendHead("GET /large");
+      stalled.readHead();
+      active.sendHead("GET /large");
+      assertThat(active.readReply().body()).hasSize(4 << 20);
+      assertThat(server.getResetCount(ResetCause.RESPONSE_MEMORY)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void refusesLargeBodiesButNotSmallOnesWhenRequestMemoryIsFull() throws Exception {
+    try (TestServer server = startServer("inFlightRequestMegabytes", 32); RawConnection client = server.connect("other"); RawConnection sameDevice = server.connect("tablet-0")) {
+      List<RawConnection> senders = new ArrayList<>();
+      for (int index = 0; index < 4; index++) {
+        RawConnection sender = server.connect("tablet-" + index / 2);
+        senders.add(sender);
+        sender.sendText(sender.formatHead("POST /echo", "Content-Length: " + Limits.MAX_REQUEST_BYTES) + "x".repeat(Limits.MAX_REQUEST_BYTES - 1));
+      }
+      server.waitForGauge("request.memory.bytes", 32 << 20);
+      String largeBody = "x".repeat(10_000);
+      assertThat(sameDevice.requestEcho(largeBody).body()).contains("overloaded", "this device");
+      assertThat(client.requestEcho(largeBody).body()).contains("overloaded", "the node");
+      assertThat(client.requestEcho("small").getStatus()).isEqualTo(200);
+      for (RawConnection sender : senders) {
+        sender.close();
+      }
+      server.waitForGauge("request.memory.bytes", 0);
+      assertThat(client.requestEcho(largeBody).getStatus()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void limitsTheConnectionsOfOneDevice() throws Exception {
+    try (TestServer server = startServer("maxConnectionsPerDevice", 1); RawConnection second = server.connect("tablet"); RawConnection other = server.connect("other")) {
+      try (RawConnection first = server.connect("tablet")) {
+        server.openChannel(first, Frame.MEDIA_TYPE);
+        assertThat(second.requestEcho("").head()).startsWith("HTTP/1.1 503").contains("retry-after");
+        assertThat(other.requestEcho("").getStatus()).isEqualTo(200);
+      }
+      server.waitForGauge("active.requests", 0);
+      assertThat(second.requestEcho("").getStatus()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void limitsTheRequestRateOfOneDevice() throws Exception {
+    try (TestServer server = startServer("requestsPerSecondPerDevice", 2); RawConnection client = server.connect("tablet"); RawConnection other = server.connect("other")) {
+      Conditions.waitUntil("a request is refused", () -> client.requestEcho("").body().contains("2 requests per second"));
+      assertThat(other.requestEcho("").getStatus()).isEqualTo(200);
+      Conditions.waitUntil("a request is admitted again", () -> client.requestEcho("").getStatus() == 200);
+    }
+  }
+
+  @Test
+  void evictsTheOldestIdleConnectionAtTheConnectionLimit() throws Exception {
+    try (TestServer server = startServer("maxConnections", 2); RawConnection busy = server.connect("busy"); RawConnection idle = server.connect("idle")) {
+      ResponseChannel channel = server.openChannel(busy, Frame.MEDIA_TYPE);
+      idle.requestEcho("");
+      try (RawConnection admitted = server.connect("admitted")) {
+        server.openChannel(admitted, Frame.MEDIA_TYPE);
+        assertThat(idle.countBytesUntilClosed()).isZero();
+        assertThat(server.getResetCount(ResetCause.CONNECTION_LIMIT)).isEqualTo(1);
+        assertThat(channel.isOpen()).isTrue();
+      }
+    }
+  }
+
+  private TestServer startServer(String limit, int value) throws Exception {
+    return new TestServer(directory, Map.of("limits", Map.of(limit, value), "threads", Map.of("http", 1)));
+  }
+}

@@ -1,0 +1,52 @@
+package io.epochsync.server.http;
+
+import org.junit.jupiter.api.AfterEach;
+import java.util.Arrays;
+import io.epochsync.server.Conditions;
+import java.util.Map;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import io.epochsync.server.TestConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsTest {
+  private final Path directory;
+  private final TestServer server;
+
+  TlsTest(@TempDir Path directory) throws Exception {
+    this.directory = directory;
+    server = new TestServer(directory, Map.of("tls", TestConfig.TLS));
+  }
+
+  @AfterEach
+  void closeServer() { server.close(); }
+
+  @Test
+  void presentsARenewedCertificateAndKeepsOpenConnections() throws Exception {
+    try (RawConnection earlier = server.connect("tablet")) {
+      var certificates = openSession(earlier).getPeerCertificates();
+      TestConfig.createAuthority(directory);
+      Conditions.waitUntil("the new certificate is presented", () -> {
+        try (RawConnection later = server.connect("tablet")) {
+          return !Arrays.equals(openSession(later).getPeerCertificates(), certificates);
+        }
+      });
+      assertThat(earlier.requestEcho("open").body()).isEqualTo("open");
+    }
+  }
+
+  @Test
+  void servesTls12() throws Exception {
+    try (RawConnection client = server.connect("tablet")) {
+      ((SSLSocket) client.getSocket()).setEnabledProtocols(new String[] {"TLSv1.2"});
+      assertThat(client.requestEcho("text").body()).isEqualTo("text");
+    }
+  }
+
+  /** Nothing is read, so the client gets no ticket with which it could resume the session. */
+  private static SSLSession openSession(RawConnection connection) { return ((SSLSocket) connection.getSocket()).getSession(); }
+}
