@@ -82,6 +82,12 @@ public final class ClusterNode {
     return readiness.getReadiness();
   }
 
+  public CompletableFuture<NodeStatistics> collectStatistics() {
+    return CompletableFuture.supplyAsync(
+        () -> joinedNode == null ? new NodeStatistics(0, 0, 0) : joinedNode.collectStatistics(),
+        loop::execute);
+  }
+
   public SyncService getSyncService() {
     return getJoinedNode().getDataPlane().getSyncService();
   }

@@ -59,4 +59,7 @@ public interface DataPlane {
 
   /** Any thread may call this method. */
   ReportService getReportService();
+
+  /** Returns the age of the oldest purge in this node's directories that is not erased, or 0. */
+  long getOldestUnerasedPurgeAgeMillis();
 }

@@ -2,6 +2,8 @@ package io.epochsync.server;
 
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.NodeDataPlane;
 import io.epochsync.consensus.netty.NettyEventLoop;
 import io.epochsync.consensus.netty.NettyNetwork;
 import io.epochsync.consensus.runtime.FileDisk;
@@ -85,9 +87,17 @@ public final class Node implements AutoCloseable {
               () -> tls.getCertificateExpiry().getEpochSecond())
           .register(registry);
     }
-    ClusterNode clusterNode = ClusterNode.start(clusterConfig, createRuntime(tls), createsCluster);
-    Gauge.builder("epochsync.ready", () -> clusterNode.getReadiness().isReady() ? 1 : 0)
-        .register(registry);
+    NodeRuntime runtime = createRuntime(tls);
+    DataPlaneConfig dataConfig =
+        DataPlaneConfig.createDefault(runtime.heapBytes())
+            .withRetentionMillis(TimeUnit.HOURS.toMillis(config.cluster().retentionHours()));
+    ClusterNode clusterNode =
+        ClusterNode.start(
+            clusterConfig,
+            runtime,
+            createsCluster,
+            (host, view) -> new NodeDataPlane(runtime.loop(), host, view, dataConfig));
+    addResource(new ClusterMetrics(registry, clusterNode));
     startHttpServer(clusterNode, authenticator, tls);
     addResource(() -> clusterNode.stop().get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     LOGGER.info(

@@ -1,9 +1,10 @@
 package io.epochsync.server;
 
-import java.util.concurrent.Callable;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.time.Instant;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.Callable;
 
 /** Waits for what other threads do. */
 public final class Conditions {

@@ -3,6 +3,7 @@ package io.epochsync.cluster.control;
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.NodeConfig;
 import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.cluster.NodeStatistics;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.controller.ControllerHost;
@@ -80,6 +81,14 @@ public final class JoinedNode {
   /** Any thread may call this method. */
   public ClusterService getClusterService() {
     return clusterService;
+  }
+
+  public NodeStatistics collectStatistics() {
+    ReplicaManager.VoterSummary voters = replicas.summarizeVoters();
+    return new NodeStatistics(
+        voters.voterCount(),
+        voters.waitReasons().size(),
+        dataPlane.getOldestUnerasedPurgeAgeMillis());
   }
 
   /** Hands over leadership, and closes the replicas and the log. Call it once. */

@@ -87,4 +87,16 @@ public final class NodeDataPlane implements DataPlane {
   public ReportService getReportService() {
     return reportService;
   }
+
+  @Override
+  public long getOldestUnerasedPurgeAgeMillis() {
+    return context.replicas.values().stream()
+        .flatMap(
+            replica ->
+                replica.getState().getDirectory().getPurgeLedger().getUnerasedPurges().stream()
+                    .limit(1))
+        .mapToLong(purge -> context.loop.getWallMillis() - purge.fencedAtMillis())
+        .max()
+        .orElse(0);
+  }
 }

@@ -134,4 +134,9 @@ final class TestNode implements DataPlane {
   public ReportService getReportService() {
     throw new AssertionError("the control plane must not use the report service");
   }
+
+  @Override
+  public long getOldestUnerasedPurgeAgeMillis() {
+    return 0;
+  }
 }

@@ -1,7 +1,9 @@
 package io.epochsync.server.config;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochsync.cluster.ControlConfig;
 import io.epochsync.consensus.ConsensusConfig;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -111,7 +113,8 @@ public record NodeConfig(
       int replacementTimeoutSeconds,
       int maxMovesPerNode,
       int loadWindowSeconds,
-      int transferMegabytesPerSecond) {
+      int transferMegabytesPerSecond,
+      int retentionHours) {
     public Cluster {
       requirePresent("cluster.seeds", seeds);
       requireRange("the length of cluster.seeds", seeds.size(), 1, Short.MAX_VALUE);
@@ -123,6 +126,7 @@ public record NodeConfig(
       requireAtLeast("cluster.maxMovesPerNode", maxMovesPerNode, 1);
       requireAtLeast("cluster.loadWindowSeconds", loadWindowSeconds, 5);
       requireAtLeast("cluster.transferMegabytesPerSecond", transferMegabytesPerSecond, 1);
+      requireAtLeast("cluster.retentionHours", retentionHours, 1);
       seeds = List.copyOf(seeds);
     }
   }
@@ -227,9 +231,14 @@ public record NodeConfig(
     }
 
     public long getConnectionLimit() {
+      // Without a file descriptor for its log, the node would halt.
+      long descriptorShare =
+          ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+              ? system.getMaxFileDescriptorCount() / 5 * 4
+              : Long.MAX_VALUE;
       return maxConnections > 0
           ? maxConnections
-          : Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
+          : Math.min(descriptorShare, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
     }
 
     public long getRequestBudgetBytes() {

@@ -49,6 +49,7 @@ public final class HttpServer implements AutoCloseable {
   private final ServerContext context;
   private final @Nullable Supplier<SslContext> tlsContext;
   private final EventLoopGroup eventLoops;
+  private final long connectionLimit;
   private final Map<EventExecutor, IoThread> threads = new HashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
 
@@ -77,6 +78,7 @@ public final class HttpServer implements AutoCloseable {
             new HttpMetrics(registry, routes),
             dependencies.workers());
     tlsContext = dependencies.tlsContext();
+    connectionLimit = config.limits().getConnectionLimit();
     int threadCount = config.threads().getHttpCount();
     eventLoops =
         new MultiThreadIoEventLoopGroup(
@@ -150,7 +152,7 @@ public final class HttpServer implements AutoCloseable {
         .pipeline()
         .addLast(connection.createInputMonitor(), HttpSyntax.createDecoder(), connection);
     channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-    if (connectionCount.incrementAndGet() > context.limits().getConnectionLimit()) {
+    if (connectionCount.incrementAndGet() > connectionLimit) {
       // The new connection is the only idle one if all others have requests in progress.
       thread.evictIdleConnection();
     }

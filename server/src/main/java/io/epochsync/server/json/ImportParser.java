@@ -7,7 +7,6 @@ import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,7 +88,9 @@ public final class ImportParser {
     List<Operation> records = List.of();
     if (input.expectToken(JsonToken.START_OBJECT, "line", "an object")) {
       int seenMask = 0;
-      for (String name = input.nextMember(LINE_MEMBERS); name != null; name = input.nextMember(LINE_MEMBERS)) {
+      for (String name = input.nextMember(LINE_MEMBERS);
+          name != null;
+          name = input.nextMember(LINE_MEMBERS)) {
         seenMask = input.markMember(LINE_MEMBERS, seenMask, name, "line");
         switch (name) {
           case "patient" -> patient = input.readString(name);
@@ -145,7 +146,9 @@ public final class ImportParser {
     String record = "";
     List<Field> fields = List.of();
     int seenMask = 0;
-    for (String name = input.nextMember(RECORD_MEMBERS); name != null; name = input.nextMember(RECORD_MEMBERS)) {
+    for (String name = input.nextMember(RECORD_MEMBERS);
+        name != null;
+        name = input.nextMember(RECORD_MEMBERS)) {
       seenMask = input.markMember(RECORD_MEMBERS, seenMask, name, "an element of records");
       switch (name) {
         case "record" -> record = input.readString(name);

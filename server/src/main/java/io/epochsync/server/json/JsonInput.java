@@ -1,27 +1,16 @@
 package io.epochsync.server.json;
 
-import java.util.function.Function;
-
-import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Identifiers;
 import io.epochsync.protocol.Limits;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,16 +23,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonInput {
 
-
   private static final int MAX_QUOTED_LENGTH = 64;
-private static final String MAX_VERSION = Long.toString(Long.MAX_VALUE);
+  private static final String MAX_VERSION = Long.toString(Long.MAX_VALUE);
   private static final Comparator<Field> FIELD_ORDER = Comparator.comparing(Field::name);
 
   private final JsonTokenizer tokens;
   private final JsonOutput value = new JsonOutput(128);
   private @Nullable String fault;
 
-  private JsonInput(JsonTokenizer tokens) { this.tokens = tokens; }
+  private JsonInput(JsonTokenizer tokens) {
+    this.tokens = tokens;
+  }
 
   /** Reads {@code utf8}, which must be exactly one JSON value, or throws {@link ApiException}. */
   static <T> T readDocument(ByteBuffer utf8, String subject, Function<JsonInput, T> reader) {
@@ -65,9 +55,13 @@ private static final String MAX_VERSION = Long.toString(Long.MAX_VALUE);
         + "'";
   }
 
-  boolean isAt(JsonToken token) { return tokens.getToken() == token; }
+  boolean isAt(JsonToken token) {
+    return tokens.getToken() == token;
+  }
 
-  void skipValue() { tokens.skipChildren(); }
+  void skipValue() {
+    tokens.skipChildren();
+  }
 
   /**
    * Advances to the value of the object's next member and returns its name, or null at the end. A
@@ -161,7 +155,8 @@ private static final String MAX_VERSION = Long.toString(Long.MAX_VALUE);
   long readVersion(String name) {
     String digits = isAt(JsonToken.VALUE_NUMBER_INT) ? tokens.getText() : "-";
     int lengthOrder = Integer.compare(digits.length(), MAX_VERSION.length());
-    if (digits.startsWith("-") || (lengthOrder == 0 ? digits.compareTo(MAX_VERSION) : lengthOrder) > 0) {
+    if (digits.startsWith("-")
+        || (lengthOrder == 0 ? digits.compareTo(MAX_VERSION) : lengthOrder) > 0) {
       rejectValue(name + " must be an integer from 0 to 2^63 - 1");
       return 0;
     }
@@ -185,7 +180,9 @@ private static final String MAX_VERSION = Long.toString(Long.MAX_VALUE);
     if (!expectToken(JsonToken.START_OBJECT, name, "an object")) {
       return fields;
     }
-    for (String fieldName = nextMember(List.of()); fieldName != null; fieldName = nextMember(List.of())) {
+    for (String fieldName = nextMember(List.of());
+        fieldName != null;
+        fieldName = nextMember(List.of())) {
       checkFieldName(name, fieldName);
       byte[] json = readValue(name);
       if (!hasFault()) {
@@ -232,7 +229,8 @@ private static final String MAX_VERSION = Long.toString(Long.MAX_VALUE);
         if (token == JsonToken.FIELD_NAME) {
           value.writeSymbol(':');
         } else if (tokens.getDepth() - outerDepth > Limits.MAX_VALUE_DEPTH) {
-          addFault(name + " has a value that is nested more than " + Limits.MAX_VALUE_DEPTH + " deep");
+          addFault(
+              name + " has a value that is nested more than " + Limits.MAX_VALUE_DEPTH + " deep");
         }
       }
       if (tokens.getDepth() == outerDepth) {

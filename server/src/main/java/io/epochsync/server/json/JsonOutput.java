@@ -29,7 +29,6 @@ final class JsonOutput {
     return text.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
   }
 
-
   void clear() {
     writer.clear();
   }
@@ -62,7 +61,6 @@ final class JsonOutput {
     writer.writeRaw(json, start, length);
     return this;
   }
-
 
   JsonOutput writeNumber(long value) {
     return writeRaw(Long.toString(value).getBytes(StandardCharsets.US_ASCII));

@@ -1,11 +1,10 @@
 package io.epochsync.server.json;
 
+import com.fasterxml.jackson.core.JsonToken;
 import io.epochsync.protocol.ApiException;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.HexFormat;
-import java.nio.charset.StandardCharsets;
-
-import com.fasterxml.jackson.core.JsonToken;
 
 /**
  * Splits one JSON value (RFC 8259) in UTF-8 into tokens, which are ranges of its bytes. A syntax
@@ -41,10 +40,14 @@ final class JsonTokenizer {
     position = start;
   }
 
-  JsonToken getToken() { return token; }
+  JsonToken getToken() {
+    return token;
+  }
 
   /** Returns the number of containers that are open after the current token. */
-  int getDepth() { return depth; }
+  int getDepth() {
+    return depth;
+  }
 
   /** Advances by one token. The value must not have ended. */
   JsonToken nextToken() {
@@ -91,7 +94,8 @@ final class JsonTokenizer {
     if (bytes[tokenStart] != '"') {
       return new String(bytes, tokenStart, position - tokenStart, StandardCharsets.US_ASCII);
     }
-    String text = new String(bytes, tokenStart + 1, position - tokenStart - 2, StandardCharsets.UTF_8);
+    String text =
+        new String(bytes, tokenStart + 1, position - tokenStart - 2, StandardCharsets.UTF_8);
     return hasEscapes ? unescapeText(text) : text;
   }
 
@@ -107,15 +111,19 @@ final class JsonTokenizer {
   private static String unescapeText(String escaped) {
     StringBuilder text = new StringBuilder(escaped.length());
     int copiedLength = 0;
-    for (int index = escaped.indexOf('\\'); index >= 0; index = escaped.indexOf('\\', copiedLength)) {
+    for (int index = escaped.indexOf('\\');
+        index >= 0;
+        index = escaped.indexOf('\\', copiedLength)) {
       text.append(escaped, copiedLength, index);
       char letter = escaped.charAt(index + 1);
       copiedLength = index + (letter == 'u' ? 6 : 2);
-      text.append(switch (letter) {
-        case 'u' -> (char) HexFormat.fromHexDigits(escaped, index + 2, copiedLength);
-        case '/' -> '/';
-        default -> JsonOutput.ESCAPED_CHARACTERS.charAt(JsonOutput.ESCAPE_LETTERS.indexOf(letter));
-      });
+      text.append(
+          switch (letter) {
+            case 'u' -> (char) HexFormat.fromHexDigits(escaped, index + 2, copiedLength);
+            case '/' -> '/';
+            default ->
+                JsonOutput.ESCAPED_CHARACTERS.charAt(JsonOutput.ESCAPE_LETTERS.indexOf(letter));
+          });
     }
     return text.append(escaped, copiedLength, escaped.length()).toString();
   }
@@ -191,7 +199,9 @@ final class JsonTokenizer {
     }
   }
 
-  private static boolean isDigit(int next) { return next >= '0' && next <= '9'; }
+  private static boolean isDigit(int next) {
+    return next >= '0' && next <= '9';
+  }
 
   private JsonToken scanString(JsonToken kind) {
     position++;
@@ -238,7 +248,9 @@ final class JsonTokenizer {
     }
     int minimum = lead == 0xE0 ? 0xA0 : lead == 0xF0 ? 0x90 : 0x80;
     int maximum = lead == 0xED ? 0x9F : lead == 0xF4 ? 0x8F : 0xBF;
-    for (int remaining = lead < 0xE0 ? 1 : lead < 0xF0 ? 2 : 3; remaining > 0; remaining--, position++) {
+    for (int remaining = lead < 0xE0 ? 1 : lead < 0xF0 ? 2 : 3;
+        remaining > 0;
+        remaining--, position++) {
       int next = peekByte() & 0xFF;
       if (next < minimum || next > maximum) {
         throw createSyntaxError("valid UTF-8");
@@ -248,7 +260,9 @@ final class JsonTokenizer {
     }
   }
 
-  /** Skips {@code symbol}, which {@code next} must be, and returns the first byte of the next token. */
+  /**
+   * Skips {@code symbol}, which {@code next} must be, and returns the first byte of the next token.
+   */
   private int skipSymbol(int next, char symbol) {
     if (next != symbol) {
       throw createSyntaxError("'" + symbol + "'");
@@ -266,7 +280,9 @@ final class JsonTokenizer {
     return next;
   }
 
-  private int peekByte() { return position < end ? bytes[position] : END_OF_INPUT; }
+  private int peekByte() {
+    return position < end ? bytes[position] : END_OF_INPUT;
+  }
 
   private boolean acceptByte(int expected) {
     if (peekByte() != expected) {
@@ -277,6 +293,11 @@ final class JsonTokenizer {
   }
 
   private ApiException createSyntaxError(String expectation) {
-    return JsonInput.createInvalid(subject + " is not valid JSON: " + (position == end ? "it ends early," : "expected " + expectation) + " at byte " + (position - start));
+    return JsonInput.createInvalid(
+        subject
+            + " is not valid JSON: "
+            + (position == end ? "it ends early," : "expected " + expectation)
+            + " at byte "
+            + (position - start));
   }
 }

@@ -1,12 +1,10 @@
 package io.epochsync.server.json;
 
-import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -18,6 +16,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -96,9 +96,16 @@ public final class Parameters {
 
   /** The parser's message is cut short, because its remainder can quote a field value. */
   private static ApiException createSyntaxError(String subject, JsonProcessingException error) {
-    String position = error.getLocation() == null ? "" : " at character " + error.getLocation().getCharOffset();
-    String remainder = error instanceof StreamConstraintsException ? ", from `.*`" : "(?s) ?[:('\"`].*";
-    return JsonInput.createInvalid(subject + " is not valid JSON" + position + ": " + error.getOriginalMessage().replaceFirst(remainder, ""));
+    String position =
+        error.getLocation() == null ? "" : " at character " + error.getLocation().getCharOffset();
+    String remainder =
+        error instanceof StreamConstraintsException ? ", from `.*`" : "(?s) ?[:('\"`].*";
+    return JsonInput.createInvalid(
+        subject
+            + " is not valid JSON"
+            + position
+            + ": "
+            + error.getOriginalMessage().replaceFirst(remainder, ""));
   }
 
   private static Parameters create(JsonNode object, String subject, List<String> members) {

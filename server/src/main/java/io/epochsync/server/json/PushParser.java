@@ -1,6 +1,5 @@
 package io.epochsync.server.json;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -10,7 +9,6 @@ import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +68,8 @@ public final class PushParser {
     boolean holdOnConflict = false;
     boolean createPatient = false;
     int seenMask = 0;
-    for (String name = input.isAt(JsonToken.START_OBJECT) ? input.nextMember(MUTATION_MEMBERS) : null;
+    for (String name =
+            input.isAt(JsonToken.START_OBJECT) ? input.nextMember(MUTATION_MEMBERS) : null;
         name != null;
         name = input.nextMember(MUTATION_MEMBERS)) {
       seenMask = input.markMember(MUTATION_MEMBERS, seenMask, name, "mutation");
@@ -135,7 +134,6 @@ public final class PushParser {
     }
   }
 
-
   private boolean readHoldOnConflict() {
     String policy = input.readString("onConflict");
     if (!policy.equals("hold") && !policy.equals("overwrite")) {
@@ -165,7 +163,9 @@ public final class PushParser {
     List<Field> set = List.of();
     List<String> unset = List.of();
     int seenMask = 0;
-    for (String name = input.nextMember(OPERATION_MEMBERS); name != null; name = input.nextMember(OPERATION_MEMBERS)) {
+    for (String name = input.nextMember(OPERATION_MEMBERS);
+        name != null;
+        name = input.nextMember(OPERATION_MEMBERS)) {
       seenMask = input.markMember(OPERATION_MEMBERS, seenMask, name, "operation");
       switch (input.isAt(JsonToken.VALUE_NULL) ? "" : name) {
         case "op" -> kindName = input.readString(name);

@@ -8,6 +8,7 @@ cluster:
   maxMovesPerNode: 2
   loadWindowSeconds: 60
   transferMegabytesPerSecond: 100
+  retentionHours: 336
 auth:
   audience: epochsync
   jwksRefreshSeconds: 300

@@ -1,30 +1,29 @@
 package io.epochsync.server.api;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.stream.Collectors;
-import io.epochsync.core.cursor.Cursor;
-import java.nio.file.Files;
-import io.epochsync.protocol.Frame;
-import io.epochsync.protocol.FrameReader;
-import java.io.InputStream;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Objects;
-import java.nio.file.Path;
-import io.epochsync.server.http.Route;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameReader;
+import io.epochsync.server.http.Route;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.InputStream;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,17 +36,35 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ApiTest {
   private final TestNode node;
 
-  ApiTest(@TempDir Path directory) throws Exception { node = new TestNode(directory); }
+  ApiTest(@TempDir Path directory) throws Exception {
+    node = new TestNode(directory);
+  }
 
   @AfterAll
-  void stopNode() { node.close(); }
+  void stopNode() {
+    node.close();
+  }
 
   @Test
   void descriptionHasExactlyTheRoutesOfTheServer() throws Exception {
-    Services services = new Services(Assertions::fail, Assertions::fail, Assertions::fail, Assertions::fail, Assertions::fail);
-    List<Route> routes = ApiRoutes.createRoutes(services, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), Runnable::run);
-    assertThat(routes.stream().map(route -> route.getName() + route.queryParameters()).filter(name -> !name.startsWith("GET /console")))
-        .containsExactlyInAnyOrderElementsOf(ApiDescription.listEndpoints().stream().map(endpoint -> endpoint.toString() + endpoint.getQueryParameters()).toList());
+    Services services =
+        new Services(
+            Assertions::fail,
+            Assertions::fail,
+            Assertions::fail,
+            Assertions::fail,
+            Assertions::fail);
+    List<Route> routes =
+        ApiRoutes.createRoutes(
+            services, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), Runnable::run);
+    assertThat(
+            routes.stream()
+                .map(route -> route.getName() + route.queryParameters())
+                .filter(name -> !name.startsWith("GET /console")))
+        .containsExactlyInAnyOrderElementsOf(
+            ApiDescription.listEndpoints().stream()
+                .map(endpoint -> endpoint.toString() + endpoint.getQueryParameters())
+                .toList());
     assertThat(node.sendRequest("GET /openapi.yaml", "", null).body()).startsWith("openapi: 3.1");
   }
 
@@ -56,13 +73,21 @@ class ApiTest {
     node.createTeam("events", "nurse", "kept", "first");
     node.createTeam("events", "nurse", "lost", "first");
     String token = node.createDeviceToken("nurse", "tablet");
-    String cursor = node.callSuccessfully("POST /v1/teams/events/pull", "", token).get("cursor").asText();
-    node.callSuccessfully("POST /v1/push", "{'mutations':[{'key':'k','patient':'kept','operations':[{'op':'create','record':'visit','set':{'dose':1.50},'unset':['x']}]}]}", token);
+    String cursor =
+        node.callSuccessfully("POST /v1/teams/events/pull", "", token).get("cursor").asText();
+    node.callSuccessfully(
+        "POST /v1/push",
+        "{'mutations':[{'key':'k','patient':'kept','operations':[{'op':'create','record':'visit','set':{'dose':1.50},'unset':['x']}]}]}",
+        token);
     node.callAsAdmin("PUT /v1/admin/patients/lost/teams", "{'teams':[]}");
-    node.callAsAdmin("POST /v1/admin/purges", "{'scope':'records','patient':'kept','records':['chart']}");
+    node.callAsAdmin(
+        "POST /v1/admin/purges", "{'scope':'records','patient':'kept','records':['chart']}");
     node.createTeam("events", "nurse", "gained", "first");
-    HttpResponse<String> page = node.sendRequest("POST /v1/teams/events/pull", "{'cursor':'" + cursor + "'}", token);
-    assertThat(TestNode.parseJson(page).findValuesAsText("type")).startsWith("remove", "remove").containsExactlyInAnyOrder("remove", "remove", "change", "change", "resync", "state");
+    HttpResponse<String> page =
+        node.sendRequest("POST /v1/teams/events/pull", "{'cursor':'" + cursor + "'}", token);
+    assertThat(TestNode.parseJson(page).findValuesAsText("type"))
+        .startsWith("remove", "remove")
+        .containsExactlyInAnyOrder("remove", "remove", "change", "change", "resync", "state");
     assertThat(page.body()).contains("\"set\":{\"dose\":1.50},\"unset\":[\"x\"]");
   }
 
@@ -70,12 +95,23 @@ class ApiTest {
   void followedStreamDeliversChangesAndEndsWhenItsTokenExpires() throws Exception {
     node.createTeam("stream", "nurse", "followed", "first");
     long expirySeconds = Instant.now().getEpochSecond() + 5;
-    try (InputStream stream = node.openStream("stream", "{'from':'head','follow':true}", node.getSecret().createDeviceToken("nurse", "tablet", Instant.ofEpochSecond(expirySeconds)))) {
-      node.callAsAdmin("POST /v1/push", "{'mutations':[{'key':'k','patient':'followed','operations':[{'op':'delete','record':'chart'}]}]}");
+    try (InputStream stream =
+        node.openStream(
+            "stream",
+            "{'from':'head','follow':true}",
+            node.getSecret()
+                .createDeviceToken("nurse", "tablet", Instant.ofEpochSecond(expirySeconds)))) {
+      node.callAsAdmin(
+          "POST /v1/push",
+          "{'mutations':[{'key':'k','patient':'followed','operations':[{'op':'delete','record':'chart'}]}]}");
       ByteBuffer bytes = ByteBuffer.wrap(stream.readAllBytes());
       assertThat(Instant.now().getEpochSecond()).isGreaterThanOrEqualTo(expirySeconds);
       FrameReader reader = new FrameReader();
-      assertThat(Stream.generate(() -> reader.readFrame(bytes)).takeWhile(Objects::nonNull).map(Frame::type)).containsExactly(Frame.Type.PAGE_END, Frame.Type.CHANGES, Frame.Type.PAGE_END);
+      assertThat(
+              Stream.generate(() -> reader.readFrame(bytes))
+                  .takeWhile(Objects::nonNull)
+                  .map(Frame::type))
+          .containsExactly(Frame.Type.PAGE_END, Frame.Type.CHANGES, Frame.Type.PAGE_END);
     }
   }
 
@@ -84,23 +120,46 @@ class ApiTest {
     int patientCount = 300;
     List<String> requests = new ArrayList<>();
     for (int index = 0; index < patientCount; index++) {
-      String assignment = "{'method':'PUT','path':'/v1/admin/patients/b" + index + "/teams','body':{'teams':['batch']}}";
-      requests.addAll(List.of(assignment, "{'method':'POST','path':'/v1/admin/purges','body':{'scope':'patient','patient':'b" + index + "'}}", assignment));
+      String assignment =
+          "{'method':'PUT','path':'/v1/admin/patients/b"
+              + index
+              + "/teams','body':{'teams':['batch']}}";
+      requests.addAll(
+          List.of(
+              assignment,
+              "{'method':'POST','path':'/v1/admin/purges','body':{'scope':'patient','patient':'b"
+                  + index
+                  + "'}}",
+              assignment));
     }
     requests.add("{'method':'PUT','path':'/v1/admin/teams/batch'}");
-    JsonNode responses = node.callAsAdmin("POST /v1/admin/batch", "{'requests':" + requests + "}").get("responses");
-    assertThat(responses.valueStream().map(response -> response.get("status").asText()).collect(Collectors.joining(" "))).isEqualTo("200 200 409 ".repeat(patientCount) + "200");
+    JsonNode responses =
+        node.callAsAdmin("POST /v1/admin/batch", "{'requests':" + requests + "}").get("responses");
+    assertThat(
+            responses
+                .valueStream()
+                .map(response -> response.get("status").asText())
+                .collect(Collectors.joining(" ")))
+        .isEqualTo("200 200 409 ".repeat(patientCount) + "200");
   }
 
   @Test
   void decodesPercentEncodedIdentifiers() throws Exception {
     node.callAsAdmin("PUT /v1/admin/teams/encoded", "");
     node.callAsAdmin("PUT /v1/admin/teams/encoded/members/provider%7C7", "");
-    assertThat(node.callSuccessfully("GET /v1/teams", "", node.createDeviceToken("provider|7", "tablet")).findValuesAsText("team")).containsExactly("encoded");
+    assertThat(
+            node.callSuccessfully(
+                    "GET /v1/teams", "", node.createDeviceToken("provider|7", "tablet"))
+                .findValuesAsText("team"))
+        .containsExactly("encoded");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
       POST /v1/teams/t/pull | {'maxBytes':1023} | 400 | maxBytes must be
       POST /v1/teams/t/pull | {'waitSeconds':'1'} | 400 | waitSeconds must be
       POST /v1/teams/t/pull | {'cursor':7} | 400 | cursor must be a string
@@ -127,8 +186,15 @@ class ApiTest {
       GET /console/..%2Fconfig%2Fdefaults.yaml | `` | 400 | file must be
       GET /console/missing.js | `` | 404 | does not exist
       """)
-  void refusalNamesItsCause(String target, String body, int status, String expectedDetail) throws Exception {
-    HttpResponse<String> response = node.sendRequest(target, body, target.endsWith("/pull") ? node.createDeviceToken("nurse", "tablet") : node.createAdminToken("admin"));
+  void refusalNamesItsCause(String target, String body, int status, String expectedDetail)
+      throws Exception {
+    HttpResponse<String> response =
+        node.sendRequest(
+            target,
+            body,
+            target.endsWith("/pull")
+                ? node.createDeviceToken("nurse", "tablet")
+                : node.createAdminToken("admin"));
     assertThat(response.statusCode()).isEqualTo(status);
     assertThat(TestNode.parseJson(response).get("detail").asText()).contains(expectedDetail);
   }
@@ -137,15 +203,25 @@ class ApiTest {
   void servesTheConsoleWithAContentSecurityPolicy() throws Exception {
     HttpResponse<String> response = node.sendRequest("GET /console/", "", null);
     assertThat(response.body()).contains("<html");
-    assertThat(response.headers().firstValue("content-security-policy").orElseThrow()).contains("default-src 'self'");
+    assertThat(response.headers().firstValue("content-security-policy").orElseThrow())
+        .contains("default-src 'self'");
   }
 
   @Test
   void exportsEveryMetricThatTheAlertRulesAndTheManualName() throws Exception {
-    String references = Files.readString(Path.of("../deploy/prometheus-alerts.yaml")) + Files.readString(Path.of("../docs/monitoring.md"));
-    List<String> names = Pattern.compile("\\b(epochsync|process|jvm)_[a-z_]+").matcher(references).results().map(MatchResult::group)
-        // These exist only with TLS, and only after a garbage collection.
-        .filter(name -> !name.startsWith("epochsync_certificate") && !name.startsWith("jvm_gc_pause")).toList();
+    String references =
+        Files.readString(Path.of("../deploy/prometheus-alerts.yaml"))
+            + Files.readString(Path.of("../docs/monitoring.md"));
+    List<String> names =
+        Pattern.compile("\\b(epochsync|process|jvm)_[a-z_]+")
+            .matcher(references)
+            .results()
+            .map(MatchResult::group)
+            // These exist only with TLS, and only after a garbage collection.
+            .filter(
+                name ->
+                    !name.startsWith("epochsync_certificate") && !name.startsWith("jvm_gc_pause"))
+            .toList();
     assertThat(node.sendRequest("GET /metrics", "", null).body()).contains(names);
   }
 }

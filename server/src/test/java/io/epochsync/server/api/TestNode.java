@@ -1,29 +1,29 @@
 package io.epochsync.server.api;
 
-import io.epochsync.server.Conditions;
-import io.epochsync.protocol.Frame;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.io.InputStream;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import io.epochsync.server.Node;
-import io.epochsync.server.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.epochsync.server.auth.SharedSecret;
-import io.epochsync.server.TestConfig;
-import java.net.URI;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.epochsync.protocol.Frame;
+import io.epochsync.server.Conditions;
+import io.epochsync.server.Node;
+import io.epochsync.server.TestConfig;
+import io.epochsync.server.auth.SharedSecret;
+import io.epochsync.server.config.NodeConfig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of one real node in this process, and a client that validates every response against
@@ -32,19 +32,31 @@ import java.net.http.HttpResponse;
 final class TestNode implements AutoCloseable {
   private static final JsonMapper MAPPER = new JsonMapper();
 
-  private final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final SharedSecret secret;
   private final NodeConfig config;
   private final Node node;
 
   TestNode(Path directory) throws Exception {
-    try (ServerSocket clientSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress()); ServerSocket peerSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket clientSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        ServerSocket peerSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String peer = "127.0.0.1:" + peerSocket.getLocalPort();
-      config = TestConfig.load(directory, Map.of("client", Map.of("listen", "127.0.0.1:" + clientSocket.getLocalPort()), "peer", Map.of("listen", peer), "cluster", Map.of("seeds", List.of(peer))));
+      config =
+          TestConfig.load(
+              directory,
+              Map.of(
+                  "client",
+                  Map.of("listen", "127.0.0.1:" + clientSocket.getLocalPort()),
+                  "peer",
+                  Map.of("listen", peer),
+                  "cluster",
+                  Map.of("seeds", List.of(peer))));
     }
     secret = TestConfig.getSecret(directory);
     node = Node.start(config, true);
-    Conditions.waitUntil("the node is ready", () -> sendRequest("GET /health/ready", "", null).statusCode() == 200);
+    Conditions.waitUntil(
+        "the node is ready", () -> sendRequest("GET /health/ready", "", null).statusCode() == 200);
   }
 
   static JsonNode parseJson(HttpResponse<String> response) {
@@ -55,20 +67,31 @@ final class TestNode implements AutoCloseable {
     }
   }
 
-  SharedSecret getSecret() { return secret; }
+  SharedSecret getSecret() {
+    return secret;
+  }
 
-  String createDeviceToken(String user, String device) { return secret.createDeviceToken(user, device, Instant.now().plusSeconds(600)); }
+  String createDeviceToken(String user, String device) {
+    return secret.createDeviceToken(user, device, Instant.now().plusSeconds(600));
+  }
 
-  String createAdminToken(String scope) { return secret.createAdminToken("operator", scope, Instant.now().plusSeconds(600)); }
+  String createAdminToken(String scope) {
+    return secret.createAdminToken("operator", scope, Instant.now().plusSeconds(600));
+  }
 
   /** Creates {@code team} with one member and one patient, whose chart has {@code note}. */
   void createTeam(String team, String user, String patient, String note) throws Exception {
     callAsAdmin("PUT /v1/admin/teams/" + team, "");
     callAsAdmin("PUT /v1/admin/teams/" + team + "/members/" + user, "");
-    callAsAdmin("POST /v1/admin/import", "{'patient':'%s','teams':['%s'],'records':[{'record':'chart','fields':{'note':'%s'}}]}".formatted(patient, team, note));
+    callAsAdmin(
+        "POST /v1/admin/import",
+        "{'patient':'%s','teams':['%s'],'records':[{'record':'chart','fields':{'note':'%s'}}]}"
+            .formatted(patient, team, note));
   }
 
-  JsonNode callAsAdmin(String methodAndPath, String body) throws Exception { return callSuccessfully(methodAndPath, body, createAdminToken("admin")); }
+  JsonNode callAsAdmin(String methodAndPath, String body) throws Exception {
+    return callSuccessfully(methodAndPath, body, createAdminToken("admin"));
+  }
 
   JsonNode callSuccessfully(String methodAndPath, String body, String token) throws Exception {
     HttpResponse<String> response = sendRequest(methodAndPath, body, token);
@@ -76,15 +99,22 @@ final class TestNode implements AutoCloseable {
     return parseJson(response);
   }
 
-  HttpResponse<String> sendRequest(String methodAndPath, String body, @Nullable String token) throws Exception {
+  HttpResponse<String> sendRequest(String methodAndPath, String body, @Nullable String token)
+      throws Exception {
     HttpRequest request = buildRequest(methodAndPath, body, token).build();
     HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
-    ApiDescription.findEndpoint(request.method(), request.uri().getRawPath()).ifPresent(endpoint -> endpoint.validateResponse(response));
+    ApiDescription.findEndpoint(request.method(), request.uri().getRawPath())
+        .ifPresent(endpoint -> endpoint.validateResponse(response));
     return response;
   }
 
   InputStream openStream(String team, String body, String token) throws Exception {
-    HttpResponse<InputStream> response = client.send(buildRequest("POST /v1/teams/" + team + "/pull", body, token).header("Accept", Frame.MEDIA_TYPE).build(), HttpResponse.BodyHandlers.ofInputStream());
+    HttpResponse<InputStream> response =
+        client.send(
+            buildRequest("POST /v1/teams/" + team + "/pull", body, token)
+                .header("Accept", Frame.MEDIA_TYPE)
+                .build(),
+            HttpResponse.BodyHandlers.ofInputStream());
     assertThat(response.statusCode()).isEqualTo(200);
     return response.body();
   }
@@ -95,10 +125,13 @@ final class TestNode implements AutoCloseable {
     node.close();
   }
 
-  private HttpRequest.Builder buildRequest(String methodAndPath, String body, @Nullable String token) {
+  private HttpRequest.Builder buildRequest(
+      String methodAndPath, String body, @Nullable String token) {
     String[] parts = methodAndPath.split(" ");
-    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(config.getClientUrl() + parts[1])).timeout(Conditions.TIMEOUT)
-        .method(parts[0], HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(config.getClientUrl() + parts[1]))
+            .timeout(Conditions.TIMEOUT)
+            .method(parts[0], HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
     return token == null ? request : request.header("Authorization", "Bearer " + token);
   }
 }

@@ -1,21 +1,5 @@
 package io.epochsync.server.auth;
 
-import io.epochsync.protocol.ApiException;
-import java.util.Arrays;
-import io.epochsync.server.Conditions;
-import io.epochsync.protocol.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
-import io.epochsync.server.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.epochsync.server.config.SecretFiles;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JWSAlgorithm;
@@ -36,12 +20,30 @@ import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.server.Conditions;
+import io.epochsync.server.config.NodeConfig;
+import io.epochsync.server.config.SecretFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.Signature;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Verification against a JWKS. {@code AuthorizationTest} covers the claims and the shared secret. */
+/**
+ * Verification against a JWKS. {@code AuthorizationTest} covers the claims and the shared secret.
+ */
 class AuthenticatorTest {
   private static final String ISSUER = "https://issuer.example";
 
@@ -59,17 +61,37 @@ class AuthenticatorTest {
   void acceptsEachAlgorithmAndNoAlteredPayload() throws Exception {
     KeyPair edwards = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
     byte[] encoded = edwards.getPublic().getEncoded();
-    JWK edwardsKey = new OctetKeyPair.Builder(Curve.Ed25519, Base64URL.encode(Arrays.copyOfRange(encoded, encoded.length - 32, encoded.length))).keyID("ed").build();
-    byte[] signingInput = new SignedJWT(createHeader(JWSAlgorithm.EdDSA, "ed").build(), createClaims(ISSUER)).getSigningInput();
+    JWK edwardsKey =
+        new OctetKeyPair.Builder(
+                Curve.Ed25519,
+                Base64URL.encode(Arrays.copyOfRange(encoded, encoded.length - 32, encoded.length)))
+            .keyID("ed")
+            .build();
+    byte[] signingInput =
+        new SignedJWT(createHeader(JWSAlgorithm.EdDSA, "ed").build(), createClaims(ISSUER))
+            .getSigningInput();
     Signature signature = Signature.getInstance("Ed25519");
     signature.initSign(edwards.getPrivate());
     signature.update(signingInput);
-    String edwardsToken = "Bearer " + new String(signingInput, StandardCharsets.US_ASCII) + "." + Base64URL.encode(signature.sign());
-    Base64URL alteredPayload = new JWTClaimsSet.Builder(createClaims(ISSUER)).claim("scope", "admin").build().toPayload().toBase64URL();
+    String edwardsToken =
+        "Bearer "
+            + new String(signingInput, StandardCharsets.US_ASCII)
+            + "."
+            + Base64URL.encode(signature.sign());
+    Base64URL alteredPayload =
+        new JWTClaimsSet.Builder(createClaims(ISSUER))
+            .claim("scope", "admin")
+            .build()
+            .toPayload()
+            .toBase64URL();
     try (Authenticator authenticator = createAuthenticator(300, rsaKey, ecKey, edwardsKey)) {
       for (String token : List.of(signWithRsa(), signWithEc(), edwardsToken)) {
-        assertThat(authenticator.authenticate(token).permissions()).containsExactly(Permission.DEVICE);
-        assertThat(findRefusal(authenticator, token.replaceFirst("\\..*\\.", "." + alteredPayload + "."))).isEqualTo(ErrorCode.UNAUTHENTICATED);
+        assertThat(authenticator.authenticate(token).permissions())
+            .containsExactly(Permission.DEVICE);
+        assertThat(
+                findRefusal(
+                    authenticator, token.replaceFirst("\\..*\\.", "." + alteredPayload + ".")))
+            .isEqualTo(ErrorCode.UNAUTHENTICATED);
       }
     }
   }
@@ -77,17 +99,44 @@ class AuthenticatorTest {
   @Test
   void tokenCannotChooseItsAlgorithmKeyOrIssuer() throws Exception {
     ECKey foreignKey = new ECKeyGenerator(Curve.P_256).generate();
-    Map<String, String> tokens = Map.of(
-        "no signature", "Bearer " + new PlainJWT(createClaims(ISSUER)).serialize(),
-        "the public key as an HMAC secret", signToken(createHeader(JWSAlgorithm.HS256, "rsa"), new MACSigner(rsaKey.toPublicKey().getEncoded()), ISSUER),
-        "another algorithm of the same key", signToken(createHeader(JWSAlgorithm.PS256, "rsa"), new RSASSASigner(rsaKey), ISSUER),
-        "the ID of another key", signToken(createHeader(JWSAlgorithm.ES256, "rsa"), new ECDSASigner(ecKey), ISSUER),
-        "an embedded key", signToken(createHeader(JWSAlgorithm.ES256, "ec").jwk(foreignKey.toPublicJWK()), new ECDSASigner(foreignKey), ISSUER),
-        "a signature of zeros", signWithEc().replaceFirst("[^.]*$", Base64URL.encode(new byte[64]).toString()),
-        "a critical extension", signToken(createHeader(JWSAlgorithm.ES256, "ec").customParam("x", 1).criticalParams(Set.of("x")), new ECDSASigner(ecKey), ISSUER),
-        "another issuer", signToken(createHeader(JWSAlgorithm.ES256, "ec"), new ECDSASigner(ecKey), "https://other.example"));
+    Map<String, String> tokens =
+        Map.of(
+            "no signature", "Bearer " + new PlainJWT(createClaims(ISSUER)).serialize(),
+            "the public key as an HMAC secret",
+                signToken(
+                    createHeader(JWSAlgorithm.HS256, "rsa"),
+                    new MACSigner(rsaKey.toPublicKey().getEncoded()),
+                    ISSUER),
+            "another algorithm of the same key",
+                signToken(
+                    createHeader(JWSAlgorithm.PS256, "rsa"), new RSASSASigner(rsaKey), ISSUER),
+            "the ID of another key",
+                signToken(createHeader(JWSAlgorithm.ES256, "rsa"), new ECDSASigner(ecKey), ISSUER),
+            "an embedded key",
+                signToken(
+                    createHeader(JWSAlgorithm.ES256, "ec").jwk(foreignKey.toPublicJWK()),
+                    new ECDSASigner(foreignKey),
+                    ISSUER),
+            "a signature of zeros",
+                signWithEc().replaceFirst("[^.]*$", Base64URL.encode(new byte[64]).toString()),
+            "a critical extension",
+                signToken(
+                    createHeader(JWSAlgorithm.ES256, "ec")
+                        .customParam("x", 1)
+                        .criticalParams(Set.of("x")),
+                    new ECDSASigner(ecKey),
+                    ISSUER),
+            "another issuer",
+                signToken(
+                    createHeader(JWSAlgorithm.ES256, "ec"),
+                    new ECDSASigner(ecKey),
+                    "https://other.example"));
     try (Authenticator authenticator = createAuthenticator(300, rsaKey, ecKey)) {
-      tokens.forEach((description, token) -> assertThat(findRefusal(authenticator, token)).as(description).isEqualTo(ErrorCode.UNAUTHENTICATED));
+      tokens.forEach(
+          (description, token) ->
+              assertThat(findRefusal(authenticator, token))
+                  .as(description)
+                  .isEqualTo(ErrorCode.UNAUTHENTICATED));
     }
   }
 
@@ -96,7 +145,8 @@ class AuthenticatorTest {
     try (Authenticator authenticator = createAuthenticator(300, rsaKey)) {
       publishKeys(rsaKey, ecKey);
       String token = signWithEc();
-      Conditions.waitUntil("the key is fetched", () -> findRefusal(authenticator, token) != ErrorCode.UNAVAILABLE);
+      Conditions.waitUntil(
+          "the key is fetched", () -> findRefusal(authenticator, token) != ErrorCode.UNAVAILABLE);
       assertThat(findRefusal(authenticator, token)).isNull();
     }
   }
@@ -107,7 +157,9 @@ class AuthenticatorTest {
       String token = signWithRsa();
       assertThat(findRefusal(authenticator, token)).isNull();
       publishKeys(ecKey);
-      Conditions.waitUntil("the token is refused", () -> findRefusal(authenticator, token) == ErrorCode.UNAUTHENTICATED);
+      Conditions.waitUntil(
+          "the token is refused",
+          () -> findRefusal(authenticator, token) == ErrorCode.UNAUTHENTICATED);
       assertThat(findRefusal(authenticator, signWithEc())).isNull();
     }
   }
@@ -116,32 +168,50 @@ class AuthenticatorTest {
   void keepsItsKeysAfterAFailedFetch() throws Exception {
     try (Authenticator authenticator = createAuthenticator(300, rsaKey)) {
       Files.delete(keyFile);
-      Conditions.waitUntil("the fetch has failed", () -> findRefusal(authenticator, signWithEc()) == ErrorCode.UNAUTHENTICATED);
+      Conditions.waitUntil(
+          "the fetch has failed",
+          () -> findRefusal(authenticator, signWithEc()) == ErrorCode.UNAUTHENTICATED);
       assertThat(findRefusal(authenticator, signWithRsa())).isNull();
     }
   }
 
   private Authenticator createAuthenticator(int refreshSeconds, JWK... keys) throws IOException {
     publishKeys(keys);
-    return new Authenticator(new NodeConfig.Auth(null, keyFile.toUri(), ISSUER, "epochsync", refreshSeconds, 100));
+    return new Authenticator(
+        new NodeConfig.Auth(null, keyFile.toUri(), ISSUER, "epochsync", refreshSeconds, 100));
   }
 
-  private void publishKeys(JWK... keys) throws IOException { SecretFiles.write(keyFile, new JWKSet(List.of(keys)).toString(true)); }
+  private void publishKeys(JWK... keys) throws IOException {
+    SecretFiles.write(keyFile, new JWKSet(List.of(keys)).toString(true));
+  }
 
-  private String signWithRsa() throws Exception { return signToken(createHeader(JWSAlgorithm.RS256, "rsa"), new RSASSASigner(rsaKey), ISSUER); }
+  private String signWithRsa() throws Exception {
+    return signToken(createHeader(JWSAlgorithm.RS256, "rsa"), new RSASSASigner(rsaKey), ISSUER);
+  }
 
-  private String signWithEc() throws Exception { return signToken(createHeader(JWSAlgorithm.ES256, "ec"), new ECDSASigner(ecKey), ISSUER); }
+  private String signWithEc() throws Exception {
+    return signToken(createHeader(JWSAlgorithm.ES256, "ec"), new ECDSASigner(ecKey), ISSUER);
+  }
 
-  private static JWSHeader.Builder createHeader(JWSAlgorithm algorithm, String keyId) { return new JWSHeader.Builder(algorithm).keyID(keyId); }
+  private static JWSHeader.Builder createHeader(JWSAlgorithm algorithm, String keyId) {
+    return new JWSHeader.Builder(algorithm).keyID(keyId);
+  }
 
-  private static String signToken(JWSHeader.Builder header, JWSSigner signer, String issuer) throws Exception {
+  private static String signToken(JWSHeader.Builder header, JWSSigner signer, String issuer)
+      throws Exception {
     SignedJWT token = new SignedJWT(header.build(), createClaims(issuer));
     token.sign(signer);
     return "Bearer " + token.serialize();
   }
 
   private static JWTClaimsSet createClaims(String issuer) {
-    return new JWTClaimsSet.Builder().issuer(issuer).audience("epochsync").subject("nurse").claim("device", "tablet").claim("exp", Instant.now().getEpochSecond() + 600).build();
+    return new JWTClaimsSet.Builder()
+        .issuer(issuer)
+        .audience("epochsync")
+        .subject("nurse")
+        .claim("device", "tablet")
+        .claim("exp", Instant.now().getEpochSecond() + 600)
+        .build();
   }
 
   private static @Nullable ErrorCode findRefusal(Authenticator authenticator, String header) {

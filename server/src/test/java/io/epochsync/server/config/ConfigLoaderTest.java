@@ -1,14 +1,14 @@
 package io.epochsync.server.config;
 
-import io.epochsync.cluster.ControlConfig;
-import java.io.IOException;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import io.epochsync.server.TestConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsync.cluster.ControlConfig;
+import io.epochsync.server.TestConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ConfigLoaderTest {
   @Test
   void resolvesPathsAgainstTheFileAndAppliesDefaults(@TempDir Path directory) throws IOException {
-    NodeConfig config = TestConfig.load(directory, Map.of("cluster", Map.of("transferMegabytesPerSecond", 7)));
+    NodeConfig config =
+        TestConfig.load(directory, Map.of("cluster", Map.of("transferMegabytesPerSecond", 7)));
     assertThat(config.dataDirectory()).isEqualTo(directory.resolve("data"));
     assertThat(config.cors().allowedOrigins()).isEmpty();
     assertThat(config.toClusterConfig().control()).isEqualTo(ControlConfig.DEFAULT);
@@ -24,7 +25,10 @@ class ConfigLoaderTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       client | listen | 192.0.2.1:7400 | tls is required
       peer | listen | 192.0.2.1:7500 | tls is required
       client | listen | 0.0.0.0:7400 | client.advertisedUrl is required
@@ -36,7 +40,10 @@ class ConfigLoaderTest {
       auth | jwksUrl | file:///keys.json | exactly one of auth.secretFile and auth.jwksUrl
       tls | certificateFile | node.pem | tls.keyFile is required
       """)
-  void namesTheInvalidKey(String section, String key, String value, String expectedMessage, @TempDir Path directory) {
-    assertThatThrownBy(() -> TestConfig.load(directory, Map.of(section, Map.of(key, value)))).isInstanceOf(ConfigException.class).hasMessageContaining(expectedMessage);
+  void namesTheInvalidKey(
+      String section, String key, String value, String expectedMessage, @TempDir Path directory) {
+    assertThatThrownBy(() -> TestConfig.load(directory, Map.of(section, Map.of(key, value))))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(expectedMessage);
   }
 }

@@ -1,30 +1,29 @@
 package io.epochsync.server.http;
 
-import org.junit.jupiter.api.AfterEach;
+import static io.epochsync.server.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.cluster.api.Transmission.Outcome;
 import io.epochsync.protocol.ApiException;
-import java.util.concurrent.CompletableFuture;
-import io.epochsync.server.Conditions;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
-import java.nio.file.Path;
-import io.epochsync.cluster.api.ResponseChannel;
-import org.junit.jupiter.api.Test;
+import io.epochsync.server.Conditions;
 import io.epochsync.server.TestConfig;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.epochsync.server.Conditions.waitUntil;
-
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import io.epochsync.cluster.api.Transmission.Outcome;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -140,7 +139,9 @@ class GatedChannelTest {
     channel.send(createStates("kept", 40));
     workerRelease.complete(true);
     JsonNode body = new JsonMapper().readTree(reader.readChunkedBody());
-    assertThat(body.findValuesAsText("patient")).hasSize(40).allMatch(patient -> patient.startsWith("kept"));
+    assertThat(body.findValuesAsText("patient"))
+        .hasSize(40)
+        .allMatch(patient -> patient.startsWith("kept"));
     assertThat(body.get("cursor").asText()).isEqualTo("cursor");
     assertThat(page.getOutcomes()).hasSize(1);
   }
@@ -168,12 +169,15 @@ class GatedChannelTest {
     server.waitForGauge("active.requests", 0);
   }
 
-  private ResponseChannel openStream() throws Exception { return server.openChannel(reader, Frame.MEDIA_TYPE); }
+  private ResponseChannel openStream() throws Exception {
+    return server.openChannel(reader, Frame.MEDIA_TYPE);
+  }
 
   /** Takes at least one interval at which the server inspects send queues. */
   private void deliverOnAnotherConnection() throws Exception {
     try (RawConnection other = server.connect("other")) {
-      sendPage(server.openChannel(other, Frame.MEDIA_TYPE), 10, true).awaitOutcome(Outcome.DELIVERED);
+      sendPage(server.openChannel(other, Frame.MEDIA_TYPE), 10, true)
+          .awaitOutcome(Outcome.DELIVERED);
     }
   }
 
@@ -184,7 +188,15 @@ class GatedChannelTest {
   }
 
   private static TestTransmission createStates(String patientPrefix, int count) {
-    Operations records = Operations.of(Operation.create("chart", Field.of("note", '"' + "x".repeat(20_000) + '"')));
-    return new TestTransmission(IntStream.range(0, count).mapToObj(index -> FrameCodec.encodeState(new Event.State(patientPrefix + index, 1, true, true, 1, records))).toList(), true);
+    Operations records =
+        Operations.of(Operation.create("chart", Field.of("note", '"' + "x".repeat(20_000) + '"')));
+    return new TestTransmission(
+        IntStream.range(0, count)
+            .mapToObj(
+                index ->
+                    FrameCodec.encodeState(
+                        new Event.State(patientPrefix + index, 1, true, true, 1, records)))
+            .toList(),
+        true);
   }
 }

@@ -1,13 +1,13 @@
 package io.epochsync.server.http;
 
-import org.junit.jupiter.api.AfterEach;
-import io.epochsync.protocol.Limits;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.protocol.Limits;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,7 +18,9 @@ class HttpServerTest {
   private final RawConnection client;
 
   HttpServerTest(@TempDir Path directory) throws Exception {
-    server = new TestServer(directory, Map.of("cors", Map.of("allowedOrigins", List.of("https://app.example"))));
+    server =
+        new TestServer(
+            directory, Map.of("cors", Map.of("allowedOrigins", List.of("https://app.example"))));
     client = server.connect("tablet");
   }
 
@@ -70,11 +72,21 @@ class HttpServerTest {
   @Test
   void answersPipelinedRequestsInOrder() throws Exception {
     String echo = client.formatHead("POST /echo", "Content-Length: 1");
-    client.sendText(echo + "a" + client.formatHead("POST /missing", "Content-Length: 1") + "b" + client.formatHead("HEAD /echo") + echo + "c");
+    client.sendText(
+        echo
+            + "a"
+            + client.formatHead("POST /missing", "Content-Length: 1")
+            + "b"
+            + client.formatHead("HEAD /echo")
+            + echo
+            + "c");
     assertThat(client.readReply().body()).isEqualTo("a");
     assertThat(client.readReply().getStatus()).isEqualTo(404);
     assertThat(client.readHead()).startsWith("HTTP/1.1 404");
-    assertThat(client.readReply()).satisfies(reply -> assertThat(reply.getStatus()).isEqualTo(200)).extracting(RawConnection.Reply::body).isEqualTo("c");
+    assertThat(client.readReply())
+        .satisfies(reply -> assertThat(reply.getStatus()).isEqualTo(200))
+        .extracting(RawConnection.Reply::body)
+        .isEqualTo("c");
   }
 
   @Test
@@ -91,8 +103,15 @@ class HttpServerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Content-Length: -1", "Content-Length: 1\r\nContent-Length: 2", "Content-Length: 99999999999999999999", "no colon",
-      "Transfer-Encoding: chunked\r\n\r\nzz", "Transfer-Encoding: chunked\r\nContent-Length: 5\r\n\r\n0"})
+  @ValueSource(
+      strings = {
+        "Content-Length: -1",
+        "Content-Length: 1\r\nContent-Length: 2",
+        "Content-Length: 99999999999999999999",
+        "no colon",
+        "Transfer-Encoding: chunked\r\n\r\nzz",
+        "Transfer-Encoding: chunked\r\nContent-Length: 5\r\n\r\n0"
+      })
   void refusesMalformedFramingAndCloses(String headers) throws Exception {
     client.sendHead("POST /echo", headers);
     assertThat(client.readReply().body()).contains("invalid_request");
@@ -107,11 +126,17 @@ class HttpServerTest {
 
   @Test
   void allowsOnlyConfiguredOrigins() throws Exception {
-    client.sendHead("OPTIONS /echo", "Origin: https://app.example", "Access-Control-Request-Method: POST");
-    assertThat(client.readReply().head()).startsWith("HTTP/1.1 200").contains("allow-origin: https://app.example", "authorization");
+    client.sendHead(
+        "OPTIONS /echo", "Origin: https://app.example", "Access-Control-Request-Method: POST");
+    assertThat(client.readReply().head())
+        .startsWith("HTTP/1.1 200")
+        .contains("allow-origin: https://app.example", "authorization");
     client.sendHead("POST /missing", "Origin: https://app.example");
-    assertThat(client.readReply().head()).startsWith("HTTP/1.1 404").contains("allow-origin: https://app.example");
-    client.sendHead("OPTIONS /echo", "Origin: https://other.example", "Access-Control-Request-Method: POST");
+    assertThat(client.readReply().head())
+        .startsWith("HTTP/1.1 404")
+        .contains("allow-origin: https://app.example");
+    client.sendHead(
+        "OPTIONS /echo", "Origin: https://other.example", "Access-Control-Request-Method: POST");
     assertThat(client.readReply().head()).startsWith("HTTP/1.1 403").doesNotContain("allow-origin");
     client.sendHead("POST /echo", "Origin: https://other.example");
     assertThat(client.readReply().head()).doesNotContain("allow-origin");

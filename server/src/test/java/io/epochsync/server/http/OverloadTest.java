@@ -1,16 +1,16 @@
 package io.epochsync.server.http;
 
-import java.util.ArrayList;
-import io.epochsync.server.Conditions;
-import io.epochsync.protocol.Frame;
-import io.epochsync.protocol.Limits;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import io.epochsync.cluster.api.ResponseChannel;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.Limits;
+import io.epochsync.server.Conditions;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,13 +19,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OverloadTest {
   private final Path directory;
 
-  OverloadTest(@TempDir Path directory) { this.directory = directory; }
+  OverloadTest(@TempDir Path directory) {
+    this.directory = directory;
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void resetsASlowSender(boolean completesHead) throws Exception {
-    try (TestServer server = startServer("readTimeoutSeconds", 2); RawConnection client = server.connect("tablet")) {
-      client.sendText(completesHead ? client.formatHead("POST /echo", "Content-Length: 100") + "x" : "POST /ec");
+    try (TestServer server = startServer("readTimeoutSeconds", 2);
+        RawConnection client = server.connect("tablet")) {
+      client.sendText(
+          completesHead
+              ? client.formatHead("POST /echo", "Content-Length: 100") + "x"
+              : "POST /ec");
       server.waitForReset(ResetCause.READ_TIMEOUT);
       server.waitForGauge("active.requests", 0);
     }
@@ -33,7 +39,9 @@ class OverloadTest {
 
   @Test
   void closesAnIdleConnectionButNotOneThatWaitsForNews() throws Exception {
-    try (TestServer server = startServer("idleTimeoutSeconds", 1); RawConnection waiting = server.connect("tablet"); RawConnection idle = server.connect("tablet")) {
+    try (TestServer server = startServer("idleTimeoutSeconds", 1);
+        RawConnection waiting = server.connect("tablet");
+        RawConnection idle = server.connect("tablet")) {
       waiting.requestEcho("");
       ResponseChannel channel = server.openChannel(waiting, Frame.MEDIA_TYPE);
       idle.requestEcho("");
@@ -45,7 +53,11 @@ class OverloadTest {
 
   @Test
   void disconnectsAStalledReader() throws Exception {
-    try (TestServer server = new TestServer(directory, Map.of("limits", Map.of("writeTimeoutSeconds", 1, "minBytesPerSecond", 1 << 30))); RawConnection client = server.connect("tablet")) {
+    try (TestServer server =
+            new TestServer(
+                directory,
+                Map.of("limits", Map.of("writeTimeoutSeconds", 1, "minBytesPerSecond", 1 << 30)));
+        RawConnection client = server.connect("tablet")) {
       client.sendHead("GET /large");
       client.readHead();
       server.waitForGauge("connections", 0);
@@ -55,7 +67,9 @@ class OverloadTest {
 
   @Test
   void resetsTheOldestStalledReaderWhenResponseMemoryIsFull() throws Exception {
-    try (TestServer server = startServer("inFlightResponseMegabytes", 6); RawConnection stalled = server.connect("stalled"); RawConnection active = server.connect("active")) {
+    try (TestServer server = startServer("inFlightResponseMegabytes", 6);
+        RawConnection stalled = server.connect("stalled");
+        RawConnection active = server.connect("active")) {
       stalled.sendHead("GET /large");
       stalled.readHead();
       active.sendHead("GET /large");
@@ -66,12 +80,16 @@ class OverloadTest {
 
   @Test
   void refusesLargeBodiesButNotSmallOnesWhenRequestMemoryIsFull() throws Exception {
-    try (TestServer server = startServer("inFlightRequestMegabytes", 32); RawConnection client = server.connect("other"); RawConnection sameDevice = server.connect("tablet-0")) {
+    try (TestServer server = startServer("inFlightRequestMegabytes", 32);
+        RawConnection client = server.connect("other");
+        RawConnection sameDevice = server.connect("tablet-0")) {
       List<RawConnection> senders = new ArrayList<>();
       for (int index = 0; index < 4; index++) {
         RawConnection sender = server.connect("tablet-" + index / 2);
         senders.add(sender);
-        sender.sendText(sender.formatHead("POST /echo", "Content-Length: " + Limits.MAX_REQUEST_BYTES) + "x".repeat(Limits.MAX_REQUEST_BYTES - 1));
+        sender.sendText(
+            sender.formatHead("POST /echo", "Content-Length: " + Limits.MAX_REQUEST_BYTES)
+                + "x".repeat(Limits.MAX_REQUEST_BYTES - 1));
       }
       server.waitForGauge("request.memory.bytes", 32 << 20);
       String largeBody = "x".repeat(10_000);
@@ -88,10 +106,14 @@ class OverloadTest {
 
   @Test
   void limitsTheConnectionsOfOneDevice() throws Exception {
-    try (TestServer server = startServer("maxConnectionsPerDevice", 1); RawConnection second = server.connect("tablet"); RawConnection other = server.connect("other")) {
+    try (TestServer server = startServer("maxConnectionsPerDevice", 1);
+        RawConnection second = server.connect("tablet");
+        RawConnection other = server.connect("other")) {
       try (RawConnection first = server.connect("tablet")) {
         server.openChannel(first, Frame.MEDIA_TYPE);
-        assertThat(second.requestEcho("").head()).startsWith("HTTP/1.1 503").contains("retry-after");
+        assertThat(second.requestEcho("").head())
+            .startsWith("HTTP/1.1 503")
+            .contains("retry-after");
         assertThat(other.requestEcho("").getStatus()).isEqualTo(200);
       }
       server.waitForGauge("active.requests", 0);
@@ -101,16 +123,23 @@ class OverloadTest {
 
   @Test
   void limitsTheRequestRateOfOneDevice() throws Exception {
-    try (TestServer server = startServer("requestsPerSecondPerDevice", 2); RawConnection client = server.connect("tablet"); RawConnection other = server.connect("other")) {
-      Conditions.waitUntil("a request is refused", () -> client.requestEcho("").body().contains("2 requests per second"));
+    try (TestServer server = startServer("requestsPerSecondPerDevice", 2);
+        RawConnection client = server.connect("tablet");
+        RawConnection other = server.connect("other")) {
+      Conditions.waitUntil(
+          "a request is refused",
+          () -> client.requestEcho("").body().contains("2 requests per second"));
       assertThat(other.requestEcho("").getStatus()).isEqualTo(200);
-      Conditions.waitUntil("a request is admitted again", () -> client.requestEcho("").getStatus() == 200);
+      Conditions.waitUntil(
+          "a request is admitted again", () -> client.requestEcho("").getStatus() == 200);
     }
   }
 
   @Test
   void evictsTheOldestIdleConnectionAtTheConnectionLimit() throws Exception {
-    try (TestServer server = startServer("maxConnections", 2); RawConnection busy = server.connect("busy"); RawConnection idle = server.connect("idle")) {
+    try (TestServer server = startServer("maxConnections", 2);
+        RawConnection busy = server.connect("busy");
+        RawConnection idle = server.connect("idle")) {
       ResponseChannel channel = server.openChannel(busy, Frame.MEDIA_TYPE);
       idle.requestEcho("");
       try (RawConnection admitted = server.connect("admitted")) {
@@ -123,6 +152,7 @@ class OverloadTest {
   }
 
   private TestServer startServer(String limit, int value) throws Exception {
-    return new TestServer(directory, Map.of("limits", Map.of(limit, value), "threads", Map.of("http", 1)));
+    return new TestServer(
+        directory, Map.of("limits", Map.of(limit, value), "threads", Map.of("http", 1)));
   }
 }

@@ -1,17 +1,17 @@
 package io.epochsync.server.http;
 
-import java.util.Arrays;
-import java.util.stream.Collectors;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochsync.server.Conditions;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.io.ByteArrayOutputStream;
-import java.io.EOFException;
+import java.util.Arrays;
+import java.util.stream.Collectors;
 
 /** A blocking HTTP client that can send anything, and reads only when it is told to. */
 final class RawConnection implements AutoCloseable {
@@ -22,7 +22,9 @@ final class RawConnection implements AutoCloseable {
   private final String token;
 
   record Reply(String head, String body) {
-    int getStatus() { return Integer.parseInt(head.split(" ")[1]); }
+    int getStatus() {
+      return Integer.parseInt(head.split(" ")[1]);
+    }
   }
 
   RawConnection(Socket socket, InetSocketAddress address, String token) throws IOException {
@@ -34,34 +36,48 @@ final class RawConnection implements AutoCloseable {
     socket.connect(address);
   }
 
-  Socket getSocket() { return socket; }
-
-  String formatHead(String methodAndPath, String... headers) {
-    return methodAndPath + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token + "\r\n"
-        + Arrays.stream(headers).map(header -> header + "\r\n").collect(Collectors.joining()) + "\r\n";
+  Socket getSocket() {
+    return socket;
   }
 
-  void sendText(String text) throws IOException { socket.getOutputStream().write(text.getBytes(StandardCharsets.ISO_8859_1)); }
+  String formatHead(String methodAndPath, String... headers) {
+    return methodAndPath
+        + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "
+        + token
+        + "\r\n"
+        + Arrays.stream(headers).map(header -> header + "\r\n").collect(Collectors.joining())
+        + "\r\n";
+  }
 
-  void sendHead(String methodAndPath, String... headers) throws IOException { sendText(formatHead(methodAndPath, headers)); }
+  void sendText(String text) throws IOException {
+    socket.getOutputStream().write(text.getBytes(StandardCharsets.ISO_8859_1));
+  }
+
+  void sendHead(String methodAndPath, String... headers) throws IOException {
+    sendText(formatHead(methodAndPath, headers));
+  }
 
   Reply requestEcho(String body) throws IOException {
     sendText(formatHead("POST /echo", "Content-Length: " + body.length()) + body);
     return readReply();
   }
 
-  String readHead() throws IOException { return readUntil("\r\n\r\n"); }
+  String readHead() throws IOException {
+    return readUntil("\r\n\r\n");
+  }
 
   /** Reads a response that has a {@code Content-Length}. */
   Reply readReply() throws IOException {
     String head = readHead();
     int length = Integer.parseInt(head.replaceFirst("(?s).*content-length: (\\d+).*", "$1"));
-    return new Reply(head, new String(socket.getInputStream().readNBytes(length), StandardCharsets.UTF_8));
+    return new Reply(
+        head, new String(socket.getInputStream().readNBytes(length), StandardCharsets.UTF_8));
   }
 
   /** Reads one chunk of a chunked body. The last one is empty. */
   byte[] readChunk() throws IOException {
-    byte[] chunk = socket.getInputStream().readNBytes(Integer.parseInt(readUntil("\r\n").strip(), 16));
+    byte[] chunk =
+        socket.getInputStream().readNBytes(Integer.parseInt(readUntil("\r\n").strip(), 16));
     assertThat(readUntil("\r\n")).isEqualTo("\r\n");
     return chunk;
   }
@@ -86,7 +102,9 @@ final class RawConnection implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException { socket.close(); }
+  public void close() throws IOException {
+    socket.close();
+  }
 
   private String readUntil(String terminator) throws IOException {
     StringBuilder text = new StringBuilder();

@@ -1,33 +1,33 @@
 package io.epochsync.server.http;
 
-import io.epochsync.server.auth.Authenticator;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import io.epochsync.server.Conditions;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.micrometer.core.instrument.Gauge;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.time.Instant;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import java.util.Map;
-import io.epochsync.server.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.epochsync.server.auth.Permission;
-import io.epochsync.cluster.api.ResponseChannel;
-import io.epochsync.server.auth.SharedSecret;
-import io.epochsync.server.TestConfig;
-import java.util.concurrent.TimeUnit;
-import io.epochsync.server.tls.TlsContexts;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.server.Conditions;
+import io.epochsync.server.TestConfig;
+import io.epochsync.server.auth.Authenticator;
+import io.epochsync.server.auth.Permission;
+import io.epochsync.server.auth.SharedSecret;
+import io.epochsync.server.config.NodeConfig;
+import io.epochsync.server.tls.TlsContexts;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import javax.net.SocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP server on a real socket, with routes that tests control: {@code POST /echo} returns its
@@ -46,18 +46,40 @@ final class TestServer implements AutoCloseable {
   TestServer(Path directory, Map<String, ?> overrides) throws Exception {
     NodeConfig config = TestConfig.load(directory, overrides);
     secret = TestConfig.getSecret(directory);
-    sockets = config.tls() == null ? SocketFactory.getDefault() : TestConfig.createAuthority(directory).createClientContext().getSocketFactory();
+    sockets =
+        config.tls() == null
+            ? SocketFactory.getDefault()
+            : TestConfig.createAuthority(directory).createClientContext().getSocketFactory();
     tls = config.tls() == null ? null : new TlsContexts(config.tls());
-    List<Route> routes = List.of(
-        Route.create("POST /echo", request -> completedFuture(Response.createJson(request::body)), Permission.DEVICE),
-        Route.create("GET /large", _ -> completedFuture(Response.createJson(() -> new byte[4 << 20])), Permission.DEVICE),
-        Route.createGated("GET /gated", (_, channel) -> channels.add(channel), Permission.DEVICE));
-    server = new HttpServer(config, routes, new HttpServer.Dependencies(new Authenticator(config.auth()), tls == null ? null : tls::getApiContext, registry, workers));
+    List<Route> routes =
+        List.of(
+            Route.create(
+                "POST /echo",
+                request -> completedFuture(Response.createJson(request::body)),
+                Permission.DEVICE),
+            Route.create(
+                "GET /large",
+                _ -> completedFuture(Response.createJson(() -> new byte[4 << 20])),
+                Permission.DEVICE),
+            Route.createGated(
+                "GET /gated", (_, channel) -> channels.add(channel), Permission.DEVICE));
+    server =
+        new HttpServer(
+            config,
+            routes,
+            new HttpServer.Dependencies(
+                new Authenticator(config.auth()),
+                tls == null ? null : tls::getApiContext,
+                registry,
+                workers));
     address = server.listen(config.client().listen());
   }
 
   RawConnection connect(String device) throws IOException {
-    return new RawConnection(sockets.createSocket(), address, secret.createDeviceToken("nurse", device, Instant.now().plusSeconds(600)));
+    return new RawConnection(
+        sockets.createSocket(),
+        address,
+        secret.createDeviceToken("nurse", device, Instant.now().plusSeconds(600)));
   }
 
   /** Requests {@code /gated} on {@code connection} and returns the response's channel. */
@@ -73,13 +95,25 @@ final class TestServer implements AutoCloseable {
     return release;
   }
 
-  double getResetCount(ResetCause cause) { return registry.get("epochsync.http.resets").tag("cause", cause.getWireName()).counter().count(); }
+  double getResetCount(ResetCause cause) {
+    return registry
+        .get("epochsync.http.resets")
+        .tag("cause", cause.getWireName())
+        .counter()
+        .count();
+  }
 
-  void waitForReset(ResetCause cause) throws Exception { Conditions.waitUntil("a reset for " + cause, () -> getResetCount(cause) > 0); }
+  void waitForReset(ResetCause cause) throws Exception {
+    Conditions.waitUntil("a reset for " + cause, () -> getResetCount(cause) > 0);
+  }
 
   /** Waits until the gauges named {@code epochsync.http.<name>} add up to {@code expected}. */
   void waitForGauge(String name, long expected) throws Exception {
-    Conditions.waitUntil(name + " is " + expected, () -> registry.get("epochsync.http." + name).gauges().stream().mapToDouble(Gauge::value).sum() == expected);
+    Conditions.waitUntil(
+        name + " is " + expected,
+        () ->
+            registry.get("epochsync.http." + name).gauges().stream().mapToDouble(Gauge::value).sum()
+                == expected);
   }
 
   @Override
@@ -89,6 +123,8 @@ final class TestServer implements AutoCloseable {
     if (tls != null) {
       tls.close();
     }
-    assertThat(getResetCount(ResetCause.INTERNAL_ERROR)).as("resets after internal errors").isZero();
+    assertThat(getResetCount(ResetCause.INTERNAL_ERROR))
+        .as("resets after internal errors")
+        .isZero();
   }
 }

@@ -1,18 +1,19 @@
 package io.epochsync.server.http;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.Transmission;
 import io.epochsync.protocol.ByteWriter;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import io.epochsync.server.Conditions;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
-import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.server.Conditions;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import io.epochsync.cluster.api.Transmission;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A transmission whose lease a test controls. */
 final class TestTransmission implements Transmission {
@@ -23,7 +24,11 @@ final class TestTransmission implements Transmission {
   private volatile boolean isWritten;
 
   TestTransmission(List<Frame> frames, boolean isLast) {
-    page = new GatedResponse.Frames(Stream.concat(frames.stream(), Stream.of(FrameCodec.encodePageEnd("cursor", !isLast))).toList(), isLast);
+    page =
+        new GatedResponse.Frames(
+            Stream.concat(frames.stream(), Stream.of(FrameCodec.encodePageEnd("cursor", !isLast)))
+                .toList(),
+            isLast);
   }
 
   /** Returns a page with one frame of {@code byteCount} random bytes. */
@@ -33,21 +38,42 @@ final class TestTransmission implements Transmission {
     return new TestTransmission(List.of(new Frame(Frame.Type.CHANGES, 0, payload)), isLast);
   }
 
-  @Override public GatedResponse getResponse() { return page; }
+  @Override
+  public GatedResponse getResponse() {
+    return page;
+  }
 
-  @Override public boolean mayWrite() { checkCount.incrementAndGet(); return hasLease; }
+  @Override
+  public boolean mayWrite() {
+    checkCount.incrementAndGet();
+    return hasLease;
+  }
 
-  @Override public void onWritten() { isWritten = true; }
+  @Override
+  public void onWritten() {
+    isWritten = true;
+  }
 
-  @Override public void onFinished(Outcome outcome) { outcomes.add(outcome); }
+  @Override
+  public void onFinished(Outcome outcome) {
+    outcomes.add(outcome);
+  }
 
-  void endLease() { hasLease = false; }
+  void endLease() {
+    hasLease = false;
+  }
 
-  boolean isWritten() { return isWritten; }
+  boolean isWritten() {
+    return isWritten;
+  }
 
-  int getCheckCount() { return checkCount.get(); }
+  int getCheckCount() {
+    return checkCount.get();
+  }
 
-  List<Outcome> getOutcomes() { return List.copyOf(outcomes); }
+  List<Outcome> getOutcomes() {
+    return List.copyOf(outcomes);
+  }
 
   void awaitOutcome(Outcome expected) throws Exception {
     Conditions.waitUntil("the transmission finishes", () -> !outcomes.isEmpty());

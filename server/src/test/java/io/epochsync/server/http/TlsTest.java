@@ -1,16 +1,16 @@
 package io.epochsync.server.http;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
-import io.epochsync.server.Conditions;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import io.epochsync.server.TestConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.server.Conditions;
+import io.epochsync.server.TestConfig;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TlsTest {
@@ -23,18 +23,22 @@ class TlsTest {
   }
 
   @AfterEach
-  void closeServer() { server.close(); }
+  void closeServer() {
+    server.close();
+  }
 
   @Test
   void presentsARenewedCertificateAndKeepsOpenConnections() throws Exception {
     try (RawConnection earlier = server.connect("tablet")) {
       var certificates = openSession(earlier).getPeerCertificates();
       TestConfig.createAuthority(directory);
-      Conditions.waitUntil("the new certificate is presented", () -> {
-        try (RawConnection later = server.connect("tablet")) {
-          return !Arrays.equals(openSession(later).getPeerCertificates(), certificates);
-        }
-      });
+      Conditions.waitUntil(
+          "the new certificate is presented",
+          () -> {
+            try (RawConnection later = server.connect("tablet")) {
+              return !Arrays.equals(openSession(later).getPeerCertificates(), certificates);
+            }
+          });
       assertThat(earlier.requestEcho("open").body()).isEqualTo("open");
     }
   }
@@ -48,5 +52,7 @@ class TlsTest {
   }
 
   /** Nothing is read, so the client gets no ticket with which it could resume the session. */
-  private static SSLSession openSession(RawConnection connection) { return ((SSLSocket) connection.getSocket()).getSession(); }
+  private static SSLSession openSession(RawConnection connection) {
+    return ((SSLSocket) connection.getSocket()).getSession();
+  }
 }

@@ -1,18 +1,18 @@
 package io.epochsync.server.json;
 
-import io.epochsync.protocol.ApiException;
-import io.epochsync.protocol.ErrorCode;
-import java.util.HexFormat;
-import java.io.IOException;
-import io.epochsync.protocol.Mutation;
-import java.util.Random;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Mutation;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,22 +22,45 @@ class PushParserTest {
   private static final String VALID_MUTATION = createMutation("1");
 
   @ParameterizedTest
-  @ValueSource(strings = {"1.00", "-0", "1E+400", "9223372036854775808", "0.1000000000000000000000001", "null", "true", "''", "'é😀\\n\\u0000\\\\'", "{'\\udc00':'\\ud800'}", "[]", "{'a':[1,{'b':null},'['],'':{}}"})
+  @ValueSource(
+      strings = {
+        "1.00",
+        "-0",
+        "1E+400",
+        "9223372036854775808",
+        "0.1000000000000000000000001",
+        "null",
+        "true",
+        "''",
+        "'é😀\\n\\u0000\\\\'",
+        "{'\\udc00':'\\ud800'}",
+        "[]",
+        "{'a':[1,{'b':null},'['],'':{}}"
+      })
   void valueComesBackAsItWasWritten(String value) {
     JsonOutput output = new JsonOutput(16);
-    EventWriter.writeOperations(output, parseMutations(createMutation(value)).mutations().getFirst().operations());
-    assertThat(output.toByteArray()).isEqualTo(encodeText("[{'op':'update','record':'r','set':{'f':" + value + "}}]"));
+    EventWriter.writeOperations(
+        output, parseMutations(createMutation(value)).mutations().getFirst().operations());
+    assertThat(output.toByteArray())
+        .isEqualTo(encodeText("[{'op':'update','record':'r','set':{'f':" + value + "}}]"));
   }
 
   @Test
   void equivalentTextsHaveTheSameEncoding() {
-    Push push = parseMutations("{'key':'a','patient':'p','operations':[{'op':'update','record':'r','set':{'é':'é/😀','g':[1,2]},'unset':['x','y']}]},"
-        + "{ 'operations':[{'unset':['y','x'],'set':{'g':[ 1 ,\n2 ],'\\u00e9':'\\u00E9\\/\\ud83d\\ude00'},'record':'r','op':'update'}],'key':'b','patient':'p'}");
-    assertThat(push.mutations().get(1).operations()).isEqualTo(push.mutations().get(0).operations());
+    Push push =
+        parseMutations(
+            "{'key':'a','patient':'p','operations':[{'op':'update','record':'r','set':{'é':'é/😀','g':[1,2]},'unset':['x','y']}]},"
+                + "{ 'operations':[{'unset':['y','x'],'set':{'g':[ 1 ,\n2 ],'\\u00e9':'\\u00E9\\/\\ud83d\\ude00'},'record':'r','op':'update'}],'key':'b','patient':'p'}");
+    assertThat(push.mutations().get(1).operations())
+        .isEqualTo(push.mutations().get(0).operations());
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
       'patient':'p' | 'patient':'a b' | patient must match
       'patient':'p' | 'patient':['p'] | patient must be a string
       'patient':'p' | 'patient':'p','patient':'q' | patient twice
@@ -62,19 +85,41 @@ class PushParserTest {
 
   @Test
   void enforcesTheLimitsOfAMutation() {
-    assertThat(parseMutations(createMutation("[".repeat(64) + "]".repeat(64))).mutations()).hasSize(1);
-    assertOnlyFirstIsRejected(createMutation("[".repeat(65) + "]".repeat(65)), "nested more than 64");
-    assertOnlyFirstIsRejected(createMutation("[".repeat(100_000) + "]".repeat(100_000)), "nested more than 64");
-    assertThat(parseMutations(VALID_MUTATION.replace("'f'", "'" + "é".repeat(64) + "'")).mutations()).hasSize(1);
-    assertOnlyFirstIsRejected(VALID_MUTATION.replace("'f'", "'f" + "é".repeat(64) + "'"), "129 bytes");
+    assertThat(parseMutations(createMutation("[".repeat(64) + "]".repeat(64))).mutations())
+        .hasSize(1);
+    assertOnlyFirstIsRejected(
+        createMutation("[".repeat(65) + "]".repeat(65)), "nested more than 64");
+    assertOnlyFirstIsRejected(
+        createMutation("[".repeat(100_000) + "]".repeat(100_000)), "nested more than 64");
+    assertThat(
+            parseMutations(VALID_MUTATION.replace("'f'", "'" + "é".repeat(64) + "'")).mutations())
+        .hasSize(1);
+    assertOnlyFirstIsRejected(
+        VALID_MUTATION.replace("'f'", "'f" + "é".repeat(64) + "'"), "129 bytes");
     assertOnlyFirstIsRejected(createMutation("9".repeat(2 << 20)), "the limit is 1048576");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "null", "[]", "{}", "{'mutations':{}}", "{'mutations':[]}{}", "{'mutations':[],'x':1}", "{'mutations':[1]}", "{'mutations':[{'key':7}]}",
-      "{'mutations':[{'key':'k','x':diagnosis}]}", "{'mutations':[{'key':'k','x':'diagnosis", "{'mutations':[{'key':'k','x':01}]}"})
+  @ValueSource(
+      strings = {
+        "",
+        "null",
+        "[]",
+        "{}",
+        "{'mutations':{}}",
+        "{'mutations':[]}{}",
+        "{'mutations':[],'x':1}",
+        "{'mutations':[1]}",
+        "{'mutations':[{'key':7}]}",
+        "{'mutations':[{'key':'k','x':diagnosis}]}",
+        "{'mutations':[{'key':'k','x':'diagnosis",
+        "{'mutations':[{'key':'k','x':01}]}"
+      })
   void refusesTheWholeBodyWithoutQuotingValues(String body) {
-    assertThatThrownBy(() -> PushParser.parse(encodeText(body))).isInstanceOfSatisfying(ApiException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST))
+    assertThatThrownBy(() -> PushParser.parse(encodeText(body)))
+        .isInstanceOfSatisfying(
+            ApiException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST))
         .hasMessageNotContaining("diagnosis");
   }
 
@@ -82,26 +127,37 @@ class PushParserTest {
   @ValueSource(strings = {"c0af", "eda080", "f4908080", "e282", "80"})
   void refusesInvalidUtf8(String hex) {
     String invalid = new String(HexFormat.of().parseHex(hex), StandardCharsets.ISO_8859_1);
-    byte[] body = ("{'mutations':[" + createMutation("'" + invalid + "'") + "]}").replace('\'', '"').getBytes(StandardCharsets.ISO_8859_1);
+    byte[] body =
+        ("{'mutations':[" + createMutation("'" + invalid + "'") + "]}")
+            .replace('\'', '"')
+            .getBytes(StandardCharsets.ISO_8859_1);
     assertThatThrownBy(() -> PushParser.parse(body)).hasMessageContaining("UTF-8");
   }
 
   @Test
   void corruptedBodyIsRefusedOrYieldsValidJson() throws IOException {
-    byte[] original = encodeText("{'mutations':[" + createMutation("{'a':[1.5e3,true,null,'é\\n\\u0041']}") + "," + VALID_MUTATION + "]}");
+    byte[] original =
+        encodeText(
+            "{'mutations':["
+                + createMutation("{'a':[1.5e3,true,null,'é\\n\\u0041']}")
+                + ","
+                + VALID_MUTATION
+                + "]}");
     JsonMapper mapper = new JsonMapper();
     Random random = new Random(1);
     int refusedCount = 0;
     for (int iteration = 0; iteration < 20_000; iteration++) {
       byte[] body = original.clone();
-      body[random.nextInt(body.length)] = random.nextBoolean() ? (byte) random.nextInt() : body[random.nextInt(body.length)];
+      body[random.nextInt(body.length)] =
+          random.nextBoolean() ? (byte) random.nextInt() : body[random.nextInt(body.length)];
       try {
         Push push = PushParser.parse(body);
         assertThat(mapper.readTree(body).get("mutations")).hasSameSizeAs(push.entries());
         for (Mutation mutation : push.mutations()) {
           JsonOutput output = new JsonOutput(16);
           EventWriter.writeOperations(output, mutation.operations());
-          assertThat(mapper.readTree(body).findValues("operations")).contains(mapper.readTree(output.toByteArray()));
+          assertThat(mapper.readTree(body).findValues("operations"))
+              .contains(mapper.readTree(output.toByteArray()));
         }
       } catch (ApiException refusal) {
         refusedCount++;
@@ -112,13 +168,22 @@ class PushParserTest {
 
   private static void assertOnlyFirstIsRejected(String mutation, String expectedDetail) {
     Push push = parseMutations(mutation + "," + VALID_MUTATION);
-    assertThat(requireNonNull(push.entries().getFirst().rejection()).detail()).contains(expectedDetail);
+    assertThat(requireNonNull(push.entries().getFirst().rejection()).detail())
+        .contains(expectedDetail);
     assertThat(push.mutations()).isEqualTo(parseMutations(VALID_MUTATION).mutations());
   }
 
-  private static String createMutation(String value) { return "{'key':'k','patient':'p','operations':[{'op':'update','record':'r','set':{'f':" + value + "}}]}"; }
+  private static String createMutation(String value) {
+    return "{'key':'k','patient':'p','operations':[{'op':'update','record':'r','set':{'f':"
+        + value
+        + "}}]}";
+  }
 
-  private static Push parseMutations(String mutations) { return PushParser.parse(encodeText("{'mutations':[" + mutations + "]}")); }
+  private static Push parseMutations(String mutations) {
+    return PushParser.parse(encodeText("{'mutations':[" + mutations + "]}"));
+  }
 
-  private static byte[] encodeText(String text) { return JsonOutput.compileFragment(text); }
+  private static byte[] encodeText(String text) {
+    return JsonOutput.compileFragment(text);
+  }
 }

@@ -1,27 +1,26 @@
 package io.epochsync.server.tls;
 
-import io.netty.util.ReferenceCountUtil;
-
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.epochsync.server.config.ConfigException;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import io.epochsync.server.TestConfig;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.util.Objects.requireNonNull;
 
+import io.epochsync.server.TestConfig;
+import io.epochsync.server.config.ConfigException;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TlsContextsTest {
@@ -30,23 +29,36 @@ class TlsContextsTest {
     TestConfig.createAuthority(directory).issueCertificate("other", List.of("localhost"));
     try (TlsContexts contexts = loadContexts(directory)) {
       SslContext original = contexts.getApiContext();
-      Files.copy(directory.resolve("other.pem"), directory.resolve("node.pem"), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(
+          directory.resolve("other.pem"),
+          directory.resolve("node.pem"),
+          StandardCopyOption.REPLACE_EXISTING);
       contexts.reloadIfChanged();
       assertThat(contexts.getApiContext()).isSameAs(original);
-      assertThatThrownBy(() -> loadContexts(directory)).isInstanceOf(ConfigException.class).hasMessageContaining("is not the key of");
-      Files.copy(directory.resolve("other-key.pem"), directory.resolve("node-key.pem"), StandardCopyOption.REPLACE_EXISTING);
+      assertThatThrownBy(() -> loadContexts(directory))
+          .isInstanceOf(ConfigException.class)
+          .hasMessageContaining("is not the key of");
+      Files.copy(
+          directory.resolve("other-key.pem"),
+          directory.resolve("node-key.pem"),
+          StandardCopyOption.REPLACE_EXISTING);
       contexts.reloadIfChanged();
       assertThat(contexts.getApiContext()).isNotSameAs(original);
     }
   }
 
   @Test
-  void peersAcceptOnlyCertificatesOfTheirAuthority(@TempDir Path directory, @TempDir Path foreignDirectory) throws Exception {
+  void peersAcceptOnlyCertificatesOfTheirAuthority(
+      @TempDir Path directory, @TempDir Path foreignDirectory) throws Exception {
     TestConfig.createAuthority(directory);
     TestConfig.createAuthority(foreignDirectory);
     // The foreign node trusts this cluster, so only this cluster's side can refuse.
-    Files.copy(directory.resolve(TestAuthority.CERTIFICATE_FILE), foreignDirectory.resolve(TestAuthority.CERTIFICATE_FILE), StandardCopyOption.REPLACE_EXISTING);
-    try (TlsContexts own = loadContexts(directory); TlsContexts foreign = loadContexts(foreignDirectory)) {
+    Files.copy(
+        directory.resolve(TestAuthority.CERTIFICATE_FILE),
+        foreignDirectory.resolve(TestAuthority.CERTIFICATE_FILE),
+        StandardCopyOption.REPLACE_EXISTING);
+    try (TlsContexts own = loadContexts(directory);
+        TlsContexts foreign = loadContexts(foreignDirectory)) {
       assertThat(runHandshake(own, own)).isTrue();
       assertThat(runHandshake(foreign, own)).isFalse();
       assertThat(runHandshake(own, foreign)).isFalse();
@@ -54,7 +66,8 @@ class TlsContextsTest {
   }
 
   private static TlsContexts loadContexts(Path directory) throws IOException {
-    return new TlsContexts(requireNonNull(TestConfig.load(directory, Map.of("tls", TestConfig.TLS)).tls()));
+    return new TlsContexts(
+        requireNonNull(TestConfig.load(directory, Map.of("tls", TestConfig.TLS)).tls()));
   }
 
   private static boolean runHandshake(TlsContexts clientNode, TlsContexts serverNode) {
@@ -66,19 +79,32 @@ class TlsContextsTest {
         deliverMessage(server.readOutbound(), client);
       }
     }
-    boolean isSuccess = Stream.of(client, server).allMatch(channel -> channel.isOpen() && channel.pipeline().get(SslHandler.class).handshakeFuture().isSuccess());
+    boolean isSuccess =
+        Stream.of(client, server)
+            .allMatch(
+                channel ->
+                    channel.isOpen()
+                        && channel.pipeline().get(SslHandler.class).handshakeFuture().isSuccess());
     Stream.of(client, server).forEach(EmbeddedChannel::releaseOutbound);
     return isSuccess;
   }
 
   private static void deliverMessage(Object message, EmbeddedChannel receiver) {
-if (receiver.isOpen()) { receiver.writeInbound(message); } else { ReferenceCountUtil.release(message); }
-}
+    if (receiver.isOpen()) {
+      receiver.writeInbound(message);
+    } else {
+      ReferenceCountUtil.release(message);
+    }
+  }
 
   private static EmbeddedChannel createChannel(SslContext context) {
-    return new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT), new ChannelInboundHandlerAdapter() {
-      @Override
-      public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) { handlerContext.close(); }
-    });
+    return new EmbeddedChannel(
+        context.newHandler(ByteBufAllocator.DEFAULT),
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+            handlerContext.close();
+          }
+        });
   }
 }

@@ -1,0 +1,77 @@
+# Example alert rules for a scrape job named epochsync. docs/monitoring.md explains the metrics,
+# and docs/operations.md the remedies.
+groups:
+  - name: epochsync
+    rules:
+      - alert: EpochsyncNodeDown
+        expr: up{job="epochsync"} == 0 or epochsync_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready. GET /health/ready gives the reason."
+      - alert: EpochsyncReplicasWaiting
+        expr: epochsync_waiting_replicas > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader or have not recovered."
+      - alert: EpochsyncWritesRefused
+        expr: sum(rate(epochsync_mutations_total{status="retry"}[5m])) / sum(rate(epochsync_mutations_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: More than 1% of mutations must be sent again.
+      - alert: EpochsyncRequestsRefused
+        expr: >-
+          sum by (instance) (rate(epochsync_http_responses_total{status="503"}[5m]))
+          / sum by (instance) (rate(epochsync_http_responses_total[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answers more than 5% of requests with 503."
+      - alert: EpochsyncPushesSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (le)
+          (rate(epochsync_http_request_duration_seconds_bucket{route="POST /v1/push"}[5m]))) > 0.3
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The 99th percentile of pushes is above 300 ms.
+      - alert: EpochsyncStateThreadSaturated
+        expr: avg_over_time(epochsync_state_thread_delay_seconds[5m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tasks on {{ $labels.instance }} wait more than 100 ms for the state thread. Add nodes."
+      - alert: EpochsyncErasureOverdue
+        expr: max(epochsync_unerased_purge_age_seconds) > 3600
+        labels: {severity: critical}
+        annotations:
+          summary: A purge is not erased after an hour. Its pendingReplicas names the nodes that it waits for.
+      - alert: EpochsyncHistoryChanged
+        expr: sum(increase(epochsync_resyncs_total{reason="history_changed"}[15m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Tablets hold cursors from a history that the cluster does not have. Were disks restored?
+      - alert: EpochsyncRetentionTooShort
+        expr: sum(increase(epochsync_resyncs_total{reason="tombstone_horizon_passed"}[1h])) > 1000
+        labels: {severity: warning}
+        annotations:
+          summary: Many tablets were offline for longer than feeds keep their changes.
+      - alert: EpochsyncDiskFilling
+        expr: epochsync_disk_free_bytes < 5e9 or predict_linear(epochsync_disk_free_bytes[6h], 86400) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
+      - alert: EpochsyncFileDescriptorsLow
+        expr: process_files_open_files{job="epochsync"} / process_files_max_files > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses more than 80% of its file descriptors."
+      - alert: EpochsyncCertificateExpiring
+        expr: epochsync_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 14 days."
