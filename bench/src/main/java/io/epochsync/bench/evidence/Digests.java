@@ -18,11 +18,29 @@ public final class Digests {
         + Seeds.mixBits(payload.length);
   }
 
+  /**
+   * Returns a hash that depends on the order of the operations, but not on that of their fields.
+   */
   public static int hashChange(String user, Operations operations) {
-    return (int)
-        Seeds.mixBits(
-            (long) user.hashCode() << 32
-                | hashRange(operations.getBytes(), 0, operations.getByteCount()));
+    long hash = user.hashCode();
+    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
+      hash =
+          Seeds.mixBits(
+              Seeds.mixBits(hash)
+                  + scanner.getKind().ordinal()
+                  + hashOperation(operations.getBytes(), scanner));
+    }
+    return (int) hash;
+  }
+
+  /** Returns the sum of the terms of the scanner's current record and its fields. */
+  static long hashOperation(byte[] bytes, OperationScanner scanner) {
+    long recordHash = hashRecord(bytes, scanner);
+    long sum = recordHash;
+    while (scanner.nextField()) {
+      sum += hashField(recordHash, bytes, scanner);
+    }
+    return sum;
   }
 
   /** Returns the term of a state's digest for the existence of the scanner's current record. */

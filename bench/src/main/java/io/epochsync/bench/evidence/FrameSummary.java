@@ -98,11 +98,7 @@ public sealed interface FrameSummary {
     for (OperationScanner scanner = state.records().scan();
         scanner.nextOperation();
         recordCount++) {
-      long recordHash = Digests.hashRecord(bytes, scanner);
-      digest += recordHash;
-      while (scanner.nextField()) {
-        digest += Digests.hashField(recordHash, bytes, scanner);
-      }
+      digest += Digests.hashOperation(bytes, scanner);
     }
     writer
         .writeVarint(parsePatient(state.patient()))

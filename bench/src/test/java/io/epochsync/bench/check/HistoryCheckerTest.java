@@ -11,6 +11,7 @@ import io.epochsync.bench.report.Violation;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -111,6 +112,26 @@ class HistoryCheckerTest {
     run.catchUpPage.set(
         run.catchUpPage.size() - 1, lastChange.withOperations(previousChange.operations()));
     assertViolations(Violation.WRONG_CHANGE);
+  }
+
+  @Test
+  void acceptsFieldsInAnotherOrder() {
+    run.catchUpPage.replaceAll(
+        event ->
+            event instanceof Event.Change change
+                ? change.withOperations(
+                    Operations.encode(
+                        change.operations().decode().stream()
+                            .map(
+                                operation ->
+                                    new Operation(
+                                        operation.kind(),
+                                        operation.record(),
+                                        operation.set().reversed(),
+                                        List.of()))
+                            .toList()))
+                : event);
+    assertViolations();
   }
 
   @Test
