@@ -20,5 +20,20 @@
       <artifactId>epochsync-client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.epochsync</groupId>
+      <artifactId>epochsync-core</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsync</groupId>
+      <artifactId>epochsync-consensus</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

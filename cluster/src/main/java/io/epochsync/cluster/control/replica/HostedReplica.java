@@ -174,11 +174,7 @@ final class HostedReplica implements ReplicaListener {
     }
     ReplicatedStateMachine stateMachine = data.getStateMachine();
     boolean hasLog = host.getStoredGroups().containsKey(group);
-    if (!hasLog && stateMachine.getAppliedIndex() > 0) {
-      onRebuildRequired(
-          "its store is at index " + stateMachine.getAppliedIndex() + ", but its log is missing");
-      return data.close();
-    }
+
     RaftReplica raft =
         hasLog ? host.reopenGroup(group, stateMachine, this) : createRaftReplica(stateMachine);
     phase = Phase.RUNNING;
@@ -191,9 +187,15 @@ final class HostedReplica implements ReplicaListener {
     return completedFuture(null);
   }
 
+  /**
+   * A store that has lost its log joins at once, as one with a short log does. It must not wait for
+   * a leader, because the restart guards of its peers can be waiting for it.
+   */
   private RaftReplica createRaftReplica(ReplicatedStateMachine stateMachine) {
     Placement placement = getPlacement();
-    return placement.revision() == 0 && context.cache().canBootstrap()
+    return placement.revision() == 0
+            && context.cache().canBootstrap()
+            && stateMachine.getAppliedIndex() == 0
         ? host.bootstrapGroup(group, placement.voters(), stateMachine, this)
         : host.joinGroup(group, member, stateMachine, this);
   }

@@ -1,0 +1,198 @@
+package io.epochsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.cluster.ClusterNode;
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.core.model.Author;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.simulation.check.Checkers;
+import io.epochsync.simulation.check.Statistics;
+import io.epochsync.simulation.cluster.ClusterShape;
+import io.epochsync.simulation.cluster.SimulatedCluster;
+import io.epochsync.simulation.cluster.SimulatedNode;
+import io.epochsync.simulation.workload.Administrator;
+import io.epochsync.simulation.workload.DirectReader;
+import io.epochsync.simulation.workload.ErasureAuditor;
+import io.epochsync.simulation.workload.Tablet;
+import io.epochsync.simulation.workload.Workload;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one seed: setup, traffic under faults, and then convergence without faults. */
+final class Simulator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Simulator.class);
+  private static final long FAULT_PHASE_MILLIS = 25_000;
+  private static final long TIMEOUT_MILLIS = 180_000;
+
+  /** Longer than a request can be delayed on its way and then repeated inside the cluster. */
+  private static final long REQUEST_LIFETIME_MILLIS = 30_000;
+
+  private static final Author AUDITOR = new Author("auditor", "tablet");
+
+  private final Scheduler scheduler;
+  private final SimulatedCluster cluster;
+  private final Checkers checkers;
+  private final Administrator administrator;
+  private final Workload workload;
+
+  record Result(long traceHash, Statistics statistics) {}
+
+  private Simulator(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    cluster = new SimulatedCluster(scheduler, ClusterShape.createRandom(scheduler.createRandom()));
+    checkers = cluster.getCheckers();
+    administrator = new Administrator(cluster, cluster.getNodes());
+    workload = new Workload(cluster, administrator);
+  }
+
+  /** Throws an {@link AssertionError} that names the reproduction command if a check fails. */
+  static Result runSeed(long seed) {
+    Scheduler scheduler = new Scheduler(seed);
+    try {
+      Simulator simulator = new Simulator(scheduler);
+      simulator.runFaultPhase();
+      simulator.checkConvergence();
+      return new Result(scheduler.getTraceHash(), simulator.checkers.statistics());
+    } catch (RuntimeException | AssertionError failure) {
+      throw new AssertionError(
+          "seed "
+              + seed
+              + " failed at "
+              + scheduler.getTimeMillis()
+              + " ms: "
+              + failure.getMessage()
+              + "\nReproduce it with: simulation/run "
+              + seed
+              + " --verbose",
+          failure);
+    }
+  }
+
+  private void runFaultPhase() {
+    LOGGER.debug("{}", cluster.getShape());
+    workload.startSetup();
+    waitUntil("the setup finishes", administrator::isIdle);
+    FaultInjector faults = new FaultInjector(cluster);
+    workload.startTraffic();
+    faults.startFaults();
+    scheduler.runFor(FAULT_PHASE_MILLIS);
+    faults.stopFaults();
+    workload.stopTraffic();
+  }
+
+  private void checkConvergence() {
+    waitUntil("every access change finishes", administrator::isIdle);
+    syncTablets();
+    scheduler.runFor(REQUEST_LIFETIME_MILLIS);
+    waitUntilSettled();
+    syncTablets();
+    workload.getTablets().forEach(Tablet::checkConvergence);
+    checkHeldWrites();
+    erasePurges();
+    workload.getTeams().forEach(this::readEveryReplica);
+    scheduler.runFor(1);
+  }
+
+  private void syncTablets() {
+    workload.getTablets().stream()
+        .map(Tablet::syncAndCheck)
+        .toList()
+        .forEach(sync -> awaitResult("every tablet syncs", sync));
+  }
+
+  private void waitUntilSettled() {
+    pollUntil(
+        "the cluster settles",
+        () -> {
+          ClusterStatus status =
+              callCluster("read the status", process -> process.getClusterService().getStatus());
+          LOGGER.debug("{}", status);
+          for (ClusterStatus.Node node : status.nodes()) {
+            if (node.mode() == ClusterStatus.NodeMode.REMOVED) {
+              callCluster(
+                  "add node " + node.id(),
+                  process -> process.getClusterService().addNode(node.id()));
+            }
+          }
+          return status.isSettled() && cluster.getNodes().stream().allMatch(SimulatedNode::isReady);
+        });
+  }
+
+  private void erasePurges() {
+    ErasureAuditor erasure = workload.getErasureAuditor();
+    pollUntil(
+        "every purge is erased",
+        () -> {
+          erasure.startSweep();
+          erasure.pollPurges();
+          return !erasure.hasPendingPurges();
+        });
+  }
+
+  private void checkHeldWrites() {
+    var listing =
+        callCluster(
+            "list held writes",
+            process -> process.getAdminService().listHeldWrites(null, null, null, 10_000));
+    assertThat(listing.items().stream().map(AdminService.HeldSummary::key))
+        .as("I6: held writes")
+        .containsExactlyInAnyOrderElementsOf(
+            checkers.writes().listHeldWrites().stream().map(Mutation::key).toList());
+  }
+
+  /** The checkers compare each replica's pages with the model. */
+  private void readEveryReplica(String team) {
+    awaitResult("a grant finishes", administrator.setMembership(team, AUDITOR.user(), true));
+    int replicaCount = 0;
+    for (SimulatedNode node : cluster.getNodes()) {
+      DirectReader reader = new DirectReader(cluster, AUDITOR, team);
+      awaitResult(
+          "a pull ends",
+          reader
+              .startPull(node, Limits.DEFAULT_PAGE_BYTES, SyncService.PageEncoding.BINARY, false)
+              .end());
+      replicaCount += reader.takeEvents().isEmpty() ? 0 : 1;
+    }
+    assertThat(replicaCount)
+        .as("serving replicas of %s", team)
+        .isGreaterThanOrEqualTo(cluster.getShape().replicationFactor());
+  }
+
+  private <T> T callCluster(String description, Function<ClusterNode, CompletableFuture<T>> call) {
+    return awaitResult(description, administrator.repeatCall(description, call, _ -> {}));
+  }
+
+  private <T> T awaitResult(String description, CompletableFuture<T> future) {
+    waitUntil(description, future::isDone);
+    return future.join();
+  }
+
+  private void waitUntil(String description, BooleanSupplier condition) {
+    if (!scheduler.tryRunUntil(TIMEOUT_MILLIS, condition)) {
+      throw createTimeout(description);
+    }
+  }
+
+  /** Like {@link #waitUntil}, for a {@code condition} that sends requests. */
+  private void pollUntil(String description, BooleanSupplier condition) {
+    long deadlineMillis = scheduler.getTimeMillis() + TIMEOUT_MILLIS;
+    while (!condition.getAsBoolean()) {
+      if (scheduler.getTimeMillis() > deadlineMillis) {
+        throw createTimeout(description);
+      }
+      scheduler.runFor(1_000);
+    }
+  }
+
+  private AssertionError createTimeout(String description) {
+    return new AssertionError("timeout until " + description + ":" + cluster.describeNodes());
+  }
+}

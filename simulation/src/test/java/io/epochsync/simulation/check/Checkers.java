@@ -1,0 +1,54 @@
+package io.epochsync.simulation.check;
+
+import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.core.model.Author;
+import io.epochsync.protocol.PullRequest;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The history of one simulation and the checkers that read it. */
+public final class Checkers {
+  private final Statistics statistics = new Statistics();
+  private final Map<String, ReaderState> statesByCursor = new HashMap<>();
+  private final Violations violations;
+  private final AccessHistory access;
+  private final WriteChecker writes;
+  private final LogChecker log;
+
+  public Checkers(Scheduler scheduler) {
+    violations = new Violations(scheduler);
+    access = new AccessHistory(scheduler);
+    writes = new WriteChecker(violations, access);
+    log = new LogChecker(violations, writes, statistics);
+  }
+
+  public Violations violations() {
+    return violations;
+  }
+
+  public Statistics statistics() {
+    return statistics;
+  }
+
+  public AccessHistory access() {
+    return access;
+  }
+
+  public WriteChecker writes() {
+    return writes;
+  }
+
+  public LogChecker log() {
+    return log;
+  }
+
+  /** Returns the checker of a pull that starts now. */
+  public ResponseChecker createPullChecker(Author reader, PullRequest request) {
+    return new PullChecker(this, statesByCursor, reader, request);
+  }
+
+  /** Returns the checker of an administrator's read that starts now. */
+  public ResponseChecker createReadChecker(String patient) {
+    return new PatientReadChecker(this, patient, violations.scheduler().getTimeMicros());
+  }
+}

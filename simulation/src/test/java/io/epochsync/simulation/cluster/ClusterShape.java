@@ -1,0 +1,58 @@
+package io.epochsync.simulation.cluster;
+
+import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.NodeConfig;
+import io.epochsync.consensus.ConsensusConfig;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The size and settings of a simulated cluster. Small budgets force compaction and eviction. */
+public record ClusterShape(
+    int nodeCount,
+    int partitionCount,
+    int replicationFactor,
+    int segmentBytes,
+    long heapBytes,
+    long replacementTimeoutMillis) {
+  /** Returns three nodes whose budgets a short test does not reach. */
+  public static ClusterShape createDefault(int partitionCount) {
+    return new ClusterShape(3, partitionCount, 3, 1 << 20, 1L << 30, 300_000);
+  }
+
+  public static ClusterShape createRandom(RandomGenerator random) {
+    int replicationFactor = random.nextInt(3) == 0 ? 5 : 3;
+    return new ClusterShape(
+        replicationFactor + random.nextInt(3),
+        random.nextInt(1, 4),
+        replicationFactor,
+        2048 << random.nextInt(4),
+        1L << random.nextInt(18, 24),
+        random.nextBoolean() ? 5_000 : 300_000);
+  }
+
+  NodeConfig createNodeConfig(int node) {
+    return new NodeConfig(
+        node,
+        getPeerAddress(node),
+        "https://node" + node + ".invalid",
+        "zone",
+        false,
+        IntStream.range(0, nodeCount).mapToObj(ClusterShape::getPeerAddress).toList(),
+        partitionCount,
+        replicationFactor,
+        ControlConfig.DEFAULT.withReplacementTimeoutMillis(replacementTimeoutMillis),
+        new ConsensusConfig(
+            ConsensusConfig.DEFAULT.heartbeatMillis(),
+            ConsensusConfig.DEFAULT.electionTimeoutMillis(),
+            segmentBytes,
+            4L * segmentBytes,
+            /* maxLogEntries= */ 100_000,
+            /* snapshotInterval= */ 16,
+            /* minFreeDiskBytes= */ 2_048,
+            /* snapshotBytesPerSecond= */ 256 << 10));
+  }
+
+  private static String getPeerAddress(int node) {
+    return "node" + node + ".invalid:1";
+  }
+}

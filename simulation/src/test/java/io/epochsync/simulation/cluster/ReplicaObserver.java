@@ -1,0 +1,123 @@
+package io.epochsync.simulation.cluster;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.consensus.RaftReplica;
+import io.epochsync.consensus.ReplicatedStateMachine;
+import io.epochsync.simulation.check.Checkers;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Observes the partition replicas of one process through proxies that change no behavior. */
+final class ReplicaObserver {
+  private final int node;
+  private final Checkers checkers;
+  private final Map<Integer, RaftReplica> replicas = new TreeMap<>();
+  private final Map<Integer, Long> configurationTimes = new HashMap<>();
+  private final Consumer<LeaderEvent> leaderListener;
+
+  /** Sees a call that has returned, and gives the result that the caller gets. */
+  private interface CallListener {
+    Object onReturn(String methodName, Object[] arguments, Object result);
+  }
+
+  ReplicaObserver(int node, Checkers checkers, Consumer<LeaderEvent> leaderListener) {
+    this.leaderListener = leaderListener;
+    this.node = node;
+    this.checkers = checkers;
+  }
+
+  /** Returns the latest replica of each partition. Some may have stopped. */
+  Map<Integer, RaftReplica> getReplicas() {
+    return replicas;
+  }
+
+  /** Reports the membership changes that leaders have appended since the previous call. */
+  void pollMembershipChanges() {
+    replicas.forEach(
+        (partition, replica) -> {
+          Long changeMillis = replica.getConfigurationChangeMillis();
+          if (!changeMillis.equals(configurationTimes.put(partition, changeMillis))
+              && replica.isLeader()) {
+            checkers.statistics().countEvent("membership changes");
+            leaderListener.accept(LeaderEvent.MEMBERSHIP_CHANGE);
+          }
+        });
+  }
+
+  DataPlane observeDataPlane(DataPlane dataPlane) {
+    return createProxy(
+        DataPlane.class,
+        dataPlane,
+        (methodName, arguments, result) ->
+            methodName.equals("openReplica")
+                ? ((CompletableFuture<?>) result)
+                    .thenApply(
+                        replica -> observeReplica((int) arguments[0], (DataPlane.Replica) replica))
+                : result);
+  }
+
+  private DataPlane.Replica observeReplica(int partition, DataPlane.Replica replica) {
+    ReplicatedStateMachine stateMachine = observeStateMachine(partition, replica.getStateMachine());
+    return createProxy(
+        DataPlane.Replica.class,
+        replica,
+        (methodName, arguments, result) -> {
+          if (methodName.equals("start")) {
+            replicas.put(partition, (RaftReplica) arguments[0]);
+          }
+          return methodName.equals("getStateMachine") ? stateMachine : result;
+        });
+  }
+
+  private ReplicatedStateMachine observeStateMachine(
+      int partition, ReplicatedStateMachine stateMachine) {
+    return createProxy(
+        ReplicatedStateMachine.class,
+        stateMachine,
+        (methodName, arguments, result) -> {
+          switch (methodName) {
+            case "applyEntry" -> {
+              checkers
+                  .log()
+                  .checkEntry(
+                      node,
+                      partition,
+                      (long) arguments[0],
+                      (byte[]) arguments[1],
+                      (List<?>) result);
+              if (replicas.get(partition).isLeader()) {
+                leaderListener.accept(LeaderEvent.COMMIT);
+              }
+            }
+            case "receiveSnapshot" -> checkers.statistics().countEvent("snapshot transfers");
+            case "createLeaderEntry" -> {
+              checkers.statistics().countEvent("elections");
+              leaderListener.accept(LeaderEvent.ELECTION);
+            }
+            default -> {}
+          }
+          return result;
+        });
+  }
+
+  private static <T> T createProxy(Class<T> type, T target, CallListener listener) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> {
+              try {
+                return listener.onReturn(
+                    method.getName(), arguments, method.invoke(target, arguments));
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            }));
+  }
+}

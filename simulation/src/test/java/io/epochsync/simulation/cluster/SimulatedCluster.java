@@ -1,0 +1,211 @@
+package io.epochsync.simulation.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.ClusterNode;
+import io.epochsync.cluster.NodeConfig;
+import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.consensus.simulated.SimulatedNetwork;
+import io.epochsync.core.model.Author;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.PullRequest;
+import io.epochsync.protocol.TeamRoute;
+import io.epochsync.simulation.check.Checkers;
+import io.epochsync.simulation.check.ResponseChecker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The nodes of one simulation. Every push and read goes through this class to be checked. */
+public final class SimulatedCluster {
+  /** The author of an administrator's pushes. */
+  public static final Author ADMINISTRATOR = new Author("admin", "");
+
+  private static final long CALL_TIMEOUT_MILLIS = 20_000;
+
+  private final Scheduler scheduler;
+  private final ClusterShape shape;
+  private final SimulatedNetwork network;
+  private final Checkers checkers;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+
+  /** Starts the nodes and waits until they are ready. */
+  public SimulatedCluster(Scheduler scheduler, ClusterShape shape) {
+    SimulationLog.attachScheduler(scheduler);
+    this.scheduler = scheduler;
+    this.shape = shape;
+    network = new SimulatedNetwork(scheduler);
+    checkers = new Checkers(scheduler);
+    for (int node = 0; node < shape.nodeCount(); node++) {
+      NodeConfig config = shape.createNodeConfig(node);
+      nodes.add(
+          new SimulatedNode(
+              config, shape.heapBytes(), network.addMachine(config.peerAddress()), checkers));
+    }
+    network.setFrameFilter(
+        (source, _, _) -> {
+          nodes.get(source).pollMembershipChanges();
+          return false;
+        });
+    nodes.forEach(SimulatedNode::startProcess);
+    scheduler.runUntil(
+        "the cluster forms", 60_000, () -> nodes.stream().allMatch(SimulatedNode::isReady));
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public ClusterShape getShape() {
+    return shape;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public Checkers getCheckers() {
+    return checkers;
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  /**
+   * Sends {@code call} to {@code node}. The future completes outside any process, at the instant of
+   * the node's answer, and fails with {@link ApiException}.
+   */
+  public <T> CompletableFuture<T> callNode(
+      SimulatedNode node, Function<ClusterNode, CompletableFuture<T>> call) {
+    CompletableFuture<T> response = new CompletableFuture<>();
+    Runnable disconnect =
+        () ->
+            response.completeExceptionally(
+                new ApiException(ErrorCode.UNAVAILABLE, node + " did not answer"));
+    node.getProcessExit().thenRun(() -> scheduler.scheduleMillis(1, disconnect));
+    scheduler.scheduleMillis(CALL_TIMEOUT_MILLIS, disconnect);
+    completedFuture(node.getProcess())
+        .thenComposeAsync(call, node.getMachine().getLoop()::execute)
+        .whenCompleteAsync(
+            (result, failure) -> {
+              if (failure == null) {
+                response.complete(result);
+              } else if (Failures.unwrap(failure) instanceof ApiException refusal) {
+                response.completeExceptionally(refusal);
+              } else {
+                scheduler.reportFailure(
+                    new AssertionError("a call failed without an ApiException", failure));
+              }
+            },
+            task -> scheduler.scheduleMicros(0, task));
+    return response;
+  }
+
+  /** Runs a callback after {@code future}, so that an exception in it fails the simulation. */
+  public <T> void handleResult(
+      CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    future.whenComplete(
+        (result, failure) ->
+            scheduler.scheduleMicros(
+                0,
+                failure == null
+                    ? () -> onSuccess.accept(result)
+                    : () -> onFailure.accept(Failures.unwrap(failure))));
+  }
+
+  public CompletableFuture<List<MutationResult>> pushMutations(
+      SimulatedNode node, Author author, List<Mutation> mutations) {
+    mutations.forEach(mutation -> checkers.writes().recordPush(author, mutation));
+    CompletableFuture<List<MutationResult>> checkedResults = new CompletableFuture<>();
+    handleResult(
+        callNode(node, process -> process.getSyncService().push(createCaller(author), mutations)),
+        results -> {
+          for (int index = 0; index < mutations.size(); index++) {
+            checkers.writes().checkResponse(mutations.get(index).key(), results.get(index));
+          }
+          checkedResults.complete(results);
+        },
+        checkedResults::completeExceptionally);
+    return checkedResults;
+  }
+
+  public CompletableFuture<List<TeamRoute>> listTeams(SimulatedNode node, Author author) {
+    return callNode(node, process -> process.getSyncService().listTeams(createCaller(author)));
+  }
+
+  public SimulatedSocket startPull(
+      SimulatedNode node,
+      Author reader,
+      PullRequest request,
+      SyncService.PageEncoding encoding,
+      SimulatedSocket.Receiver receiver) {
+    return openSocket(
+        node,
+        checkers.createPullChecker(reader, request),
+        receiver,
+        (process, socket) ->
+            process.getSyncService().pull(createCaller(reader), request, encoding, socket));
+  }
+
+  /** Reads {@code patient} as an administrator, or its held write if {@code key} is not null. */
+  public SimulatedSocket startRead(
+      SimulatedNode node, String patient, String key, SimulatedSocket.Receiver receiver) {
+    return openSocket(
+        node,
+        checkers.createReadChecker(patient),
+        receiver,
+        key == null
+            ? (process, socket) -> process.getAdminService().readPatient(patient, socket)
+            : (process, socket) -> process.getAdminService().readHeldWrite(patient, key, socket));
+  }
+
+  /** Returns the state of each node and replica, for the message of a timeout. */
+  public String describeNodes() {
+    return nodes.stream()
+        .map(
+            node ->
+                "\n"
+                    + node
+                    + ": "
+                    + node.getProcess().getReadiness().reason()
+                    + node.listReplicas().stream()
+                        .map(status -> "\n  " + status)
+                        .collect(Collectors.joining()))
+        .collect(Collectors.joining());
+  }
+
+  private SimulatedSocket openSocket(
+      SimulatedNode node,
+      ResponseChecker checker,
+      SimulatedSocket.Receiver receiver,
+      BiConsumer<ClusterNode, SimulatedSocket> request) {
+    SimulatedSocket socket =
+        new SimulatedSocket(checkers, node, checker, SimulatedSocket.Speed.FAST, receiver);
+    node.getMachine()
+        .getLoop()
+        .execute(
+            () -> {
+              try {
+                request.accept(node.getProcess(), socket);
+              } catch (ApiException refusal) {
+                socket.fail(refusal);
+              }
+            });
+    return socket;
+  }
+
+  private static Caller createCaller(Author author) {
+    return new Caller(author.user(), author.device(), author.equals(ADMINISTRATOR), Long.MAX_VALUE);
+  }
+}

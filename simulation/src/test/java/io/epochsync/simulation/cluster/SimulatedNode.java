@@ -1,0 +1,203 @@
+package io.epochsync.simulation.cluster;
+
+import io.epochsync.cluster.ClusterNode;
+import io.epochsync.cluster.NodeConfig;
+import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.NodeDataPlane;
+import io.epochsync.consensus.RaftReplica;
+import io.epochsync.consensus.ReplicaStatus;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.consensus.simulated.SimulatedDisk;
+import io.epochsync.consensus.simulated.SimulatedMachine;
+import io.epochsync.core.store.InMemoryStoreProvider;
+import io.epochsync.simulation.check.Checkers;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A machine that runs the production {@link ClusterNode} on simulated threads, disks and links. */
+public final class SimulatedNode {
+  /** Everything that a node stores. */
+  public record Backup(SimulatedDisk disk, InMemoryStoreProvider stores) {}
+
+  private final NodeConfig config;
+  private final long heapBytes;
+  private final SimulatedMachine machine;
+  private final Checkers checkers;
+  private final SplittableRandom random;
+  private InMemoryStoreProvider stores = new InMemoryStoreProvider();
+  private ClusterNode process;
+  private ReplicaObserver observer;
+  private CompletableFuture<Void> processExit;
+  private Consumer<LeaderEvent> leaderListener = _ -> {};
+  private int pauseCount;
+  private boolean isExemptFromErasure;
+
+  SimulatedNode(NodeConfig config, long heapBytes, SimulatedMachine machine, Checkers checkers) {
+    this.config = config;
+    this.heapBytes = heapBytes;
+    this.machine = machine;
+    this.checkers = checkers;
+    Scheduler scheduler = checkers.violations().scheduler();
+    random = scheduler.createRandom();
+    machine.setHaltHandler(
+        cause -> {
+          if (!SimulationLog.isInjectedFailure(cause)) {
+            scheduler.reportFailure(
+                new AssertionError("a node halted: " + this + ", " + cause, cause));
+          }
+          killProcess();
+        });
+  }
+
+  /** Starts a process unless one is running. Only the first one may create the cluster. */
+  public void startProcess() {
+    if (machine.isRunning()) {
+      return;
+    }
+    machine.startProcess();
+    processExit = new CompletableFuture<>();
+    observer = new ReplicaObserver(getId(), checkers, event -> leaderListener.accept(event));
+    EventLoop loop = machine.getLoop();
+    process =
+        ClusterNode.start(
+            config,
+            new NodeRuntime(loop, machine.getDisk(), machine.getNetwork(), stores, heapBytes),
+            process == null,
+            (host, view) ->
+                observer.observeDataPlane(
+                    new NodeDataPlane(loop, host, view, DataPlaneConfig.createDefault(heapBytes))));
+  }
+
+  public void killProcess() {
+    machine.killProcess();
+    finishProcess();
+  }
+
+  public void cutPower() {
+    machine.cutPower();
+    finishProcess();
+  }
+
+  /** Stops the process as SIGTERM does. */
+  public void stopProcess() {
+    process.stop().whenCompleteAsync((_, _) -> killProcess(), machine.getLoop()::execute);
+  }
+
+  public void pauseProcess() {
+    pauseCount++;
+    machine.getLoop().pause();
+  }
+
+  public Backup createBackup() {
+    return new Backup(machine.getDisk().copy(), stores.copy());
+  }
+
+  /** Kills the process and replaces its disks. */
+  public void restoreBackup(Backup backup) {
+    killProcess();
+    machine.getDisk().restoreFrom(backup.disk);
+    stores = backup.stores.copy();
+    isExemptFromErasure = true;
+  }
+
+  /** Kills the process and empties its disks. */
+  public void wipeDisks() {
+    killProcess();
+    machine.getDisk().wipe();
+    stores.wipe();
+  }
+
+  /**
+   * Returns whether the disk is an old copy or that of a removed node, which sweeps do not cover.
+   */
+  public boolean isExemptFromErasure() {
+    return isExemptFromErasure;
+  }
+
+  public void recordRemoval() {
+    isExemptFromErasure = true;
+  }
+
+  /** Returns the markers in the stores, those in rows that are deleted but not erased included. */
+  public Set<String> scanStores() {
+    DiskScanner scanner = new DiskScanner();
+    stores.scanDisk(scanner::scanBytes);
+    return scanner.getMarkers();
+  }
+
+  /** Returns the markers in the write-ahead log. */
+  public Set<String> scanLog() {
+    DiskScanner scanner = new DiskScanner();
+    machine
+        .getDisk()
+        .listFiles()
+        .forEach(name -> scanner.scanBytes(machine.getDisk().readFile(name)));
+    return scanner.getMarkers();
+  }
+
+  public int getId() {
+    return config.nodeId();
+  }
+
+  public String getClientUrl() {
+    return config.clientUrl();
+  }
+
+  public SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  public boolean isReady() {
+    return machine.isRunning() && process.getReadiness().isReady();
+  }
+
+  /** Returns the latest process. */
+  public ClusterNode getProcess() {
+    return process;
+  }
+
+  /** Returns the status of each partition replica that the running process has started. */
+  public List<ReplicaStatus> listReplicas() {
+    return machine.isRunning()
+        ? observer.getReplicas().values().stream().map(RaftReplica::getStatus).toList()
+        : List.of();
+  }
+
+  public boolean isLeader() {
+    return machine.isRunning()
+        && observer.getReplicas().values().stream().anyMatch(RaftReplica::isLeader);
+  }
+
+  /** Returns a future that completes when the latest process has ended. */
+  public CompletableFuture<Void> getProcessExit() {
+    return processExit;
+  }
+
+  /** Sets a listener that runs inside the process, so it may only schedule a fault. */
+  public void setLeaderListener(Consumer<LeaderEvent> listener) {
+    leaderListener = listener;
+  }
+
+  void pollMembershipChanges() {
+    observer.pollMembershipChanges();
+  }
+
+  int getPauseCount() {
+    return pauseCount;
+  }
+
+  private void finishProcess() {
+    stores.simulatePowerLoss(random);
+    processExit.complete(null);
+  }
+
+  @Override
+  public String toString() {
+    return "node " + getId();
+  }
+}

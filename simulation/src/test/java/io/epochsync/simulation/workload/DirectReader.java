@@ -1,0 +1,90 @@
+package io.epochsync.simulation.workload;
+
+import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.core.model.Author;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameCodec;
+import io.epochsync.protocol.PullRequest;
+import io.epochsync.simulation.cluster.SimulatedCluster;
+import io.epochsync.simulation.cluster.SimulatedNode;
+import io.epochsync.simulation.cluster.SimulatedSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Pulls one team from any chosen node, without the client library, and keeps every page. */
+public final class DirectReader {
+  private final SimulatedCluster cluster;
+  private final Author author;
+  private final String team;
+  private final List<List<Frame>> pages = new ArrayList<>();
+  private String cursor;
+
+  /** {@code end} completes when the response has ended in any way. */
+  public record Pull(SimulatedSocket socket, CompletableFuture<Void> end) {}
+
+  public DirectReader(SimulatedCluster cluster, Author author, String team) {
+    this.cluster = cluster;
+    this.author = author;
+    this.team = team;
+  }
+
+  /** Pulls from the cursor of the latest page that has arrived. */
+  public Pull startPull(
+      SimulatedNode node, int maxBytes, SyncService.PageEncoding encoding, boolean follow) {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    SimulatedSocket.Receiver receiver =
+        new SimulatedSocket.Receiver() {
+          @Override
+          public void onResponse(GatedResponse response) {
+            GatedResponse.Frames page = (GatedResponse.Frames) response;
+            pages.add(page.frames());
+            cursor = readCursor(page.frames());
+            if (page.isLast()) {
+              end.complete(null);
+            }
+          }
+
+          @Override
+          public void onRefusal(ApiException refusal) {
+            end.complete(null);
+          }
+
+          @Override
+          public void onReset() {
+            end.complete(null);
+          }
+        };
+    return new Pull(
+        cluster.startPull(
+            node,
+            author,
+            new PullRequest(team, cursor, false, maxBytes, 0, follow),
+            encoding,
+            receiver),
+        end);
+  }
+
+  /** Returns the events that have arrived since the previous call. */
+  public List<Event> takeEvents() {
+    List<Event> events =
+        pages.stream().flatMap(page -> FrameCodec.decodePage(page).events().stream()).toList();
+    pages.clear();
+    return events;
+  }
+
+  /** Goes back to an earlier cursor or to none, as a device that is restored from a backup does. */
+  void rewindCursor(Choices choices) {
+    cursor =
+        pages.isEmpty() || choices.drawBoolean(0.3)
+            ? null
+            : readCursor(choices.selectElement(pages));
+  }
+
+  private static String readCursor(List<Frame> page) {
+    return FrameCodec.decodePageEnd(page.getLast(), List.of()).cursor();
+  }
+}

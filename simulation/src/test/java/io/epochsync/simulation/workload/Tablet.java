@@ -1,0 +1,199 @@
+package io.epochsync.simulation.workload;
+
+import io.epochsync.client.ClientConfig;
+import io.epochsync.client.ClientRuntime;
+import io.epochsync.client.Edit;
+import io.epochsync.client.PatientView;
+import io.epochsync.client.SyncClient;
+import io.epochsync.client.SyncListener;
+import io.epochsync.client.store.MemoryStorage;
+import io.epochsync.client.wire.Problem;
+import io.epochsync.core.model.Author;
+import io.epochsync.protocol.Event;
+import io.epochsync.simulation.check.Checkers;
+import io.epochsync.simulation.cluster.SimulatedCluster;
+import io.epochsync.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A device that runs the production Java client, and checks what that shows to its application. */
+public final class Tablet implements SyncListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Tablet.class);
+  private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(5);
+
+  private final SimulatedCluster cluster;
+  private final Checkers checkers;
+  private final Author author;
+  private final Choices choices;
+  private final ClientConfig config;
+  private final MemoryStorage storage = new MemoryStorage();
+  private final Map<String, Edit> editsByKey = new LinkedHashMap<>();
+  private final Set<String> seenPatients = new TreeSet<>();
+  private final List<Event> notices = new ArrayList<>();
+  private SyncClient client;
+  private boolean isLinkFaulty;
+
+  public Tablet(SimulatedCluster cluster, Author author, int maxPageBytes) {
+    this.cluster = cluster;
+    this.author = author;
+    checkers = cluster.getCheckers();
+    choices = new Choices(cluster.getScheduler().createRandom());
+    config =
+        ClientConfig.of(
+                cluster.getNodes().stream().map(SimulatedNode::getClientUrl).toList(),
+                () -> "token")
+            .withMaxPageBytes(maxPageBytes)
+            .withRequestTimeout(Duration.ofSeconds(4))
+            .withTeamRefreshInterval(Duration.ofSeconds(5));
+    openClient();
+  }
+
+  public Author getAuthor() {
+    return author;
+  }
+
+  public SyncClient getClient() {
+    return client;
+  }
+
+  /** Returns the patients that the application has been shown, those that it has lost included. */
+  List<String> listSeenPatients() {
+    client.listTeams().forEach(team -> seenPatients.addAll(client.listPatients(team)));
+    return List.copyOf(seenPatients);
+  }
+
+  /** Returns the removals and resyncs since the previous call. */
+  public List<Event> takeNotices() {
+    List<Event> taken = List.copyOf(notices);
+    notices.clear();
+    return taken;
+  }
+
+  void setLinkFaulty(boolean isLinkFaulty) {
+    this.isLinkFaulty = isLinkFaulty;
+  }
+
+  /** Restarts the client, which is offline until it is told to sync or to follow. */
+  void restartClient() {
+    client.close();
+    openClient();
+  }
+
+  void writeEdit(Edit edit) {
+    editsByKey.put(client.write(edit), edit);
+  }
+
+  /**
+   * Syncs, and then checks that the application sees all that was acknowledged before this call.
+   */
+  public CompletableFuture<Void> syncAndCheck() {
+    long startTime = cluster.getScheduler().getTimeMicros();
+    List<String> keys = List.copyOf(editsByKey.keySet());
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    cluster.handleResult(
+        client.sync(SYNC_TIMEOUT),
+        _ -> {
+          checkers.statistics().countEvent("syncs");
+          keys.forEach(this::checkEdit);
+          checkers.writes().listPatients().forEach(patient -> checkPatient(patient, startTime));
+          result.complete(null);
+        },
+        result::completeExceptionally);
+    return result;
+  }
+
+  /** Checks that each patient equals the model. Nothing may have changed since the last sync. */
+  public void checkConvergence() {
+    for (String patient : checkers.writes().listPatients()) {
+      client
+          .getPatient(patient)
+          .ifPresent(
+              view -> {
+                long version = checkers.writes().getFinalVersion(patient);
+                var expected = checkers.writes().computeRecords(patient, version);
+                expected.keySet().removeAll(checkers.access().getPurgedRecords(patient));
+                checkers
+                    .violations()
+                    .require(
+                        view.version() == version
+                            && view.isExact()
+                            && view.queuedWriteCount() == 0
+                            && view.records().equals(expected),
+                        "a tablet has not converged",
+                        author,
+                        view,
+                        view.records(),
+                        version,
+                        expected);
+              });
+    }
+  }
+
+  @Override
+  public void onNotice(String team, Event notice) {
+    notices.add(notice);
+  }
+
+  @Override
+  public void onGap(String team, String patient, String detail) {
+    checkers.violations().require(false, "I9: a client found a gap", author, team, patient, detail);
+  }
+
+  @Override
+  public void onProblem(Problem problem) {
+    LOGGER.debug("{} has a problem: {}", author, problem);
+  }
+
+  private void checkEdit(String key) {
+    Edit edit = editsByKey.remove(key);
+    checkers
+        .violations()
+        .require(
+            edit == null
+                || checkers.writes().isCommitted(key)
+                || checkers.access().isPurgeStarted(edit.patient(), edit.operations()),
+            "I6: a client dropped a write",
+            author,
+            key);
+  }
+
+  private void checkPatient(String patient, long startTime) {
+    long version = client.getPatient(patient).map(PatientView::version).orElse(-1L);
+    checkers
+        .violations()
+        .require(
+            version < 0 || checkers.access().hasPossibleAccess(author, patient, startTime),
+            "I8: a tablet shows a removed patient after a sync",
+            author,
+            patient,
+            startTime);
+    checkers
+        .violations()
+        .require(
+            !checkers.access().hasCertainAccess(author, patient, startTime)
+                || version >= checkers.writes().getVersionAcknowledgedBefore(patient, startTime),
+            "I3: a tablet lacks an acknowledged write or patient after a sync",
+            author,
+            patient,
+            startTime);
+  }
+
+  private void openClient() {
+    TabletRuntime runtime = new TabletRuntime(cluster, author, choices, () -> isLinkFaulty);
+    client =
+        SyncClient.open(
+            config,
+            storage,
+            new ClientRuntime(runtime, runtime, new Random(choices.random().nextLong())));
+    client.addListener(this);
+  }
+}

@@ -1,0 +1,195 @@
+package io.epochsync.simulation.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.epochsync.client.runtime.Cancellable;
+import io.epochsync.client.runtime.Scheduler;
+import io.epochsync.client.runtime.Transport;
+import io.epochsync.client.wire.RequestEncoder;
+import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.consensus.simulated.SimulatedClock;
+import io.epochsync.core.model.Author;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.PullRequest;
+import io.epochsync.server.http.Request;
+import io.epochsync.server.json.Documents;
+import io.epochsync.server.json.Push;
+import io.epochsync.server.json.PushParser;
+import io.epochsync.simulation.cluster.SimulatedCluster;
+import io.epochsync.simulation.cluster.SimulatedNode;
+import io.epochsync.simulation.cluster.SimulatedSocket;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** The transport and the timers of one process of the Java client. */
+final class TabletRuntime implements Transport, Scheduler {
+  private static final JsonMapper JSON = new JsonMapper();
+
+  private final SimulatedCluster cluster;
+  private final Author author;
+  private final Choices choices;
+  private final BooleanSupplier isLinkFaulty;
+
+  TabletRuntime(
+      SimulatedCluster cluster, Author author, Choices choices, BooleanSupplier isLinkFaulty) {
+    this.cluster = cluster;
+    this.author = author;
+    this.choices = choices;
+    this.isLinkFaulty = isLinkFaulty;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return SimulatedClock.START_WALL_MILLIS + getMonotonicMillis();
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return cluster.getScheduler().getTimeMillis();
+  }
+
+  @Override
+  public Cancellable schedule(long delayMillis, Runnable task) {
+    AtomicReference<Runnable> pendingTask = new AtomicReference<>(task);
+    cluster.getScheduler().scheduleMillis(delayMillis, () -> pendingTask.get().run());
+    return () -> pendingTask.set(() -> {});
+  }
+
+  /** Like a load balancer, a faulty link can pass a request to any node. */
+  @Override
+  public Cancellable send(Request request, ResponseHandler handler) {
+    SimulatedNode node =
+        drawFault(0.3)
+            ? choices.selectElement(cluster.getNodes())
+            : cluster.getNodes().stream()
+                .filter(candidate -> candidate.getClientUrl().equals(request.baseUrl()))
+                .findFirst()
+                .orElseThrow();
+    if (request.body() == null) {
+      forwardResponse(
+          cluster.listTeams(node, author),
+          teams -> Documents.encode(Map.of("teams", teams)),
+          handler);
+    } else if (request.path().equals(RequestEncoder.PUSH_PATH)) {
+      Push push = PushParser.parse(request.body());
+      // A delayed push can arrive after the client has repeated it.
+      schedule(
+          drawFault(0.1) ? choices.drawLogUniform(10, 10_000) : 1,
+          () ->
+              forwardResponse(
+                  cluster.pushMutations(node, author, push.mutations()),
+                  push::encodeResults,
+                  handler));
+    } else {
+      SimulatedSocket socket =
+          cluster.startPull(
+              node,
+              author,
+              parsePull(request),
+              SyncService.PageEncoding.BINARY,
+              new PageReceiver(handler));
+      socket.setSpeed(choices.drawSpeed(isLinkFaulty.getAsBoolean() ? 0.3 : 0));
+      return socket::resetConnection;
+    }
+    return () -> {};
+  }
+
+  @Override
+  public void close() {}
+
+  private boolean drawFault(double probability) {
+    return isLinkFaulty.getAsBoolean() && choices.drawBoolean(probability);
+  }
+
+  private <T> void forwardResponse(
+      CompletableFuture<T> response, Function<T, byte[]> encoder, ResponseHandler handler) {
+    cluster.handleResult(
+        response,
+        result -> {
+          if (drawFault(0.15)) {
+            handler.onFailure("the response was lost");
+          } else {
+            sendDocument(handler, 200, encoder.apply(result));
+          }
+        },
+        failure -> sendProblem(handler, (ApiException) failure));
+  }
+
+  private static PullRequest parsePull(Request request) {
+    try {
+      JsonNode body = JSON.readTree(request.body());
+      return new PullRequest(
+          request.path().split("/")[3],
+          body.path("cursor").textValue(),
+          false,
+          body.path("maxBytes").asInt(Limits.DEFAULT_PAGE_BYTES),
+          body.path("waitSeconds").asInt(),
+          body.path("follow").asBoolean());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void sendProblem(ResponseHandler handler, ApiException refusal) {
+    sendDocument(handler, refusal.getCode().getHttpStatus(), Documents.encodeProblem(refusal));
+  }
+
+  private static void sendDocument(ResponseHandler handler, int status, byte[] body) {
+    handler.onHeaders(status, null);
+    handler.onData(ByteBuffer.wrap(body));
+    handler.onEnd();
+  }
+
+  private static final class PageReceiver implements SimulatedSocket.Receiver {
+    private final ResponseHandler handler;
+    private boolean hasHeaders;
+    private boolean hasEnded;
+
+    PageReceiver(ResponseHandler handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    public void onResponse(GatedResponse response) {
+      GatedResponse.Frames page = (GatedResponse.Frames) response;
+      if (!hasHeaders) {
+        hasHeaders = true;
+        handler.onHeaders(200, null);
+      }
+      for (Frame frame : page.frames()) {
+        handler.onData(ByteBuffer.wrap(frame.encodeHeader()));
+        handler.onData(ByteBuffer.wrap(frame.payload()));
+      }
+      hasEnded = page.isLast();
+      if (hasEnded) {
+        handler.onEnd();
+      }
+    }
+
+    @Override
+    public void onRefusal(ApiException refusal) {
+      hasEnded = true;
+      if (hasHeaders) {
+        handler.onEnd();
+      } else {
+        sendProblem(handler, refusal);
+      }
+    }
+
+    @Override
+    public void onReset() {
+      if (!hasEnded) {
+        handler.onFailure("the connection was reset");
+      }
+    }
+  }
+}

@@ -1,0 +1,320 @@
+package io.epochsync.simulation.workload;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.epochsync.client.Edit;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.consensus.simulated.SimulatedClock;
+import io.epochsync.core.model.Author;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.check.Checkers;
+import io.epochsync.simulation.cluster.SimulatedCluster;
+import io.epochsync.simulation.cluster.SimulatedNode;
+import io.epochsync.simulation.cluster.SimulatedSocket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Random traffic of tablets, readers and administrators on a few teams and patients. */
+public final class Workload {
+  private static final List<String> TEAMS = List.of("north", "south", "east");
+  private static final List<Author> AUTHORS =
+      List.of(
+          new Author("user0", "tablet"),
+          new Author("user0", "phone"),
+          new Author("user1", "tablet"),
+          new Author("user2", "tablet"));
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final Checkers checkers;
+  private final Administrator administrator;
+  private final Choices choices;
+  private final OperationGenerator generator;
+  private final ErasureAuditor erasure;
+  private final List<Tablet> tablets = new ArrayList<>();
+  private final List<DirectReader> readers = new ArrayList<>();
+  private final List<String> livePatients = new ArrayList<>();
+  private final List<List<Mutation>> administratorPushes = new ArrayList<>();
+  private final Set<Object> busyTargets = new HashSet<>();
+
+  /** Each action appears as often as its weight says. */
+  private final List<Runnable> actions = new ArrayList<>();
+
+  private int lastId;
+  private boolean isRunning;
+
+  public Workload(SimulatedCluster cluster, Administrator administrator) {
+    this.cluster = cluster;
+    this.administrator = administrator;
+    scheduler = cluster.getScheduler();
+    checkers = cluster.getCheckers();
+    choices = new Choices(scheduler.createRandom());
+    generator = new OperationGenerator(choices);
+    erasure = new ErasureAuditor(cluster, choices);
+    for (Author author : AUTHORS) {
+      tablets.add(new Tablet(cluster, author, drawPageBytes()));
+      TEAMS.forEach(team -> readers.add(new DirectReader(cluster, author, team)));
+    }
+    addAction(60, this::writeOnTablet);
+    addAction(25, this::pushAsAdministrator);
+    addAction(25, this::changeConnectivity);
+    addAction(40, this::pullDirectly);
+    addAction(6, this::readAsAdministrator);
+    addAction(25, this::reassignPatient);
+    addAction(10, this::changeMembership);
+    addAction(6, this::resolveHeldWrite);
+    addAction(4, this::purgeData);
+    addAction(2, erasure::startSweep);
+    addAction(3, erasure::pollPurges);
+    addAction(3, this::truncateFeeds);
+    addAction(1, this::revokeDevice);
+  }
+
+  public List<String> getTeams() {
+    return TEAMS;
+  }
+
+  public ErasureAuditor getErasureAuditor() {
+    return erasure;
+  }
+
+  public List<Tablet> getTablets() {
+    return tablets;
+  }
+
+  /**
+   * Starts to create the teams, members and patients. It is done when the administrator is idle.
+   */
+  public void startSetup() {
+    CompletableFuture<?>[] teams =
+        TEAMS.stream().map(administrator::createTeam).toArray(CompletableFuture<?>[]::new);
+    runExclusively(
+        TEAMS,
+        () ->
+            CompletableFuture.allOf(teams)
+                .thenRun(
+                    () -> {
+                      for (String user : AUTHORS.stream().map(Author::user).distinct().toList()) {
+                        choices
+                            .selectElements(TEAMS, 2)
+                            .forEach(team -> setMembership(team, user, true));
+                      }
+                      IntStream.range(0, choices.random().nextInt(2, 7))
+                          .forEach(_ -> importPatient());
+                    }));
+  }
+
+  public void startTraffic() {
+    isRunning = true;
+    for (Tablet tablet : tablets) {
+      tablet.getClient().startFollowing();
+      tablet.setLinkFaulty(true);
+    }
+    runAction();
+  }
+
+  /** Starts no more requests, and leaves the tablets offline. */
+  public void stopTraffic() {
+    isRunning = false;
+    for (Tablet tablet : tablets) {
+      tablet.setLinkFaulty(false);
+      tablet.getClient().stopFollowing();
+    }
+  }
+
+  /** Each seed has its own mix, in which some actions are absent. */
+  private void addAction(int meanWeight, Runnable action) {
+    actions.addAll(Collections.nCopies(choices.random().nextInt(2 * meanWeight + 1), action));
+  }
+
+  private void runAction() {
+    if (isRunning) {
+      choices.selectElement(actions).run();
+      scheduler.scheduleMicros(choices.drawLogUniform(500, 250_000), this::runAction);
+    }
+  }
+
+  private void writeOnTablet() {
+    Tablet tablet = choices.selectElement(tablets);
+    List<String> patients = tablet.listSeenPatients();
+    if (!patients.isEmpty()) {
+      tablet.writeEdit(
+          new Edit(
+              choices.selectElement(patients),
+              generator.createMutation(),
+              choices.drawBoolean(0.1),
+              null));
+    }
+  }
+
+  private void pushAsAdministrator() {
+    if (livePatients.isEmpty()) {
+      return;
+    }
+    administratorPushes.add(
+        Stream.generate(
+                () ->
+                    Mutation.of(
+                        "key" + ++lastId,
+                        choices.selectElement(livePatients),
+                        Operations.encode(generator.createMutation())))
+            .limit(choices.drawBoolean(0.05) ? 10 : 1)
+            .toList());
+    cluster.pushMutations(
+        selectNode(),
+        SimulatedCluster.ADMINISTRATOR,
+        choices.drawBoolean(0.3)
+            ? choices.selectElement(administratorPushes)
+            : administratorPushes.getLast());
+  }
+
+  private void changeConnectivity() {
+    Tablet tablet = choices.selectElement(tablets);
+    switch (choices.random().nextInt(8)) {
+      case 0 -> tablet.restartClient();
+      case 1 -> tablet.getClient().stopFollowing();
+      case 2, 3 -> tablet.getClient().startFollowing();
+      default -> tablet.syncAndCheck();
+    }
+  }
+
+  private void pullDirectly() {
+    DirectReader reader = choices.selectElement(readers);
+    if (choices.drawBoolean(0.4)) {
+      reader.rewindCursor(choices);
+    }
+    SimulatedSocket socket =
+        reader
+            .startPull(
+                selectNode(),
+                drawPageBytes(),
+                choices.selectElement(List.of(SyncService.PageEncoding.values())),
+                choices.drawBoolean(0.2))
+            .socket();
+    socket.setSpeed(choices.drawSpeed(0.6));
+    scheduler.scheduleMillis(choices.drawLogUniform(1_000, 15_000), socket::resetConnection);
+  }
+
+  private void readAsAdministrator() {
+    String patient = choices.selectElement(checkers.writes().listPatients());
+    String key =
+        checkers.writes().listHeldWrites().stream()
+            .filter(write -> write.patient().equals(patient) && choices.drawBoolean(0.3))
+            .map(Mutation::key)
+            .findFirst()
+            .orElse(null);
+    SimulatedSocket socket = cluster.startRead(selectNode(), patient, key, _ -> {});
+    socket.setSpeed(choices.drawSpeed(0.8));
+    scheduler.scheduleMillis(choices.drawLogUniform(1_000, 15_000), socket::resetConnection);
+  }
+
+  private void importPatient() {
+    String patient = "patient" + ++lastId;
+    runExclusively(
+        patient,
+        () ->
+            administrator
+                .importPatient(patient, selectTeams(), generator.createInitialRecords())
+                .thenRun(() -> livePatients.add(patient)));
+  }
+
+  private void reassignPatient() {
+    for (String patient : choices.selectElements(livePatients, 1)) {
+      runExclusively(
+          patient, () -> ignorePurge(patient, administrator.assignPatient(patient, selectTeams())));
+    }
+  }
+
+  private void changeMembership() {
+    setMembership(
+        choices.selectElement(TEAMS),
+        choices.selectElement(AUTHORS).user(),
+        choices.drawBoolean(0.65));
+  }
+
+  private void setMembership(String team, String user, boolean isMember) {
+    runExclusively(List.of(team, user), () -> administrator.setMembership(team, user, isMember));
+  }
+
+  private void revokeDevice() {
+    Author author = choices.selectElement(AUTHORS.subList(0, 2));
+    runExclusively(author, () -> administrator.revokeDevice(author));
+  }
+
+  private void resolveHeldWrite() {
+    for (Mutation write : choices.selectElements(checkers.writes().listHeldWrites(), 1)) {
+      runExclusively(
+          write.key(),
+          () ->
+              ignorePurge(
+                  write.patient(),
+                  administrator.resolveHeldWrite(write, choices.drawBoolean(0.7))));
+    }
+  }
+
+  private void purgeData() {
+    for (String patient : choices.selectElements(livePatients, 1)) {
+      List<String> records =
+          choices.selectElements(OperationGenerator.VISIT_RECORDS, choices.random().nextInt(3));
+      runExclusively(
+          List.of(patient, records),
+          () -> administrator.purgePatient(patient, records).thenAccept(erasure::addPurge));
+      if (records.isEmpty()) {
+        livePatients.remove(patient);
+        importPatient();
+      }
+    }
+  }
+
+  private void truncateFeeds() {
+    long beforeMillis =
+        SimulatedClock.START_WALL_MILLIS
+            + scheduler.getTimeMillis()
+            - choices.drawLogUniform(1, 10_000);
+    runExclusively("truncation", () -> administrator.truncateFeeds(beforeMillis));
+  }
+
+  /** Makes {@code call}, which must succeed, unless another one on {@code target} is running. */
+  private void runExclusively(Object target, Supplier<CompletableFuture<?>> call) {
+    if (busyTargets.add(target)) {
+      cluster.handleResult(
+          call.get(),
+          _ -> busyTargets.remove(target),
+          failure ->
+              scheduler.reportFailure(
+                  new AssertionError("an administrator's call was refused: " + target, failure)));
+    }
+  }
+
+  /** Treats a refusal of {@code call} as success if a purge of {@code patient} explains it. */
+  private <T> CompletableFuture<T> ignorePurge(String patient, CompletableFuture<T> call) {
+    return call.exceptionallyCompose(
+        failure ->
+            checkers.access().getLifetime(patient).isRevokeStarted()
+                ? completedFuture(null)
+                : failedFuture(failure));
+  }
+
+  private List<String> selectTeams() {
+    return choices.selectElements(TEAMS, choices.selectElement(List.of(0, 1, 1, 2, 2, 2, 2, 3)));
+  }
+
+  private SimulatedNode selectNode() {
+    return choices.selectElement(cluster.getNodes());
+  }
+
+  private int drawPageBytes() {
+    return choices.drawLogUniform(Limits.MIN_PAGE_BYTES, 16 << 10);
+  }
+}
