@@ -41,6 +41,10 @@ public final class Inbox extends Persistent {
         });
   }
 
+  public long getAppliedSequence() {
+    return appliedSequence;
+  }
+
   /** Applies the fragments that are next in sequence, and returns the last applied sequence. */
   public long receive(long firstSequence, List<byte[]> fragments, Consumer<Message> handler) {
     for (long index = appliedSequence + 1 - firstSequence;

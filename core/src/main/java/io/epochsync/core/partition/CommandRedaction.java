@@ -25,6 +25,8 @@ public final class CommandRedaction {
   public static Command redactCommand(Partition state, Command command) {
     return switch (command) {
       case Command.Push push -> redactPush(state.findTeam(push.team()), push);
+      case Command.Deliver deliver ->
+          redactDelivery(state.getAppliedSequence(deliver.source()), deliver);
       // A directory never forgets a patient, and creating a known one changes nothing.
       case Command.Submit(
               Target target,
@@ -41,6 +43,19 @@ public final class CommandRedaction {
   /** Returns whether {@code mutation} has lost its operations, so that a home must reroute it. */
   static boolean isWithheld(Mutation mutation) {
     return mutation.operations().isEmpty();
+  }
+
+  /** A delayed copy of a delivery can arrive after a sweep has erased the original. */
+  private static Command redactDelivery(long appliedSequence, Command.Deliver deliver) {
+    List<byte[]> fragments = deliver.fragments();
+    int appliedCount =
+        Math.clamp(appliedSequence + 1 - deliver.firstSequence(), 0, fragments.size());
+    return appliedCount == 0
+        ? deliver
+        : new Command.Deliver(
+            deliver.source(),
+            deliver.firstSequence() + appliedCount,
+            fragments.subList(appliedCount, fragments.size()));
   }
 
   private static Command redactPush(@Nullable Team team, Command.Push push) {

@@ -178,6 +178,11 @@ public final class Partition {
     return outboxes.computeIfAbsent(destination, _ -> new Outbox(destination, changes));
   }
 
+  long getAppliedSequence(int source) {
+    Inbox inbox = inboxes.get(source);
+    return inbox == null ? 0 : inbox.getAppliedSequence();
+  }
+
   long allocateContentId() {
     return ++lastContentId;
   }

@@ -223,6 +223,22 @@ final class AccessChangeTest {
     assertThat(cluster.getTeam(SOUTH).getFeed().getHeadOffset()).isEqualTo(2);
   }
 
+  @Test
+  void delayedDeliveryEntersTheLogWithoutItsAppliedFragments() {
+    cluster.assignPatient("p1", NORTH, SOUTH);
+    cluster.writeRecords(NORTH, "p1", Operation.create("a"));
+    cluster.writeRecords(NORTH, "p1", Operation.create("b"));
+    Outbox outbox = cluster.getLeader(NORTH).getPartition().getOutbox(SOUTH.partition());
+    long sequence = outbox.getTrimmedSequence();
+    List<byte[]> fragments = outbox.getFragmentsAfter(sequence, 1000);
+    cluster.deliverFragment(NORTH.partition(), SOUTH.partition());
+    assertThat(
+            CommandRedaction.redactCommand(
+                cluster.getLeader(SOUTH).getPartition(),
+                new Command.Deliver(0, sequence + 1, fragments)))
+        .isEqualTo(new Command.Deliver(0, sequence + 2, fragments.subList(1, 2)));
+  }
+
   private WriteOutcome pushVisit(TeamRef team, Authority authority) {
     return cluster.pushMutation(team, NURSE, authority, VISIT).outcomes().getFirst();
   }
