@@ -11,7 +11,8 @@ package io.epochsync.cluster;
  * @param maxMovesPerNode how many replicas may be moving to, or from, one node at a time
  * @param loadWindowMillis how long a node must stay overloaded before leaders or replicas move
  *     because of load
- * @param handoverTimeoutMillis how long a stopping node tries to hand over its leaders
+ * @param handoverTimeoutMillis how long a stopping node tries to hand over its leaders and to save
+ *     checkpoints
  */
 public record ControlConfig(
     long heartbeatMillis,

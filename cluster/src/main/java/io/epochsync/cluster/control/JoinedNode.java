@@ -95,8 +95,14 @@ public final class JoinedNode {
   public CompletableFuture<Void> stop() {
     isStopping = true;
     heartbeats.stop();
+    long timeoutMillis = config.control().handoverTimeoutMillis();
+    long deadlineMillis = runtime.loop().getMonotonicMillis() + timeoutMillis;
     return handover
-        .transferLeaders(config.control().handoverTimeoutMillis())
+        .transferLeaders(timeoutMillis)
+        .thenCompose(
+            _ ->
+                replicas.saveCheckpoints(
+                    Math.max(0, deadlineMillis - runtime.loop().getMonotonicMillis())))
         .thenCompose(_ -> replicas.close())
         .thenCompose(_ -> host.close())
         .thenCompose(_ -> CompletableFuture.allOf(cache.close(), controllerHost.close()));

@@ -2,7 +2,9 @@ package io.epochsync.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.consensus.runtime.EventLoop;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecoveryTest {
@@ -39,6 +41,31 @@ class RecoveryTest {
     node.restoreDisk(oldDisk);
     node.startProcess(false);
     assertThat(cluster.assertFullyReplicated().nodes().get(1).replicaCount()).isBetween(4, 5);
+  }
+
+  @Test
+  void nodeThatReplaysItsLogIsNotReadyAndGetsNoLeaders() {
+    TestNode node = cluster.getNode(0);
+    node.killProcess();
+    cluster.runFor(5_000);
+    node.startProcess(false);
+    cluster
+        .getScheduler()
+        .runUntil("the log is open", 60_000, () -> node.getWaitReason().contains("replicas"));
+    node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.LOG_READ, true);
+    cluster.runFor(10_000);
+    assertThat(node.getWaitReason()).contains("applying its log");
+
+    cluster.stopNode(cluster.getNode(1));
+    cluster.assertWritable();
+  }
+
+  @Test
+  void stoppingNodeSavesCheckpoints() {
+    TestNode node = cluster.getNode(0);
+    assertThat(IntStream.range(0, 6)).noneMatch(node::hasStoredState);
+    cluster.stopNode(node);
+    assertThat(IntStream.range(0, 6)).allMatch(node::hasStoredState);
   }
 
   @Test

@@ -124,6 +124,7 @@ final class MessageCodec {
           writeType(output, BodyType.HEARTBEAT_RESPONSE)
               .writeLong(response.sequence())
               .writeLong(response.lastIndex())
+              .writeLong(response.appliedIndex())
               .writeBoolean(response.isDiskFull());
       case RaftMessage.VoteRequest request -> {
         writeType(output, BodyType.VOTE_REQUEST)
@@ -159,7 +160,7 @@ final class MessageCodec {
       case HEARTBEAT -> new RaftMessage.Heartbeat(LogPosition.read(input), input.readLong());
       case HEARTBEAT_RESPONSE ->
           new RaftMessage.HeartbeatResponse(
-              input.readLong(), input.readLong(), input.readBoolean());
+              input.readLong(), input.readLong(), input.readLong(), input.readBoolean());
       case VOTE_REQUEST ->
           new RaftMessage.VoteRequest(
               input.readBoolean(), input.readBoolean(), LogPosition.read(input));

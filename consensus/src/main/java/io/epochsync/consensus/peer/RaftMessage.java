@@ -29,7 +29,7 @@ public sealed interface RaftMessage {
   record Heartbeat(LogPosition committed, long sequence) implements RaftMessage {}
 
   /** Sent without waiting for a sync, so it says nothing about durability. */
-  record HeartbeatResponse(long sequence, long lastIndex, boolean isDiskFull)
+  record HeartbeatResponse(long sequence, long lastIndex, long appliedIndex, boolean isDiskFull)
       implements RaftMessage {}
 
   /**

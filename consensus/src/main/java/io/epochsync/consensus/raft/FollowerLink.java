@@ -38,6 +38,7 @@ final class FollowerLink {
   private long matchIndex;
   private long matchIndexAtHeartbeat;
   private long commitIndexAtHeartbeat;
+  private long requiredAppliedIndex;
   private long sentCommitIndex;
   private long confirmedSequence;
   private long responseMillis;
@@ -45,6 +46,7 @@ final class FollowerLink {
   private boolean isSearching;
   private boolean isReading;
   private boolean isKeepingUp;
+  private boolean hasApplyBacklog;
   private boolean isDiskFull;
   private boolean isClosed;
 
@@ -56,6 +58,8 @@ final class FollowerLink {
     this.log = replica.getLog();
     this.member = member;
     this.responseMillis = context.getActiveMillis();
+    this.requiredAppliedIndex = log.getCommitIndex();
+    this.hasApplyBacklog = !log.getConfiguration().voters().contains(member);
     searchFrom(nextIndex);
   }
 
@@ -83,11 +87,15 @@ final class FollowerLink {
     return context.getActiveMillis() - responseMillis;
   }
 
-  /** Returns whether the member has what was committed a heartbeat interval ago. */
+  /**
+   * Returns whether the member has stored and applied what was committed a heartbeat interval ago.
+   * A new leader serves nothing until it has applied its log.
+   */
   boolean isCaughtUp() {
     return isResponsive()
         && !isSearching
         && !isDiskFull
+        && !hasApplyBacklog
         && (isKeepingUp || matchIndex >= log.getCommitIndex());
   }
 
@@ -152,6 +160,7 @@ final class FollowerLink {
     }
     isKeepingUp = commitIndexAtHeartbeat > 0 && matchIndex >= commitIndexAtHeartbeat;
     matchIndexAtHeartbeat = matchIndex;
+    requiredAppliedIndex = Math.max(requiredAppliedIndex, commitIndexAtHeartbeat);
     commitIndexAtHeartbeat = log.getCommitIndex();
   }
 
@@ -178,6 +187,7 @@ final class FollowerLink {
     responseMillis = context.getActiveMillis();
     confirmedSequence = Math.max(confirmedSequence, response.sequence());
     isDiskFull = response.isDiskFull();
+    hasApplyBacklog = response.appliedIndex() < requiredAppliedIndex;
     if (response.lastIndex() < matchIndex) {
       discardAcknowledgements();
     }
@@ -189,6 +199,7 @@ final class FollowerLink {
       nextIndex = matchIndex + 1;
     }
     matchIndex = 0;
+    hasApplyBacklog = true;
     resetStream();
   }
 

@@ -239,7 +239,10 @@ final class Participant {
             log,
             leader,
             new RaftMessage.HeartbeatResponse(
-                sequence, log.getLastIndex(), context.wal().isDiskFull()));
+                sequence,
+                log.getLastIndex(),
+                replica.getAppliedIndex(),
+                context.wal().isDiskFull()));
   }
 
   private void followLeader(Member leader) {

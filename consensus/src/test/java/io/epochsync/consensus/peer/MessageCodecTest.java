@@ -41,7 +41,10 @@ final class MessageCodecTest {
             new RaftMessage.AppendRejected(values.createInt(), values.createLong()),
             new RaftMessage.Heartbeat(values.createPosition(), values.createLong()),
             new RaftMessage.HeartbeatResponse(
-                values.createLong(), values.createLong(), values.createBoolean()),
+                values.createLong(),
+                values.createLong(),
+                values.createLong(),
+                values.createBoolean()),
             new RaftMessage.VoteRequest(
                 values.createBoolean(), values.createBoolean(), values.createPosition()),
             new RaftMessage.VoteResponse(values.createBoolean(), values.createBoolean()),

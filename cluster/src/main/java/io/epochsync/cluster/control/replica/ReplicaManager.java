@@ -18,6 +18,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -153,6 +154,14 @@ public final class ReplicaManager {
     return new VoterSummary(voterCount, waitReasons);
   }
 
+  /** Shortens the log replay of the next start. Completes within {@code timeoutMillis}. */
+  public CompletableFuture<Void> saveCheckpoints(long timeoutMillis) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    loop.schedule(timeoutMillis, () -> completion.complete(null));
+    saveNextCheckpoint(replicas.keySet().stream().toList().iterator(), completion);
+    return completion;
+  }
+
   /** Stops every replica and keeps its data. */
   public CompletableFuture<Void> close() {
     isClosed = true;
@@ -169,6 +178,18 @@ public final class ReplicaManager {
   private @Nullable RunningReplica findRunning(int group) {
     HostedReplica replica = replicas.get(group);
     return replica == null ? null : replica.findRunning();
+  }
+
+  /** Saves one at a time, because closing a replica waits for a checkpoint that has started. */
+  private void saveNextCheckpoint(Iterator<Integer> groups, CompletableFuture<Void> completion) {
+    if (completion.isDone() || !groups.hasNext()) {
+      completion.complete(null);
+      return;
+    }
+    RunningReplica running = findRunning(groups.next());
+    CompletableFuture<Void> checkpoint =
+        running == null ? completedFuture(null) : running.saveCheckpoint();
+    checkpoint.whenComplete((_, _) -> loop.execute(() -> saveNextCheckpoint(groups, completion)));
   }
 
   private void reconcileGroup(Placement placement, @Nullable Member storedMember) {

@@ -20,6 +20,8 @@ final class RunningReplica {
   private final LoadMeter loadMeter;
   private CompletableFuture<Void> membershipChange = completedFuture(null);
   private int reportedTerm = -1;
+  private long replayEndIndex;
+  private boolean hasReplayedLog;
 
   RunningReplica(RaftReplica raft, DataPlane.Replica data, LoadMeter loadMeter) {
     this.raft = raft;
@@ -55,9 +57,20 @@ final class RunningReplica {
     if (!raft.isServing()) {
       return raft.getStatus().waitReason();
     }
-    return raft.getLeaderNode() == RaftGroup.NO_LEADER
-        ? "waiting for a majority of nodes " + raft.getMemberNodes() + " to elect a leader"
-        : null;
+    if (raft.getLeaderNode() == RaftGroup.NO_LEADER) {
+      return "waiting for a majority of nodes " + raft.getMemberNodes() + " to elect a leader";
+    }
+    return hasReplayedLog ? null : describeReplay(raft.getStatus());
+  }
+
+  /** Returns null once the replica has applied the log that it had when it first found a leader. */
+  private @Nullable String describeReplay(ReplicaStatus status) {
+    replayEndIndex =
+        replayEndIndex == 0 ? status.lastIndex() : Math.min(replayEndIndex, status.lastIndex());
+    hasReplayedLog = status.appliedIndex() >= replayEndIndex;
+    return hasReplayedLog
+        ? null
+        : "applying its log from index " + status.appliedIndex() + " to index " + replayEndIndex;
   }
 
   /** Returns the nodes that can take over leadership now. It is empty unless this replica leads. */
@@ -87,6 +100,10 @@ final class RunningReplica {
         findWaitReason(),
         loadMeter.measureLoad(data.getLoadCounter(), raft.isLeader(), nowMillis),
         leadership);
+  }
+
+  CompletableFuture<Void> saveCheckpoint() {
+    return data.getStateMachine().makeDurable();
   }
 
   CompletableFuture<Void> close() {
