@@ -14,6 +14,7 @@ import io.epochsync.server.auth.Permission;
 import io.epochsync.server.http.Request;
 import io.epochsync.server.http.Response;
 import io.epochsync.server.http.Route;
+import io.epochsync.server.json.Documents;
 import io.epochsync.server.json.Parameters;
 import io.epochsync.server.json.Push;
 import io.epochsync.server.json.PushParser;
@@ -53,7 +54,7 @@ final class SyncRoutes {
     return service
         .get()
         .listTeams(request.getCaller())
-        .thenApply(teams -> Response.createDocument(Map.of("teams", teams)));
+        .thenApply(teams -> Response.createJson(() -> Documents.encodeTeamRoutes(teams)));
   }
 
   private CompletableFuture<Response> pushMutations(Request request) {

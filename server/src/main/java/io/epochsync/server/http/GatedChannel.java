@@ -102,7 +102,7 @@ final class GatedChannel implements ResponseChannel {
     if (acceptsFrames && transmission.getResponse() instanceof GatedResponse.Frames page) {
       sendFrames(transmission, page.frames());
     } else {
-      sendJson(transmission, new GatedJson(transmission.getResponse()));
+      sendJson(transmission, new GatedJson(transmission.getResponse(), server.eventCache()));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.Address;
 import io.epochsync.server.config.NodeConfig;
+import io.epochsync.server.json.EventCache;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
@@ -76,6 +77,7 @@ public final class HttpServer implements AutoCloseable {
             admission,
             new Cors(config.cors().allowedOrigins()),
             new HttpMetrics(registry, routes),
+            new EventCache(config.limits().getResponseBudgetBytes() / 2),
             dependencies.workers());
     tlsContext = dependencies.tlsContext();
     connectionLimit = config.limits().getConnectionLimit();

@@ -2,6 +2,7 @@ package io.epochsync.server.http;
 
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.NodeConfig;
+import io.epochsync.server.json.EventCache;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -18,6 +19,7 @@ record ServerContext(
     Admission admission,
     Cors cors,
     HttpMetrics metrics,
+    EventCache eventCache,
     Executor workers) {
   long getReadTimeoutNanos() {
     return TimeUnit.SECONDS.toNanos(limits.readTimeoutSeconds());

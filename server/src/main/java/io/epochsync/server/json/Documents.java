@@ -8,10 +8,12 @@ import io.epochsync.cluster.api.AdminService.HeldSummary;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.TeamRoute;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.util.List;
 import java.util.Locale;
 
 /** Encodes the response bodies that are not on a hot path. Enum constants appear in lower case. */
@@ -51,6 +53,27 @@ public final class Documents {
         error.getCode() == ErrorCode.WRONG_NODE
             ? problem.putPOJO("replicas", error.getReplicas())
             : problem);
+  }
+
+  /**
+   * Every reconnecting tablet asks for this, so it avoids the mapper, whose code is cold in a
+   * storm.
+   */
+  public static byte[] encodeTeamRoutes(List<TeamRoute> routes) {
+    JsonOutput output = new JsonOutput(256).writeSymbol('{').writeName("teams").writeSymbol('[');
+    for (TeamRoute route : routes) {
+      output
+          .writeSeparator()
+          .writeSymbol('{')
+          .writeMember("team", route.team())
+          .writeName("replicas")
+          .writeSymbol('[');
+      for (String url : route.replicas()) {
+        output.writeSeparator().writeString(url);
+      }
+      output.writeSymbol(']').writeSymbol('}');
+    }
+    return output.writeSymbol(']').writeSymbol('}').toByteArray();
   }
 
   public static ObjectNode describeHeldWrite(HeldSummary summary) {

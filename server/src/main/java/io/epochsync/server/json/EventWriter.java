@@ -7,13 +7,12 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.Page;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
 /** Transcodes the frames of a page into the pieces of a JSON page. */
 final class EventWriter {
-  private static final int TYPICAL_EXPANSION = 6;
+  private static final int TYPICAL_EXPANSION = 8;
   private static final byte[] PAGE_START = JsonOutput.compileFragment("{'events':[");
   private static final byte[] CHANGE_PATIENT =
       JsonOutput.compileFragment("'type':'change','patient':");
@@ -38,14 +37,8 @@ final class EventWriter {
     return PAGE_START.clone();
   }
 
-  /** Returns the events of {@code frame}, each preceded by a comma. */
-  static ByteBuffer encodeEvents(Frame frame) {
-    JsonOutput output = new JsonOutput(frame.getByteCount() * TYPICAL_EXPANSION);
-    for (Event event : FrameCodec.decodeEvents(frame)) {
-      writeEvent(output.writeSymbol(',').writeSymbol('{'), event);
-      output.writeSymbol('}');
-    }
-    return output.toByteBuffer();
+  static int estimateBytes(Frame frame) {
+    return frame.getByteCount() * TYPICAL_EXPANSION;
   }
 
   /** Returns the text after the last event of the page that {@code frame} ends. */
@@ -61,7 +54,8 @@ final class EventWriter {
     return output.writeName("hasMore").writeBoolean(page.hasMore()).writeSymbol('}').toByteArray();
   }
 
-  private static void writeEvent(JsonOutput output, Event event) {
+  /** Writes the members of {@code event}, without braces. */
+  static void writeEvent(JsonOutput output, Event event) {
     switch (event) {
       case Event.Change change -> {
         output
@@ -72,7 +66,7 @@ final class EventWriter {
             .writeRaw(USER)
             .writeString(change.user())
             .writeRaw(COMMITTED_AT)
-            .writeString(Documents.formatTime(change.committedAtMillis()));
+            .writeTime(change.committedAtMillis());
         writeOperations(output.writeRaw(OPERATIONS), change.operations());
       }
       case Event.State state -> writeState(output, state);

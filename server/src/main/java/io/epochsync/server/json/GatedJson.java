@@ -16,10 +16,12 @@ public final class GatedJson {
   private static final int TARGET_PART_BYTES = 256 << 10;
 
   private final GatedResponse response;
+  private final EventCache cache;
   private int nextFrameIndex;
   private boolean hasEvents;
 
-  public GatedJson(GatedResponse response) {
+  public GatedJson(GatedResponse response, EventCache cache) {
+    this.cache = cache;
     this.response = response;
   }
 
@@ -53,10 +55,10 @@ public final class GatedJson {
     }
     long byteCount = 0;
     while (nextFrameIndex < frames.size() - 1 && byteCount < TARGET_PART_BYTES) {
-      ByteBuffer events = EventWriter.encodeEvents(frames.get(nextFrameIndex++));
+      ByteBuffer events = cache.getEvents(frames.get(nextFrameIndex++));
       if (events.hasRemaining()) {
         // The page's first event has no comma before it.
-        buffers.add(events.position(hasEvents ? 0 : 1));
+        buffers.add(events.position(events.position() + (hasEvents ? 0 : 1)));
         byteCount += events.remaining();
         hasEvents = true;
       }

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class JsonInput {
 
   private static final int MAX_QUOTED_LENGTH = 64;
-  private static final String MAX_VERSION = Long.toString(Long.MAX_VALUE);
   private static final Comparator<Field> FIELD_ORDER = Comparator.comparing(Field::name);
 
   private final JsonTokenizer tokens;
@@ -151,16 +150,24 @@ final class JsonInput {
     return expectToken(JsonToken.VALUE_STRING, name, "a string") ? tokens.getText() : "";
   }
 
-  /** Returns the current non-negative integer, or 0 after a fault. */
-  long readVersion(String name) {
-    String digits = isAt(JsonToken.VALUE_NUMBER_INT) ? tokens.getText() : "-";
-    int lengthOrder = Integer.compare(digits.length(), MAX_VERSION.length());
-    if (digits.startsWith("-")
-        || (lengthOrder == 0 ? digits.compareTo(MAX_VERSION) : lengthOrder) > 0) {
-      rejectValue(name + " must be an integer from 0 to 2^63 - 1");
-      return 0;
+  /** Returns the current integer, or {@code minimum}, which must not be negative, after a fault. */
+  long readInteger(String name, long minimum, long maximum) {
+    long number = tokens.getNaturalNumber();
+    if (number >= minimum && number <= maximum) {
+      return number;
     }
-    return Long.parseLong(digits);
+    rejectValue(name + " must be an integer from " + minimum + " to " + maximum);
+    return minimum;
+  }
+
+  /** Returns the current boolean, or false after a fault. */
+  boolean readBoolean(String name) {
+    return !isAt(JsonToken.VALUE_FALSE) && expectToken(JsonToken.VALUE_TRUE, name, "a boolean");
+  }
+
+  /** Skips any value, and returns its range of the document. */
+  ByteBuffer sliceValue() {
+    return tokens.sliceValue();
   }
 
   String readIdentifier(String name) {

@@ -1,7 +1,6 @@
 package io.epochsync.server.json;
 
 import io.epochsync.protocol.ByteWriter;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 
@@ -16,7 +15,17 @@ final class JsonOutput {
   static final String ESCAPED_CHARACTERS = "\"\\\b\f\n\r\t";
   static final String ESCAPE_LETTERS = "\"\\bfnrt";
 
+  private static final int MILLIS_PER_MINUTE = 60_000;
+
   private final ByteWriter writer;
+
+  /**
+   * The last written time up to its minute, because formatting a date costs as much as the rest of
+   * a change.
+   */
+  private byte[] minuteText = {};
+
+  private long epochMinute = Long.MIN_VALUE;
 
   JsonOutput(int initialCapacity) {
     writer = new ByteWriter(initialCapacity);
@@ -33,9 +42,8 @@ final class JsonOutput {
     writer.clear();
   }
 
-  /** Returns the text without copying it. */
-  ByteBuffer toByteBuffer() {
-    return ByteBuffer.wrap(writer.getArray(), 0, writer.size());
+  int size() {
+    return writer.size();
   }
 
   byte[] toByteArray() {
@@ -64,6 +72,29 @@ final class JsonOutput {
 
   JsonOutput writeNumber(long value) {
     return writeRaw(Long.toString(value).getBytes(StandardCharsets.US_ASCII));
+  }
+
+  /** Writes the string that {@link Documents#formatTime} returns. */
+  JsonOutput writeTime(long epochMillis) {
+    if (Math.floorDiv(epochMillis, MILLIS_PER_MINUTE) != epochMinute) {
+      epochMinute = Math.floorDiv(epochMillis, MILLIS_PER_MINUTE);
+      String text = Documents.formatTime(epochMillis);
+      minuteText = compileFragment("'" + text.substring(0, text.lastIndexOf(':') + 1));
+    }
+    int millis = Math.floorMod(epochMillis, MILLIS_PER_MINUTE);
+    writeRaw(minuteText)
+        .writeLastDigit(millis / 10_000)
+        .writeLastDigit(millis / 1000)
+        .writeSymbol('.');
+    return writeLastDigit(millis / 100)
+        .writeLastDigit(millis / 10)
+        .writeLastDigit(millis)
+        .writeSymbol('Z')
+        .writeSymbol('"');
+  }
+
+  private JsonOutput writeLastDigit(int number) {
+    return writeSymbol((char) ('0' + number % 10));
   }
 
   JsonOutput writeBoolean(boolean value) {

@@ -2,6 +2,7 @@ package io.epochsync.server.json;
 
 import com.fasterxml.jackson.core.JsonToken;
 import io.epochsync.protocol.ApiException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -68,6 +69,26 @@ final class JsonTokenizer {
     while (depth > outerDepth) {
       nextToken();
     }
+  }
+
+  /** As {@link #skipChildren}, and returns the value's range of the text. */
+  ByteBuffer sliceValue() {
+    int valueStart = tokenStart;
+    skipChildren();
+    return ByteBuffer.wrap(bytes, valueStart, position - valueStart);
+  }
+
+  /** Returns the current token if it is an integer from 0 to 2^63 - 1, and otherwise -1. */
+  long getNaturalNumber() {
+    long number = 0;
+    for (int index = tokenStart; index < position; index++) {
+      int digit = bytes[index] - '0';
+      if (!isDigit(bytes[index]) || number > (Long.MAX_VALUE - digit) / 10) {
+        return -1;
+      }
+      number = 10 * number + digit;
+    }
+    return number;
   }
 
   void requireEndOfInput() {

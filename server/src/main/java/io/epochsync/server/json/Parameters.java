@@ -1,28 +1,19 @@
 package io.epochsync.server.json;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.core.JsonToken;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Identifiers;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,47 +21,24 @@ import org.jspecify.annotations.Nullable;
  * and a null member as an absent one. Every method throws {@link ApiException} for invalid input.
  */
 public final class Parameters {
-  private static final int MAX_DEPTH = 16;
-  private static final int MAX_TOKEN_COUNT = 500_000;
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder()
-                          .maxNestingDepth(MAX_DEPTH)
-                          .maxTokenCount(MAX_TOKEN_COUNT)
-                          .build())
-                  .build())
-          .enable(
-              DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
-              DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
-          .build();
+  /** The JSON text of each member, which is parsed when its type is known. */
+  private final Map<String, ByteBuffer> values;
 
-  private final JsonNode object;
-
-  private Parameters(JsonNode object) {
-    this.object = object;
+  private Parameters(Map<String, ByteBuffer> values) {
+    this.values = values;
   }
 
   /** Parses {@code body}, which may have only {@code members}. */
   public static Parameters parse(byte[] body, String... members) {
-    if (body.length == 0) {
-      return new Parameters(MissingNode.getInstance());
-    }
-    CharBuffer text = decodeUtf8(ByteBuffer.wrap(body), "body");
-    try (JsonParser parser = MAPPER.createParser(text.array(), 0, text.limit())) {
-      return create(MAPPER.readValue(parser, JsonNode.class), "body", List.of(members));
-    } catch (JsonProcessingException error) {
-      throw createSyntaxError("body", error);
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
+    return body.length == 0
+        ? new Parameters(Map.of())
+        : readStrictly(
+            ByteBuffer.wrap(body), "body", input -> readObject(input, "body", List.of(members)));
   }
 
   /** Returns {@code text}, after checking that it is an identifier. */
-  public static String requireIdentifier(String name, @Nullable String text) {
-    if (text == null || !Identifiers.isValid(text)) {
+  public static String requireIdentifier(String name, String text) {
+    if (!Identifiers.isValid(text)) {
       throw JsonInput.createInvalid(name + " must be a string that matches " + Identifiers.PATTERN);
     }
     return text;
@@ -86,46 +54,8 @@ public final class Parameters {
     }
   }
 
-  private static CharBuffer decodeUtf8(ByteBuffer utf8, String subject) {
-    try {
-      return StandardCharsets.UTF_8.newDecoder().decode(utf8);
-    } catch (CharacterCodingException error) {
-      throw JsonInput.createInvalid(subject + " is not valid UTF-8");
-    }
-  }
-
-  /** The parser's message is cut short, because its remainder can quote a field value. */
-  private static ApiException createSyntaxError(String subject, JsonProcessingException error) {
-    String position =
-        error.getLocation() == null ? "" : " at character " + error.getLocation().getCharOffset();
-    String remainder =
-        error instanceof StreamConstraintsException ? ", from `.*`" : "(?s) ?[:('\"`].*";
-    return JsonInput.createInvalid(
-        subject
-            + " is not valid JSON"
-            + position
-            + ": "
-            + error.getOriginalMessage().replaceFirst(remainder, ""));
-  }
-
-  private static Parameters create(JsonNode object, String subject, List<String> members) {
-    if (!object.isObject()) {
-      throw JsonInput.createInvalid(subject + " must be an object");
-    }
-    for (Map.Entry<String, JsonNode> member : object.properties()) {
-      if (!members.contains(member.getKey())) {
-        throw JsonInput.createInvalid(
-            subject
-                + " has the unknown member "
-                + JsonInput.quoteName(member.getKey())
-                + (members.isEmpty() ? ", expected none" : ", expected one of " + members));
-      }
-    }
-    return new Parameters(object);
-  }
-
   public boolean hasMember(String name) {
-    return object.hasNonNull(name);
+    return values.containsKey(name);
   }
 
   public @Nullable String findString(String name) {
@@ -133,36 +63,33 @@ public final class Parameters {
   }
 
   public String getString(String name) {
-    if (!object.path(name).isTextual()) {
-      throw JsonInput.createInvalid(name + " must be a string");
-    }
-    return object.path(name).textValue();
+    return readMember(name, input -> input.readString(name));
   }
 
   public String getIdentifier(String name) {
-    return requireIdentifier(name, object.path(name).textValue());
+    return requireIdentifier(name, getString(name));
   }
 
   /** Returns the distinct elements of an array of identifiers, in order. */
   public List<String> getIdentifiers(String name, int maxCount) {
-    return getArray(name, maxCount)
-        .valueStream()
-        .map(element -> requireIdentifier("each element of " + name, element.textValue()))
+    return getArray(name, maxCount, input -> input.readIdentifier("each element of " + name))
+        .stream()
         .distinct()
         .toList();
   }
 
   /** Returns the elements of an array of objects, each of which may have only {@code members}. */
   public List<Parameters> getObjects(String name, int maxCount, String... members) {
-    return getArray(name, maxCount)
-        .valueStream()
-        .map(element -> create(element, "each element of " + name, List.of(members)))
-        .toList();
+    return getArray(
+        name, maxCount, input -> readObject(input, "each element of " + name, List.of(members)));
   }
 
   /** Returns a member's value as JSON text, or no bytes if it is absent. */
   public byte[] getJson(String name) {
-    return hasMember(name) ? Documents.encode(object.get(name)) : new byte[0];
+    ByteBuffer text = values.get(name);
+    return text == null
+        ? new byte[0]
+        : Arrays.copyOfRange(text.array(), text.position(), text.limit());
   }
 
   public OptionalLong findInteger(String name, long minimum, long maximum) {
@@ -172,35 +99,69 @@ public final class Parameters {
   }
 
   public long getInteger(String name, long minimum, long maximum) {
-    JsonNode value = object.path(name);
-    if (!value.isIntegralNumber()
-        || !value.canConvertToLong()
-        || value.longValue() < minimum
-        || value.longValue() > maximum) {
-      throw JsonInput.createInvalid(
-          name + " must be an integer from " + minimum + " to " + maximum);
-    }
-    return value.longValue();
+    return readMember(name, input -> input.readInteger(name, minimum, maximum));
   }
 
   /** Returns a boolean member, or false if it is absent. */
   public boolean getFlag(String name) {
-    if (hasMember(name) && !object.path(name).isBoolean()) {
-      throw JsonInput.createInvalid(name + " must be a boolean");
-    }
-    return object.path(name).booleanValue();
+    return hasMember(name) && readMember(name, input -> input.readBoolean(name));
   }
 
-  private JsonNode getArray(String name, int maxCount) {
-    JsonNode array = object.path(name);
-    if (!array.isArray()) {
-      throw JsonInput.createInvalid(name + " must be an array");
+  private <T> List<T> getArray(String name, int maxCount, Function<JsonInput, T> elementReader) {
+    return readMember(
+        name,
+        input -> {
+          List<T> elements = new ArrayList<>();
+          if (input.expectToken(JsonToken.START_ARRAY, name, "an array")) {
+            while (input.nextElement()) {
+              if (elements.size() == maxCount) {
+                throw new ApiException(
+                    ErrorCode.TOO_LARGE, name + " has more than " + maxCount + " elements");
+              }
+              elements.add(elementReader.apply(input));
+            }
+          }
+          return elements;
+        });
+  }
+
+  private <T> T readMember(String name, Function<JsonInput, T> reader) {
+    ByteBuffer text = values.get(name);
+    if (text == null) {
+      throw JsonInput.createInvalid(name + " is required");
     }
-    if (array.size() > maxCount) {
-      throw new ApiException(
-          ErrorCode.TOO_LARGE,
-          name + " has " + array.size() + " elements, and the limit is " + maxCount);
+    return readStrictly(text, name, reader);
+  }
+
+  private static <T> T readStrictly(
+      ByteBuffer text, String subject, Function<JsonInput, T> reader) {
+    return JsonInput.readDocument(
+        text,
+        subject,
+        input -> {
+          T result = reader.apply(input);
+          String fault = input.takeFault();
+          if (fault != null) {
+            throw JsonInput.createInvalid(fault);
+          }
+          return result;
+        });
+  }
+
+  private static Parameters readObject(JsonInput input, String subject, List<String> members) {
+    Map<String, ByteBuffer> values = new HashMap<>();
+    if (input.expectToken(JsonToken.START_OBJECT, subject, "an object")) {
+      int seenMask = 0;
+      for (String name = input.nextMember(members);
+          name != null;
+          name = input.nextMember(members)) {
+        seenMask = input.markMember(members, seenMask, name, subject);
+        ByteBuffer text = input.sliceValue();
+        if (!input.isAt(JsonToken.VALUE_NULL) && !input.hasFault()) {
+          values.put(name, text);
+        }
+      }
     }
-    return array;
+    return new Parameters(values);
   }
 }

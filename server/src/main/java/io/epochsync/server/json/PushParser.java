@@ -81,13 +81,10 @@ public final class PushParser {
                     : key;
         case "patient" -> patient = input.readString(name);
         case "operations" -> operations = readOperations();
-        case "baseVersion" -> baseVersion = input.readVersion(name);
+        case "baseVersion" -> baseVersion = input.readInteger(name, 0, Long.MAX_VALUE);
         case "team" -> team = input.readIdentifier(name);
         case "onConflict" -> holdOnConflict = readHoldOnConflict();
-        case "createPatient" ->
-            createPatient =
-                !input.isAt(JsonToken.VALUE_FALSE)
-                    && input.expectToken(JsonToken.VALUE_TRUE, name, "a boolean");
+        case "createPatient" -> createPatient = input.readBoolean(name);
         default -> input.skipValue();
       }
     }

@@ -164,13 +164,13 @@ class ApiTest {
       POST /v1/teams/t/pull | {'waitSeconds':'1'} | 400 | waitSeconds must be
       POST /v1/teams/t/pull | {'cursor':7} | 400 | cursor must be a string
       POST /v1/teams/t/pull | {'Cursor':'c'} | 400 | unknown member 'Cursor'
-      POST /v1/teams/t/pull | {'cursor':'a','cursor':'b'} | 400 | Duplicate
+      POST /v1/teams/t/pull | {'cursor':'a','cursor':'b'} | 400 | cursor twice
       POST /v1/teams/t/pull | {'from':'head','cursor':'c'} | 400 | from must be
       POST /v1/teams/t/pull | {'follow':true} | 400 | follow needs Accept
       POST /v1/teams/t/pull | null | 400 | body must be an object
-      POST /v1/teams/t/pull | [[[[[[[[[[[[[[[[[[[[ | 400 | nesting depth
+      POST /v1/teams/t/pull | [[[[[[[[[[[[[[[[[[[[ | 400 | ends early, at byte 20
       POST /v1/teams/a%20b/pull | {} | 400 | team must be
-      PUT /v1/admin/patients/p/teams | {} | 400 | teams must be an array
+      PUT /v1/admin/patients/p/teams | {} | 400 | teams is required
       PUT /v1/admin/patients/p/teams | {'teams':['unknown']} | 404 | team unknown
       POST /v1/admin/purges | {'scope':'records','patient':'p','records':[]} | 400 | scope must be
       POST /v1/admin/purges | {'scope':'records','patient':'p'} | 400 | scope must be
