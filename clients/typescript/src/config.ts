@@ -8,7 +8,7 @@ const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 const DEFAULTS = {
   /** A team that has not synced for this long is not shown until it syncs. Queued writes stay. */
   maxOfflineDurationMillis: 7 * 24 * 3600 * 1000,
-  /** The target size of a page, which is the unit of progress and of a transaction. */
+  /** The target size of a page, which is what a lost connection can cost. */
   maxPageBytes: DEFAULT_PAGE_BYTES,
   /** A request fails if nothing arrives for this long. */
   requestTimeoutMillis: 30_000,

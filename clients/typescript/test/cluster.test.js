@@ -149,12 +149,21 @@ for (const [scope, records, expectedRecords] of [
     await client.write(createEdit(patient, 'visit', { note: markers[1] }));
     assert.deepEqual(markers.filter(isOnDisk), markers);
 
-    await cluster.purgeData(patient, records);
+    const { purge } = await cluster.purgeData(patient, records);
+    const waitForPendingDevices = (count) =>
+      waitUntil(async () =>
+        assert.equal(
+          (await cluster.sendRequest('GET', `/v1/admin/purges/${purge}`)).pendingDevices.length,
+          count,
+        ),
+      );
+    await waitForPendingDevices(1);
     await client.sync();
 
     assert.deepEqual(markers.filter(isOnDisk), []);
     assert.deepEqual(await listOutcomes(client), ['rejected purged']);
     assert.deepEqual(await readRecords(client, patient), expectedRecords);
+    await waitForPendingDevices(0);
   });
 }
 
@@ -234,6 +243,32 @@ it('equals the server after a backlog that is folded many times', async (context
       Object.entries(fields).map(([name, value]) => [name, JsonText.of(value)]),
     ]);
     assert.deepEqual(await readRecords(client, patient), formatRecords(expected));
+  }
+});
+
+it('restores many patients after removals and a restart', async (context) => {
+  const { team, patient, openDevice } = await createScenario(context);
+  const patients = Array.from({ length: 100 }, (_, index) => `${patient}-${100 + index}`);
+  await cluster.importPatients(
+    patients.map((id) => ({
+      patient: id,
+      teams: [team],
+      records: [{ record: 'chart', fields: { id } }],
+    })),
+  );
+  const firstClient = await openDevice('tablet', { maxPageBytes: 1024 });
+  await firstClient.sync();
+  await Promise.all(
+    [patient, ...patients.splice(0, 40)].map((id) => cluster.assignPatient(id, [])),
+  );
+  await firstClient.sync();
+  await firstClient.close();
+
+  const client = await openDevice();
+
+  assert.deepEqual(await client.listPatients(), patients);
+  for (const id of patients) {
+    assert.deepEqual(await readRecords(client, id), { chart: { id: `"${id}"` } });
   }
 });
 

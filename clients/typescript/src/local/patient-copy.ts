@@ -1,7 +1,7 @@
 import { MalformedDataError } from '../errors.js';
 import { ByteReader, ByteWriter } from '../protocol/bytes.js';
 import { applyOperations, EncodedOperations } from '../protocol/operations.js';
-import type { Records } from '../protocol/operations.js';
+import type { EncodedValue, Records } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
 
 /** What a row costs beyond its bytes. It bounds the number of segments of a small patient. */
@@ -25,7 +25,7 @@ export interface CopyHeader {
 /**
  * One team's copy of a patient, or a partly received state.
  *
- * The records are a log of operations in the server's encoding, with one segment for each page that
+ * The records are a log of operations in the server's encoding, with one segment for each commit that
  * touched the patient, so applying a page neither reads nor decodes record data. The log is folded
  * when its changes outweigh its base, which keeps the total work linear in the bytes received.
  */
@@ -67,8 +67,8 @@ export class PatientCopy {
   }
 
   /** Returns the records, given the rows of `getSegmentKeys`. */
-  decodeRecords(segments: readonly (Uint8Array | undefined)[]): Records {
-    const records: Records = new Map();
+  decodeRecords(segments: readonly (Uint8Array | undefined)[]): Records<EncodedValue> {
+    const records: Records<EncodedValue> = new Map();
     for (const segment of this.unwritten ? [...segments, this.unwritten.toBytes()] : segments) {
       if (!segment) {
         throw new MalformedDataError(`store lacks a segment of copy ${this.header.id}`);
@@ -81,7 +81,7 @@ export class PatientCopy {
   }
 
   /** Replaces the log with one `create` operation for each of `records`. */
-  replaceRecords(records: Records, batch: WriteBatch): void {
+  replaceRecords(records: Records<EncodedValue>, batch: WriteBatch): void {
     this.deleteSegments(batch);
     const operations = Array.from(records, ([record, set]) => ({
       op: 'create' as const,

@@ -1,11 +1,10 @@
 import type { ChangeEvent } from '../protocol/events.js';
+import { decodeValues } from '../protocol/operations.js';
 import type { EncodedOperations, Records } from '../protocol/operations.js';
 import type { Store, WriteBatch } from '../store/store.js';
+import { COPY_KINDS, CopyIndex } from './copy-index.js';
+import type { CopyEntry, CopyKind } from './copy-index.js';
 import { PatientCopy } from './patient-copy.js';
-import type { CopyHeader } from './patient-copy.js';
-
-const COPY_KINDS = ['copy', 'partial'] as const;
-type CopyKind = (typeof COPY_KINDS)[number];
 
 interface TeamHeader {
   cursor: string | null;
@@ -25,17 +24,14 @@ export interface TeamReplica extends Record<CopyKind, Map<string, PatientCopy>> 
  *
  * Metadata is in memory and record data only in the store. Methods change memory at once and add
  * their writes to `batch`; `flush` adds the rest. Metadata keys are `team/TEAM`,
- * `copy/TEAM/PATIENT`, `partial/TEAM/PATIENT`, `purged/PATIENT` and `purged/PATIENT/RECORD`.
+ * `purged/PATIENT`, `purged/PATIENT/RECORD` and those of `CopyIndex`.
  */
 export class Replica {
   readonly teams = new Map<string, TeamReplica>();
   private readonly purgedPatients = new Set<string>();
   private readonly purgedRecords = new Map<string, Set<string>>();
-  private readonly dirtyCopies = new Map<
-    PatientCopy,
-    { readonly key: string; readonly patient: string }
-  >();
-  private nextCopyId = 0;
+  private readonly dirtyCopies = new Map<PatientCopy, CopyEntry>();
+  private readonly index: CopyIndex;
 
   /** @param changedPatients receives each patient whose complete copies change */
   constructor(
@@ -44,14 +40,14 @@ export class Replica {
     private readonly changedPatients: Set<string>,
     metadata: ReadonlyMap<string, string>,
   ) {
+    this.index = new CopyIndex(metadata);
+    for (const { team, kind, patient, header } of this.index.listEntries()) {
+      this.getOrCreateTeam(team)[kind].set(patient, new PatientCopy(header));
+    }
     for (const [key, json] of metadata) {
       const [kind, first = '', second] = key.split('/');
       if (kind === 'team') {
         Object.assign(this.getOrCreateTeam(first).header, JSON.parse(json));
-      } else if ((kind === 'copy' || kind === 'partial') && second) {
-        const header = JSON.parse(json) as CopyHeader;
-        this.getOrCreateTeam(first)[kind].set(second, new PatientCopy(header));
-        this.nextCopyId = Math.max(this.nextCopyId, header.id + 1);
       } else if (kind === 'purged' && second) {
         this.addPurgedRecord(first, second);
       } else if (kind === 'purged') {
@@ -152,7 +148,7 @@ export class Replica {
   ): void {
     let copy = team.copy.get(patient);
     if (!copy) {
-      copy = PatientCopy.createEmpty(this.nextCopyId++, version);
+      copy = PatientCopy.createEmpty(this.index.allocateId(), version);
       team.copy.set(patient, copy);
     }
     copy.header.version = version;
@@ -165,7 +161,7 @@ export class Replica {
   /** Starts an empty partial state, replacing any other of this team and patient. */
   beginState(team: TeamReplica, patient: string, version: number): PatientCopy {
     this.deleteCopy(team, 'partial', patient);
-    const partial = PatientCopy.createEmpty(this.nextCopyId++, version);
+    const partial = PatientCopy.createEmpty(this.index.allocateId(), version);
     team.partial.set(patient, partial);
     return partial;
   }
@@ -189,9 +185,6 @@ export class Replica {
   ): void {
     this.deleteCopy(team, 'copy', patient);
     team.partial.delete(patient);
-    if (partial.header.segmentCount > 0) {
-      this.batch.metadata.set(getCopyKey(team, 'partial', patient), null);
-    }
     partial.header.throughVersion = throughVersion;
     team.copy.set(patient, partial);
     this.markDirty(team, 'copy', patient, partial);
@@ -213,7 +206,7 @@ export class Replica {
   }
 
   async readRecords(copy: PatientCopy): Promise<Records> {
-    return copy.decodeRecords(await this.store.readSegments(copy.getSegmentKeys()));
+    return decodeValues(copy.decodeRecords(await this.store.readSegments(copy.getSegmentKeys())));
   }
 
   /** Folds the copies that need it, and adds the changed copies to the batch. */
@@ -229,15 +222,16 @@ export class Replica {
       this.getPurgedRecords(patient)?.forEach((record) => records.delete(record));
       copy.replaceRecords(records, this.batch);
     }
-    for (const [copy, { key }] of this.dirtyCopies) {
+    for (const [copy, entry] of this.dirtyCopies) {
       copy.writeSegment(this.batch);
-      this.batch.metadata.set(key, JSON.stringify(copy.header));
+      this.index.putEntry(entry);
     }
+    this.index.writeRows(this.batch);
     this.dirtyCopies.clear();
   }
 
   private markDirty(team: TeamReplica, kind: CopyKind, patient: string, copy: PatientCopy): void {
-    this.dirtyCopies.set(copy, { key: getCopyKey(team, kind, patient), patient });
+    this.dirtyCopies.set(copy, { kind, team: team.id, patient, header: copy.header });
     if (kind === 'copy') {
       this.changedPatients.add(patient);
     }
@@ -254,7 +248,7 @@ export class Replica {
       team[kind].delete(patient);
       copy.deleteSegments(this.batch);
       this.dirtyCopies.delete(copy);
-      this.batch.metadata.set(getCopyKey(team, kind, patient), null);
+      this.index.removeEntry(copy.header.id);
       if (kind === 'copy') {
         this.changedPatients.add(patient);
       }
@@ -267,8 +261,4 @@ export class Replica {
       (this.purgedRecords.get(patient) ?? new Set<string>()).add(record),
     );
   }
-}
-
-function getCopyKey(team: TeamReplica, kind: CopyKind, patient: string): string {
-  return `${kind}/${team.id}/${patient}`;
 }

@@ -1,20 +1,9 @@
 import { MalformedDataError } from '../errors.js';
+import { decodeName, encodeUtf8, isShortAscii } from './utf8.js';
 
 const MAX_VARINT_BYTES = 10;
 /** Below this length a loop copies faster than `subarray` and `set`, which allocate a view. */
 const SHORT_COPY_BYTES = 48;
-
-const encoder = new TextEncoder();
-// Without ignoreBOM, a name or value that starts with U+FEFF would lose that code point.
-const decoder = new TextDecoder('utf-8', { ignoreBOM: true });
-
-export function encodeUtf8(text: string): Uint8Array {
-  return encoder.encode(text);
-}
-
-export function decodeUtf8(bytes: Uint8Array): string {
-  return decoder.decode(bytes);
-}
 
 /** Reads the primitives of the binary format. Throws `MalformedDataError` at the end of input. */
 export class ByteReader {
@@ -85,7 +74,7 @@ export class ByteReader {
   }
 
   readString(): string {
-    return decodeUtf8(this.readRaw(this.readCount()));
+    return decodeName(this.bytes, this.skip(this.readCount()), this.position);
   }
 
   /** Reads an index and returns that element of `values`. */
@@ -138,8 +127,15 @@ export class ByteWriter {
   }
 
   writeString(text: string): this {
-    const bytes = encodeUtf8(text);
-    return this.writeVarint(bytes.length).writeRaw(bytes);
+    if (!isShortAscii(text)) {
+      const bytes = encodeUtf8(text);
+      return this.writeVarint(bytes.length).writeRaw(bytes);
+    }
+    this.writeVarint(text.length).reserve(text.length);
+    for (let index = 0; index < text.length; index++) {
+      this.buffer[this.size++] = text.charCodeAt(index);
+    }
+    return this;
   }
 
   /** Returns a copy that owns its buffer, because IndexedDB stores the whole buffer of a view. */

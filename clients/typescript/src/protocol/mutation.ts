@@ -1,9 +1,9 @@
-import { encodeUtf8 } from './bytes.js';
 import { isPlainObject, joinMembers, JsonText } from './json-text.js';
 import type { JsonInput } from './json-text.js';
 import { checkIdentifier, MAX_FIELD_NAME_BYTES, MAX_MUTATION_BYTES } from './limits.js';
 import { OPERATION_KINDS } from './operations.js';
 import type { Operation, OperationKind } from './operations.js';
+import { encodeUtf8 } from './utf8.js';
 
 /** An operation as the application writes it. */
 export interface OperationInput {

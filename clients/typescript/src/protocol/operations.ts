@@ -1,6 +1,7 @@
 import { MalformedDataError } from '../errors.js';
-import { ByteReader, ByteWriter, decodeUtf8, encodeUtf8 } from './bytes.js';
+import { ByteReader, ByteWriter } from './bytes.js';
 import { JsonText } from './json-text.js';
+import { decodeUtf8 } from './utf8.js';
 
 /** The order of the elements is part of the binary format. */
 export const OPERATION_KINDS = ['create', 'update', 'delete'] as const;
@@ -12,15 +13,22 @@ const MAX_INT32 = 0x7fffffff;
 export type OperationKind = (typeof OPERATION_KINDS)[number];
 
 /** One operation on one record. Fields in `set` are written, then `unset` is removed. */
-export interface Operation {
+export interface Operation<Value = JsonText> {
   readonly op: OperationKind;
   readonly record: string;
-  readonly set: ReadonlyMap<string, JsonText>;
+  readonly set: ReadonlyMap<string, Value>;
   readonly unset: readonly string[];
 }
 
 /** Field values by record ID and field name. Maps keep names such as `__proto__` harmless. */
-export type Records = Map<string, Map<string, JsonText>>;
+export type Records<Value = JsonText> = Map<string, Map<string, Value>>;
+
+/** A field value as a range of a shared buffer, so that a fold copies it without decoding it. */
+export interface EncodedValue {
+  readonly bytes: Uint8Array;
+  readonly start: number;
+  readonly tag: number;
+}
 
 /**
  * A list of operations in the server's binary encoding, as ranges of two shared buffers.
@@ -86,7 +94,7 @@ export class EncodedOperations {
     );
   }
 
-  static encode(operations: readonly Operation[]): EncodedOperations {
+  static encode(operations: readonly Operation<EncodedValue>[]): EncodedOperations {
     const structure = new ByteWriter().writeVarint(operations.length);
     const values = new ByteWriter();
     for (const { op, record, set, unset } of operations) {
@@ -94,11 +102,9 @@ export class EncodedOperations {
       structure
         .writeVarint(OPERATION_KINDS.indexOf(op) | unsetFlag | (set.size << SET_COUNT_SHIFT))
         .writeString(record);
-      for (const [name, { text }] of set) {
-        const isString = text.startsWith('"');
-        const bytes = encodeUtf8(isString ? text.slice(1, -1) : text);
-        structure.writeString(name).writeVarint((bytes.length << 1) | Number(isString));
-        values.writeRaw(bytes);
+      for (const [name, { bytes, start, tag }] of set) {
+        structure.writeString(name).writeVarint(tag);
+        values.writeRaw(bytes, start, start + (tag >> 1));
       }
       if (unsetFlag !== 0) {
         structure.writeVarint(unset.length);
@@ -124,18 +130,17 @@ export class EncodedOperations {
       .writeRaw(this.values, this.valuesStart, this.valuesEnd);
   }
 
-  decode(): Operation[] {
+  decode(): Operation<EncodedValue>[] {
     const structure = new ByteReader(this.structure, this.structureStart, this.structureEnd);
     const values = new ByteReader(this.values, this.valuesStart, this.valuesEnd);
     return structure.readList(() => {
       const header = structure.readVarint();
       const record = structure.readString();
-      const set = new Map<string, JsonText>();
+      const set = new Map<string, EncodedValue>();
       for (let setCount = header >> SET_COUNT_SHIFT; setCount > 0; setCount--) {
         const name = structure.readString();
         const tag = structure.readVarint();
-        const text = decodeUtf8(values.readRaw(tag >> 1));
-        set.set(name, JsonText.wrapValidated(tag & 1 ? `"${text}"` : text));
+        set.set(name, { bytes: this.values, start: values.skip(tag >> 1), tag });
       }
       const unset = header & HAS_UNSET_FLAG ? structure.readList(() => structure.readString()) : [];
       return { op: getKind(header), record, set, unset };
@@ -152,7 +157,10 @@ function getKind(header: number): OperationKind {
 }
 
 /** Applies `operations` to `records`. An update of a missing record does nothing. */
-export function applyOperations(records: Records, operations: readonly Operation[]): void {
+export function applyOperations<Value>(
+  records: Records<Value>,
+  operations: readonly Operation<Value>[],
+): void {
   for (const { op, record, set, unset } of operations) {
     if (op === 'delete') {
       records.delete(record);
@@ -167,4 +175,17 @@ export function applyOperations(records: Records, operations: readonly Operation
       unset.forEach((name) => fields.delete(name));
     }
   }
+}
+
+export function decodeValues(records: Records<EncodedValue>): Records {
+  const decoded: Records = new Map();
+  for (const [record, values] of records) {
+    const fields = new Map<string, JsonText>();
+    for (const [name, { bytes, start, tag }] of values) {
+      const text = decodeUtf8(bytes, start, start + (tag >> 1));
+      fields.set(name, JsonText.wrapValidated(tag & 1 ? `"${text}"` : text));
+    }
+    decoded.set(record, fields);
+  }
+  return decoded;
 }

@@ -1,4 +1,5 @@
 import { ApiError, NetworkError } from '../errors.js';
+import type { SyncProgress } from '../listeners.js';
 import type { PageOutcome } from '../local/page-applier.js';
 import type { Page } from '../protocol/events.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
@@ -13,15 +14,33 @@ const NOT_A_MEMBER_PAGE: Page = {
 
 /** What the attempts at one team share. */
 export class PullState {
-  /** What the team has received since it was last current. */
-  counters = { stateCount: 0, changeCount: 0, byteCount: 0 };
   /** Whether the team had a gap and has not been current since. */
   isRepairing = false;
+  /** What the team has received since it was last current. */
+  private counters = { stateCount: 0, changeCount: 0, byteCount: 0 };
+
+  /** Counts the applied `page`, and returns the progress with it. */
+  recordPage({ events, byteCount, hasMore }: Page): Omit<SyncProgress, 'team'> {
+    const { counters } = this;
+    counters.byteCount += byteCount;
+    for (const event of events) {
+      if (event.type === 'change') {
+        counters.changeCount++;
+      } else if (event.type === 'state' && event.last) {
+        counters.stateCount++;
+      }
+    }
+    if (!hasMore) {
+      this.isRepairing = false;
+      this.counters = new PullState().counters;
+    }
+    return { ...counters, isCurrent: !hasMore };
+  }
 }
 
 /**
- * Requests the pages after the stored cursor of `team` and applies each in one transaction.
- * Finishes when the team is removed or, unless `follow` is set, when it is current.
+ * Requests and applies the pages after the stored cursor of `team`. Finishes when the team is
+ * removed or, unless `follow` is set, when it is current.
  */
 export async function pullTeam(
   attempt: Attempt,
@@ -34,8 +53,12 @@ export async function pullTeam(
   let cursor = requestCursor;
   let hasUnconfirmedPurge = false;
   try {
-    for await (const page of transport.pull(baseUrl, team, cursor, follow)) {
-      const outcome = await storePage(attempt, team, cursor, page);
+    for await (const { page, outcome } of storePages(
+      attempt,
+      team,
+      cursor,
+      transport.pull(baseUrl, team, cursor, follow),
+    )) {
       if (outcome.type === 'gap') {
         pull.isRepairing = true;
         throw outcome.error;
@@ -43,29 +66,21 @@ export async function pullTeam(
       if (outcome.type !== 'applied') {
         return outcome.type === 'stale' ? 'incomplete' : 'finished';
       }
+      cursor = page.cursor;
+      listeners.emit('progress', { team, ...pull.recordPage(page) });
       // A gap that recurs in every repair must neither reset the backoff nor extend the timeout.
-      pull.isRepairing &&= page.hasMore;
       if (!pull.isRepairing) {
         attempt.recordProgress();
       }
-      cursor = page.cursor;
+      // The server lists this device as pending until a request presents a cursor after the purge.
       hasUnconfirmedPurge ||= outcome.notices.some(({ reason }) => reason === 'purged');
-      countPage(pull, page);
-      listeners.emit('progress', { team, ...pull.counters, isCurrent: !page.hasMore });
-      if (!page.hasMore) {
-        pull.counters = new PullState().counters;
-        // The server lists this device as pending until a request presents a cursor after the purge.
-        if (hasUnconfirmedPurge) {
-          return 'incomplete';
-        }
-        if (!follow) {
-          return 'finished';
-        }
+      if (!page.hasMore && (hasUnconfirmedPurge || !follow)) {
+        return hasUnconfirmedPurge ? 'incomplete' : 'finished';
       }
     }
   } catch (error) {
     if (error instanceof ApiError && error.status === 403 && cursor === null) {
-      await storePage(attempt, team, null, NOT_A_MEMBER_PAGE);
+      await storePages(attempt, team, null, [[NOT_A_MEMBER_PAGE]]).next();
       return 'finished';
     }
     throw error;
@@ -76,26 +91,33 @@ export async function pullTeam(
   return 'incomplete';
 }
 
-async function storePage(
+/**
+ * Stores each of `batches` in one transaction, up to its first page that is not `applied`, and then
+ * yields those pages with their outcomes.
+ */
+async function* storePages(
   { database, listeners }: Attempt,
   team: string,
-  answeredCursor: string | null,
-  page: Page,
-): Promise<PageOutcome> {
-  const outcome = await database.transact((state) => state.applyPage(team, answeredCursor, page));
-  for (const notice of outcome.notices) {
-    listeners.emit('notice', { team, notice });
-  }
-  return outcome;
-}
-
-function countPage({ counters }: PullState, page: Page): void {
-  counters.byteCount += page.byteCount;
-  for (const event of page.events) {
-    if (event.type === 'change') {
-      counters.changeCount++;
-    } else if (event.type === 'state' && event.last) {
-      counters.stateCount++;
+  requestCursor: string | null,
+  batches: AsyncIterable<Page[]> | Page[][],
+): AsyncGenerator<{ page: Page; outcome: PageOutcome }> {
+  let cursor = requestCursor;
+  for await (const pages of batches) {
+    const results = await database.transact((state) => {
+      const results = [];
+      for (const page of pages) {
+        const outcome = state.applyPage(team, cursor, page);
+        results.push({ page, outcome });
+        if (outcome.type !== 'applied') {
+          break;
+        }
+        cursor = page.cursor;
+      }
+      return results;
+    });
+    for (const result of results) {
+      result.outcome.notices.forEach((notice) => listeners.emit('notice', { team, notice }));
+      yield result;
     }
   }
 }

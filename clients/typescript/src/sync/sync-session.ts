@@ -165,7 +165,7 @@ export class SyncSession {
     };
     while (!this.isStopped()) {
       // A 421 is newer than the team list, so only a change of that list overrides it.
-      const replicas = this.listedReplicas.get(team ?? '') ?? [];
+      const replicas = this.listedReplicas.get(team ?? '') ?? config.baseUrls;
       if (replicas.join() !== knownReplicas.join()) {
         route.updateReplicas((knownReplicas = replicas));
       }

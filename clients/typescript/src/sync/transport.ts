@@ -1,14 +1,18 @@
 import { isSecureUrl } from '../config.js';
 import type { ClientConfig } from '../config.js';
 import { ApiError, MalformedDataError, NetworkError } from '../errors.js';
-import { ByteWriter, decodeUtf8 } from '../protocol/bytes.js';
+import { ByteWriter } from '../protocol/bytes.js';
 import type { Page } from '../protocol/events.js';
 import { isPlainObject } from '../protocol/json-text.js';
 import type { MutationResult } from '../protocol/mutation.js';
 import { PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
+import { decodeUtf8 } from '../protocol/utf8.js';
+import { batchPages } from './page-batches.js';
 
 /** `fetch` reports no upload progress, so the timeout allows for an upload at 64 kbit/s. */
 const MIN_UPLOAD_BYTES_PER_MILLI = 8;
+/** Counted in pages of `maxPageBytes`. */
+const MAX_PAGES_PER_BATCH = 4;
 const MAX_RETRY_AFTER_SECONDS = 3600;
 const RESULT_STATUSES: unknown[] = ['applied', 'held', 'rejected', 'retry'];
 
@@ -67,22 +71,26 @@ export class Transport {
     });
   }
 
+  /** Yields the pages after `cursor`, in batches for one transaction each. */
   async *pull(
     baseUrl: string,
     team: string,
     cursor: string | null,
     follow: boolean,
-  ): AsyncGenerator<Page> {
+  ): AsyncGenerator<Page[]> {
     const body = JSON.stringify({ cursor, maxBytes: this.config.maxPageBytes, follow });
     const chunks = this.send(
       `${baseUrl}/v1/teams/${encodeURIComponent(team)}/pull`,
       PAGES_MEDIA_TYPE,
       body,
     );
-    for await (const page of readPages(chunks)) {
+    for await (const pages of batchPages(
+      readPages(chunks),
+      MAX_PAGES_PER_BATCH * this.config.maxPageBytes,
+    )) {
       // One chunk can hold many pages, none of which is applied after an abort.
       this.signal.throwIfAborted();
-      yield page;
+      yield pages;
     }
   }
 

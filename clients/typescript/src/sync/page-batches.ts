@@ -1,0 +1,55 @@
+import type { Page } from '../protocol/events.js';
+
+/** A batch ends when the next page has not arrived after this time. */
+const MAX_PAGE_DELAY_MILLIS = 20;
+
+/**
+ * Groups the pages that have already arrived, so that they share one transaction. A transaction
+ * writes one row for each patient that it touches, so a client that is slower than its network
+ * writes fewer rows for each change (journal/typescript-client.md).
+ *
+ * A removal ends its batch at once. Pages that precede an error are yielded before it is thrown.
+ *
+ * @param maxBytes a batch ends with the page that reaches this size
+ */
+export async function* batchPages(
+  pages: AsyncGenerator<Page>,
+  maxBytes: number,
+): AsyncGenerator<Page[]> {
+  let pending: Promise<IteratorResult<Page>> | undefined;
+  try {
+    for (let first; !(first = await (pending ?? pages.next())).done;) {
+      pending = undefined;
+      let page = first.value;
+      let { byteCount } = page;
+      const batch = [page];
+      while (page.hasMore && page.events[0]?.type !== 'remove' && byteCount < maxBytes) {
+        const next = pages.next();
+        const nextPage = await pollPage(next);
+        if (!nextPage) {
+          pending = next;
+          break;
+        }
+        batch.push((page = nextPage));
+        byteCount += page.byteCount;
+      }
+      yield batch;
+    }
+  } finally {
+    // Not awaited, because it is queued behind a pending read.
+    void pages.return(undefined);
+  }
+}
+
+/** Returns the page of `next`, or undefined if it fails, ends the stream or takes too long. */
+function pollPage(next: Promise<IteratorResult<Page>>): Promise<Page | undefined> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(resolve, MAX_PAGE_DELAY_MILLIS);
+    next
+      .then(
+        (result) => resolve(result.done ? undefined : result.value),
+        () => resolve(undefined),
+      )
+      .finally(() => clearTimeout(timer));
+  });
+}
