@@ -33,7 +33,10 @@ final class Election {
     this.core = core;
     this.guard = guard;
     boolean isPreferred = log.getConfiguration().voters().indexOf(log.getMember()) == 0;
-    scheduleCampaign(isPreferred ? 0 : config.electionTimeoutMillis() + drawJitterMillis());
+    // A new cluster starts all groups at once, which can delay the preferred leaders.
+    int timeoutFactor = log.getCurrentTerm() == 0 ? MAX_TIMEOUT_FACTOR : 1;
+    scheduleCampaign(
+        isPreferred ? 0 : timeoutFactor * config.electionTimeoutMillis() + drawJitterMillis());
   }
 
   /** Returns whether a leader has been heard so recently that no other should be elected. */

@@ -122,7 +122,7 @@ final class Participant {
       if (leadership.hasResponsiveQuorum()) {
         leadership.sendHeartbeats();
       } else {
-        LOGGER.warn(
+        LOGGER.debug(
             "Group {} steps down in term {}: no majority responds.",
             log.getGroup(),
             log.getCurrentTerm());
