@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class GatedChannel implements ResponseChannel {
   /** Larger pages wait behind live writes and removals. */
   private static final int MAX_URGENT_PAGE_BYTES = 16 << 10;
+
+  private static final int MAX_FRAMING_BYTES = 1 << 10;
 
   private static final byte[] CHUNK_END = "\r\n".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
@@ -122,15 +125,30 @@ final class GatedChannel implements ResponseChannel {
   }
 
   private void sendJson(Transmission transmission, GatedJson json) {
-    if (json.isSmall()) {
-      writeChunk(transmission, json.encodeNextPart(), json);
+    GatedJson.Part part = json.findPart();
+    if (part != null || json.isSmall()) {
+      writeJson(transmission, json, part != null ? part : json.encodePart());
       return;
     }
-    CompletableFuture<Deque<ByteBuffer>> part =
+    CompletableFuture<Optional<GatedJson.Part>> encoding =
         CompletableFuture.supplyAsync(
-            () -> isOpen() ? json.encodeNextPart() : new ArrayDeque<>(), server.workers());
-    part.whenComplete(
-        (_, _) -> connection.execute(() -> writeChunk(transmission, part.join(), json)));
+            () -> isOpen() ? Optional.of(json.encodePart()) : Optional.empty(), server.workers());
+    encoding.whenComplete(
+        (_, _) ->
+            connection.execute(
+                () ->
+                    encoding.join().ifPresent(encoded -> writeJson(transmission, json, encoded))));
+  }
+
+  /**
+   * A chunk fits in one slice, so the writer has copied it, and released the text, when this
+   * returns.
+   */
+  private void writeJson(Transmission transmission, GatedJson json, GatedJson.Part part) {
+    writeChunk(
+        transmission,
+        json.takeChunk(part, connection.getWriter().getSliceLimit() - MAX_FRAMING_BYTES),
+        json);
   }
 
   /** Writes {@code buffers} as one chunk. {@code json} is null for binary frames. */
@@ -144,17 +162,18 @@ final class GatedChannel implements ResponseChannel {
       return;
     }
     isCurrentStarted = true;
-    boolean isComplete = json == null || !json.hasNextPart();
+    boolean isComplete = json == null || json.isComplete();
     isEnded =
         isComplete
             && !(transmission.getResponse() instanceof GatedResponse.Frames page && !page.isLast());
     addFraming(buffers, json == null ? Frame.MEDIA_TYPE : Response.JSON);
     Runnable onWritten =
-        isComplete ? this::completeCurrent : () -> sendJson(transmission, requireNonNull(json));
+        isComplete
+            ? this::completeCurrent
+            : () -> connection.executeBulk(() -> sendJson(transmission, requireNonNull(json)));
     connection
         .getWriter()
-        .writeOutput(
-            new ResponseWriter.Output(buffers, json == null, transmission::mayWrite, onWritten));
+        .writeGuarded(new ResponseWriter.Output(buffers, transmission::mayWrite, onWritten));
   }
 
   private void addFraming(Deque<ByteBuffer> buffers, String contentType) {

@@ -13,8 +13,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Writes a connection's output in slices. A slice is copied and encrypted only after the kernel has
- * accepted the previous one, and all but the first have low priority. Owned by the connection's I/O
- * thread.
+ * accepted the previous one, and all but the first have low priority. It writes one output at a
+ * time. Owned by the connection's I/O thread.
  */
 final class ResponseWriter {
   /** Smaller outputs are bounded well enough by the number of connections. */
@@ -29,13 +29,11 @@ final class ResponseWriter {
   /**
    * Bytes to write.
    *
-   * @param isShared whether the buffers belong to a cache, so that they are not counted here
    * @param guard evaluated before each system call
    * @param onWritten runs when the kernel has accepted every byte, and never if the connection
    *     closes first
    */
-  record Output(
-      Deque<ByteBuffer> buffers, boolean isShared, BooleanSupplier guard, Runnable onWritten) {}
+  record Output(Deque<ByteBuffer> buffers, BooleanSupplier guard, Runnable onWritten) {}
 
   ResponseWriter(Channel channel, SocketWriter socket, IoThread thread, ServerContext server) {
     this.channel = channel;
@@ -59,13 +57,20 @@ final class ResponseWriter {
     for (byte[] part : parts) {
       buffers.add(ByteBuffer.wrap(part));
     }
-    writeOutput(new Output(buffers, false, SocketWriter.UNGUARDED, onWritten));
+    long byteCount = countBytes(buffers);
+    writeSlice(
+        new Output(buffers, SocketWriter.UNGUARDED, onWritten),
+        byteCount,
+        byteCount < MIN_COUNTED_BYTES ? 0 : byteCount);
   }
 
-  /** Starts to write {@code output}. The previous output must have been written. */
-  void writeOutput(Output output) {
-    long byteCount = countBytes(output.buffers);
-    writeSlice(output, byteCount, output.isShared || byteCount < MIN_COUNTED_BYTES ? 0 : byteCount);
+  /** Writes record data, whose memory the send gate bounds. */
+  void writeGuarded(Output output) {
+    writeSlice(output, countBytes(output.buffers), 0);
+  }
+
+  int getSliceLimit() {
+    return thread.getSliceLimit();
   }
 
   /** Sends the end of the stream after the written bytes, and leaves the socket open. */

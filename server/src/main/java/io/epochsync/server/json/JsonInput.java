@@ -29,6 +29,7 @@ final class JsonInput {
   private final JsonTokenizer tokens;
   private final JsonOutput value = new JsonOutput(128);
   private @Nullable String fault;
+  private long remainingBytes = Long.MAX_VALUE;
 
   private JsonInput(JsonTokenizer tokens) {
     this.tokens = tokens;
@@ -94,6 +95,26 @@ final class JsonInput {
     if (fault == null) {
       fault = detail;
     }
+  }
+
+  /**
+   * Makes it a fault if the fields that follow exceed {@code maxBytes}, so that the excess is not
+   * built.
+   */
+  void limitFieldBytes(int maxBytes) {
+    remainingBytes = maxBytes;
+  }
+
+  /** {@code byteCount} must not exceed the size of the field's encoding. */
+  void countFieldBytes(int byteCount) {
+    remainingBytes -= byteCount;
+    if (exceedsFieldLimit()) {
+      addFault("the fields are too large");
+    }
+  }
+
+  boolean exceedsFieldLimit() {
+    return remainingBytes < 0;
   }
 
   boolean hasFault() {
@@ -194,7 +215,11 @@ final class JsonInput {
       byte[] json = readValue(name);
       if (!hasFault()) {
         fields.add(new Field(fieldName, json));
+        countFieldBytes(fieldName.length() + json.length);
       }
+    }
+    if (hasFault()) {
+      return List.of();
     }
     fields.sort(FIELD_ORDER);
     for (int index = 1; index < fields.size() && !hasFault(); index++) {

@@ -67,6 +67,7 @@ public final class PushParser {
     String team = null;
     boolean holdOnConflict = false;
     boolean createPatient = false;
+    input.limitFieldBytes(Limits.MAX_MUTATION_BYTES);
     int seenMask = 0;
     for (String name =
             input.isAt(JsonToken.START_OBJECT) ? input.nextMember(MUTATION_MEMBERS) : null;
@@ -99,36 +100,32 @@ public final class PushParser {
     if (createPatient && team == null) {
       input.addFault("createPatient requires team");
     }
-    String fault = input.takeFault();
-    if (fault == null) {
-      addMutation(
-          new Mutation(
-              key,
-              patient,
-              Operations.encode(operations),
-              baseVersion,
-              team,
-              holdOnConflict,
-              createPatient));
-    } else {
-      push.entries()
-          .add(new Push.Entry(key, MutationResult.refused(MutationResult.Reason.INVALID, fault)));
-    }
+    addMutation(
+        new Mutation(
+            key,
+            patient,
+            input.hasFault() ? Operations.EMPTY : Operations.encode(operations),
+            baseVersion,
+            team,
+            holdOnConflict,
+            createPatient));
   }
 
   private void addMutation(Mutation mutation) {
-    int byteCount = mutation.operations().getByteCount();
-    if (byteCount > Limits.MAX_MUTATION_BYTES) {
-      String detail =
-          "operations have " + byteCount + " bytes, and the limit is " + Limits.MAX_MUTATION_BYTES;
-      push.entries()
-          .add(
-              new Push.Entry(
-                  mutation.key(), MutationResult.refused(MutationResult.Reason.TOO_LARGE, detail)));
+    String fault = input.takeFault();
+    MutationResult rejection = null;
+    if (input.exceedsFieldLimit()
+        || mutation.operations().getByteCount() > Limits.MAX_MUTATION_BYTES) {
+      rejection =
+          MutationResult.refused(
+              MutationResult.Reason.TOO_LARGE,
+              "operations exceed the limit of " + Limits.MAX_MUTATION_BYTES + " bytes");
+    } else if (fault != null) {
+      rejection = MutationResult.refused(MutationResult.Reason.INVALID, fault);
     } else {
-      push.entries().add(new Push.Entry(mutation.key(), null));
       push.mutations().add(mutation);
     }
+    push.entries().add(new Push.Entry(mutation.key(), rejection));
   }
 
   private boolean readHoldOnConflict() {
@@ -192,7 +189,9 @@ public final class PushParser {
       while (input.nextElement()) {
         String name = input.readString("each element of unset");
         input.checkFieldName("unset", name);
-        names.add(name);
+        if (!input.hasFault() && names.add(name)) {
+          input.countFieldBytes(name.length() + 1);
+        }
       }
     }
     return new ArrayList<>(names);

@@ -96,7 +96,7 @@ class PushParserTest {
         .hasSize(1);
     assertOnlyFirstIsRejected(
         VALID_MUTATION.replace("'f'", "'f" + "é".repeat(64) + "'"), "129 bytes");
-    assertOnlyFirstIsRejected(createMutation("9".repeat(2 << 20)), "the limit is 1048576");
+    assertOnlyFirstIsRejected(createMutation("9".repeat(2 << 20)), "the limit of 1048576");
   }
 
   @ParameterizedTest
