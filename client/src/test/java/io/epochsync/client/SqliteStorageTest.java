@@ -101,10 +101,10 @@ final class SqliteStorageTest {
   void erasesRowsThatMovedBetweenPages() throws IOException {
     Random random = new Random(2);
     List<String> patients =
-        IntStream.range(0, 100)
+        IntStream.range(0, 200)
             .mapToObj(index -> "q" + index)
             .collect(Collectors.toCollection(ArrayList::new));
-    for (long version : LongStream.rangeClosed(1, 10).toArray()) {
+    for (long version : LongStream.rangeClosed(1, 25).toArray()) {
       client.applyPage(
           "north",
           new Page(

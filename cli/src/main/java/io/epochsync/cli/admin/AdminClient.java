@@ -10,6 +10,7 @@ import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.ResponseDecoder;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -126,6 +127,7 @@ final class AdminClient {
             failure);
       }
     }
-    return Problem.withoutResponse("no response (" + failure + ")");
+    return Problem.withoutResponse(
+        failure instanceof ConnectException ? "cannot connect" : "no response (" + failure + ")");
   }
 }

@@ -1,0 +1,113 @@
+package io.epochsync.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.cli.LocalCluster;
+import io.epochsync.cli.LocalClusterOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands against server processes. JavaClientIT covers those that need a tablet. */
+@Timeout(300)
+final class AdminCommandIT {
+  @TempDir private static Path directory;
+  private static LocalCluster cluster;
+  private static AdminRunner admin;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        LocalCluster.start(
+            LocalClusterOptions.of(directory, 3, 4, LocalClusterOptions.findFreeBasePort(4))
+                .withJvmOptions(List.of("-Xmx512m")));
+    admin = new AdminRunner("--data-dir", directory.toString());
+    admin.runSuccessfully("team create north");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void importsShowsAndPurgesPatient() throws IOException {
+    Path file =
+        writeLines(
+            "\uFEFF{'patient':'p1','teams':['north'],'records':[{'record':'chart','fields':{'dose':1.00}}]}",
+            "",
+            "{'patient':",
+            "{'patient':'p2','teams':['unknown']}");
+    assertThat(admin.runUnsuccessfully("import", file))
+        .contains(file + ":3: ", file + ":4: ")
+        .doesNotContain(file + ":1: ");
+    assertThat(admin.runSuccessfully("patient show p1"))
+        .contains("teams: north", "{\"dose\":1.00}");
+    admin.runSuccessfully("patient unassign p1 --source-version 7");
+    admin.runSuccessfully("patient assign p1 north --source-version 6");
+    assertThat(admin.runSuccessfully("patient show p1")).contains("teams: -");
+    JsonNode purge = admin.readJson("purge patient p1 --reference case-17 --wait");
+    assertThat(admin.runSuccessfully("purge show", purge.get("purge").asText()))
+        .contains("status: erased", "reference: case-17");
+    assertThat(admin.runUnsuccessfully("patient show p1")).contains("HTTP 404");
+  }
+
+  @Test
+  void batchNamesLineOfEachFailure() throws IOException {
+    Path file =
+        writeLines(
+            "{'method':'PUT','path':'/v1/admin/teams/east'}",
+            "{'method':'PUT','pth':''}",
+            "{'method':'PUT','path':'/v1/admin/teams/unknown/members/nurse-1'}",
+            "{'method':'PUT','path':'/v1/admin/patients/p3/teams','body':{'teams':['east']}}");
+    assertThat(admin.runUnsuccessfully("batch", file))
+        .contains(file + ":2: expected", file + ":3: HTTP 404");
+    assertThat(admin.runSuccessfully("patient show p3")).contains("teams: east");
+  }
+
+  @Test
+  void rotatesCursorKey() throws IOException {
+    int keyId = admin.readJson("status").get("signingKeyId").asInt();
+    admin.runSuccessfully("rotate-cursor-key --wait");
+    assertThat(admin.runSuccessfully("status --partitions"))
+        .contains(
+            "signing key id: " + (keyId + 1), cluster.getClientUrl(0), "MAX LAG", "controller");
+  }
+
+  @Test
+  void movesReplicasAndConfirmsDisk() throws Exception {
+    admin.runSuccessfully("patient assign p4 north");
+    cluster.killNode(1);
+    cluster.killNode(2);
+    cluster.startNode(1);
+    while (admin.run("team grant north nurse-1 --timeout-seconds 4").exitCode() != 0) {
+      admin.runSuccessfully("confirm-disk 1");
+    }
+    cluster.restartNode(2);
+
+    cluster.startNode(3);
+    cluster.waitUntilReady(3);
+    admin.runSuccessfully("node add 3 --wait");
+    assertThat(admin.readJson("status").at("/nodes/3/replicaCount").asInt()).isEqualTo(3);
+    admin.runSuccessfully("node drain 3 --wait");
+    assertThat(admin.readJson("status").findValuesAsText("node")).containsOnly("0", "1", "2");
+    admin.runSuccessfully("node replace 2 --with 3 --wait");
+    assertThat(admin.readJson("status").findValuesAsText("node")).containsOnly("0", "1", "3");
+    assertThat(admin.runUnsuccessfully("node remove 3")).contains("HTTP 409");
+    assertThat(admin.runSuccessfully("patient show p4")).contains("teams: north");
+  }
+
+  /** Writes a file with CRLF, in which single quotes stand for double quotes. */
+  private static Path writeLines(String... lines) throws IOException {
+    return Files.writeString(
+        Files.createTempFile(directory, "input", ".jsonl"),
+        String.join("\r\n", lines).replace('\'', '"'));
+  }
+}
