@@ -55,6 +55,7 @@ final class FaultInjector {
     CLOCK_JUMP,
     DRAIN,
     NODE_REMOVAL,
+    DISK_CONFIRMATION,
     KEY_ROTATION
   }
 
@@ -188,6 +189,13 @@ final class FaultInjector {
       case NODE_REMOVAL -> {
         node.recordRemoval();
         yield evacuateNode(node, ClusterService::removeNode);
+      }
+      case DISK_CONFIRMATION -> {
+        // An operator's confirmation must be true, so it never names a node that can lose its disk.
+        if (!backups.containsKey(node)) {
+          callClusterService(service -> service.confirmDisk(node.getId()));
+        }
+        yield () -> {};
       }
       case KEY_ROTATION -> {
         callClusterService(ClusterService::rotateCursorKey);

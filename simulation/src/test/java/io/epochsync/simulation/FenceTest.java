@@ -20,8 +20,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A revoke or a purge races a page that has the removed data. The page must never arrive. */
 final class FenceTest {
-  /** A reader that accepts nothing, behind a send queue that is full. */
-  private static final SimulatedSocket.Speed STALLED = new SimulatedSocket.Speed(0, 1);
 
   enum RemovalKind {
     REASSIGNMENT,
@@ -102,7 +100,7 @@ final class FenceTest {
       socket.setSpeed(new SimulatedSocket.Speed(80, 1));
       scenario.scheduler.runUntil("some bytes arrive", 100, () -> socket.getDeliveredBytes() > 0);
     }
-    socket.setSpeed(STALLED);
+    socket.setSpeed(SimulatedSocket.Speed.STALLED);
     scenario.scheduler.runFor(100);
     assertThat(socket.getUnfinishedBytes() > socket.getDeliveredBytes())
         .isEqualTo(stage != PageStage.BEING_BUILT);

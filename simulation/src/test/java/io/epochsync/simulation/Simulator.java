@@ -97,6 +97,7 @@ final class Simulator {
     workload.getTablets().forEach(Tablet::checkConvergence);
     checkHeldWrites();
     erasePurges();
+    workload.getErasureAuditor().checkLiveValuesAreFound();
     workload.getTeams().forEach(this::readEveryReplica);
     scheduler.runFor(1);
   }

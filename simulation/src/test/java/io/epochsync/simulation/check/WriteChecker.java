@@ -25,6 +25,7 @@ public final class WriteChecker {
   private static final class Write {
     final Author author;
     final Mutation mutation;
+    final Operations effect;
     final long firstPushTime;
     final int sequence;
     long version;
@@ -34,6 +35,7 @@ public final class WriteChecker {
     Write(Author author, Mutation mutation, long firstPushTime, int sequence) {
       this.author = author;
       this.mutation = mutation;
+      effect = PatientModel.convertUpdatesToCreates(mutation.operations());
       this.firstPushTime = firstPushTime;
       this.sequence = sequence;
     }
@@ -159,9 +161,7 @@ public final class WriteChecker {
   /** Returns the operations of {@code version} with updates as creates; none for a record purge. */
   Operations getOperations(String patient, long version) {
     Write write = patients.get(patient).writesByVersion.get(version);
-    return write == null
-        ? Operations.EMPTY
-        : PatientModel.convertUpdatesToCreates(write.mutation.operations());
+    return write == null ? Operations.EMPTY : write.effect;
   }
 
   /** Returns the patients whose import has started, in ID order. */

@@ -35,6 +35,9 @@ public final class SimulatedSocket implements ResponseChannel {
    */
   public record Speed(int queueBytes, long intervalMillis) {
     public static final Speed FAST = new Speed(1 << 20, 1);
+
+    /** A reader that accepts nothing, behind a send queue that is full. */
+    public static final Speed STALLED = new Speed(0, 1);
   }
 
   private static final class Transfer {

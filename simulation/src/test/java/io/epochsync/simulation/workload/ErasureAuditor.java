@@ -5,6 +5,7 @@ import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.cluster.DiskScanner;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -45,6 +46,26 @@ public final class ErasureAuditor {
           },
           _ -> {});
     }
+  }
+
+  /** Shows that the scan can find values, and that the sweeps have erased nothing else. */
+  public void checkLiveValuesAreFound() {
+    DiskScanner liveValues = new DiskScanner();
+    for (String patient : checkers.writes().listPatients()) {
+      if (!checkers.access().getLifetime(patient).isRevokeStarted()) {
+        var records = checkers.writes().computeRecords(patient, Long.MAX_VALUE);
+        records.keySet().removeAll(checkers.access().getPurgedRecords(patient));
+        liveValues.scanBytes(records.toString().getBytes(StandardCharsets.UTF_8));
+      }
+    }
+    Set<String> missingMarkers = liveValues.getMarkers();
+    for (SimulatedNode node : cluster.getNodes()) {
+      missingMarkers.removeAll(node.scanStores());
+      missingMarkers.removeAll(node.scanLog());
+    }
+    checkers
+        .violations()
+        .require(missingMarkers.isEmpty(), "live values are on no disk", missingMarkers);
   }
 
   void addPurge(String id) {

@@ -51,6 +51,9 @@ public final class Workload {
   /** Each action appears as often as its weight says. */
   private final List<Runnable> actions = new ArrayList<>();
 
+  /** In a few seeds, pushes are large enough to fill shared chunks and blocks of the feeds. */
+  private final int maxPushSize;
+
   private int lastId;
   private boolean isRunning;
 
@@ -61,6 +64,7 @@ public final class Workload {
     checkers = cluster.getCheckers();
     choices = new Choices(scheduler.createRandom());
     generator = new OperationGenerator(choices);
+    maxPushSize = choices.drawBoolean(0.05) ? 2_500 : 10;
     erasure = new ErasureAuditor(cluster, choices);
     for (Author author : AUTHORS) {
       tablets.add(new Tablet(cluster, author, drawPageBytes()));
@@ -169,7 +173,7 @@ public final class Workload {
                         "key" + ++lastId,
                         choices.selectElement(livePatients),
                         Operations.encode(generator.createMutation())))
-            .limit(choices.drawBoolean(0.05) ? 10 : 1)
+            .limit(choices.drawBoolean(0.05) ? choices.drawLogUniform(10, maxPushSize) : 1)
             .toList());
     cluster.pushMutations(
         selectNode(),
@@ -202,8 +206,7 @@ public final class Workload {
                 choices.selectElement(List.of(SyncService.PageEncoding.values())),
                 choices.drawBoolean(0.2))
             .socket();
-    socket.setSpeed(choices.drawSpeed(0.6));
-    scheduler.scheduleMillis(choices.drawLogUniform(1_000, 15_000), socket::resetConnection);
+    varySpeed(socket);
   }
 
   private void readAsAdministrator() {
@@ -214,8 +217,14 @@ public final class Workload {
             .map(Mutation::key)
             .findFirst()
             .orElse(null);
-    SimulatedSocket socket = cluster.startRead(selectNode(), patient, key, _ -> {});
-    socket.setSpeed(choices.drawSpeed(0.8));
+    varySpeed(cluster.startRead(selectNode(), patient, key, _ -> {}));
+  }
+
+  private void varySpeed(SimulatedSocket socket) {
+    socket.setSpeed(
+        choices.drawBoolean(0.2) ? SimulatedSocket.Speed.STALLED : choices.drawSpeed(0.6));
+    scheduler.scheduleMillis(
+        choices.drawLogUniform(100, 10_000), () -> socket.setSpeed(choices.drawSpeed(0.3)));
     scheduler.scheduleMillis(choices.drawLogUniform(1_000, 15_000), socket::resetConnection);
   }
 
