@@ -93,6 +93,12 @@ public final class SimulatedNode {
     machine.getLoop().pause();
   }
 
+  /** Visits the content of every file, and every stored value that is not erased. */
+  public void scanDisks(Consumer<byte[]> visitor) {
+    machine.getDisk().listFiles().forEach(name -> visitor.accept(machine.getDisk().readFile(name)));
+    stores.scanDisk(visitor);
+  }
+
   public Backup createBackup() {
     return new Backup(machine.getDisk().copy(), stores.copy());
   }
