@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.testing.MarkerScanner;
@@ -17,6 +18,7 @@ import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.Administrator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -25,7 +27,10 @@ import org.junit.jupiter.api.Test;
 /** Searches every simulated disk at the instant at which a purge is reported as erased. */
 final class ErasureTest {
   private static final int SEED_COUNT = Integer.getInteger("erasure.seeds", 60);
+  private static final int PURGES_PER_SEED = 4;
   private static final long HOUR_MILLIS = 3_600_000;
+  private static final ClusterShape FOUR_NODES =
+      new ClusterShape(4, 4, 3, 1 << 20, 1L << 30, HOUR_MILLIS);
 
   @Test
   void sweepsSurviveRandomFaults() {
@@ -45,6 +50,7 @@ final class ErasureTest {
   @Test
   void purgeIsErasedWithinAnHourWithoutARequest() {
     Fixture fixture = new Fixture(new Scheduler(1), ClusterShape.createDefault(2));
+    assertThat(fixture.createPatient("p0")).hasSameElementsAs(fixture.findMarkers());
     String purge = fixture.purgePatient("p0");
 
     fixture.awaitErasure(purge, HOUR_MILLIS, 60_000);
@@ -54,8 +60,8 @@ final class ErasureTest {
 
   @Test
   void removingANodeThatStaysDownCompletesTheSweep() {
-    Fixture fixture =
-        new Fixture(new Scheduler(1), new ClusterShape(4, 4, 3, 1 << 20, 1L << 30, HOUR_MILLIS));
+    Fixture fixture = new Fixture(new Scheduler(1), FOUR_NODES);
+    fixture.createPatient("p0");
     SimulatedNode stopped = fixture.cluster.getNodes().getLast();
     stopped.killProcess();
     String purge = fixture.purgePatient("p0");
@@ -71,11 +77,43 @@ final class ErasureTest {
     assertThat(fixture.findMarkers()).noneMatch(marker -> marker.startsWith("p0"));
   }
 
+  @Test
+  void nodeThatGainsAReplicaAfterItsReportErasesAgain() {
+    Fixture fixture = new Fixture(new Scheduler(1), FOUR_NODES);
+    List<SimulatedNode> slowNodes = fixture.cluster.getNodes().subList(0, 3);
+    fixture.callNode(node -> node.getClusterService().drainNode(3));
+    fixture.scheduler.runFor(60_000);
+    fixture.createPatient("p0");
+    String purge = fixture.purgePatient("p0");
+    setMaintenanceDuration(slowNodes, 30_000_000);
+    fixture.callAdminService(AdminService::startErasureSweep);
+    fixture.scheduler.runFor(2_000);
+    assertThat(fixture.readStatus(purge).pendingReplicas()).containsExactly(0, 1, 2);
+
+    fixture.callNode(node -> node.getClusterService().addNode(3));
+    SimulatedNode added = fixture.cluster.getNodes().getLast();
+    fixture.scheduler.runUntil(
+        "node 3 receives the purged data",
+        30_000,
+        () -> !MarkerScanner.findMarkers(added::scanDisks).isEmpty());
+    setMaintenanceDuration(slowNodes, 1_000);
+    fixture.awaitErasure(purge, 300_000, 100);
+
+    assertThat(fixture.findMarkers()).isEmpty();
+  }
+
+  private static void setMaintenanceDuration(List<SimulatedNode> nodes, int durationMicros) {
+    nodes.forEach(
+        node ->
+            node.getMachine()
+                .getLoop()
+                .setJobDurationMicros(EventLoop.Priority.MAINTENANCE, durationMicros));
+  }
+
   private static void runSweepsUnderFaults(long seed) {
     Scheduler scheduler = new Scheduler(seed);
     Fixture fixture = new Fixture(scheduler, ClusterShape.createRandom(scheduler.createRandom()));
-    Set<String> expected = fixture.findMarkers();
-    assertThat(expected).hasSize(2 * Fixture.PATIENT_COUNT);
+    Set<String> expected = new TreeSet<>();
     // Old copies of disks and the disks of removed nodes are outside the guarantee.
     FaultInjector faults =
         new FaultInjector(
@@ -86,7 +124,7 @@ final class ErasureTest {
                   case NODE_REMOVAL -> FaultInjector.Fault.DRAIN;
                   default -> fault;
                 });
-    for (int index = 0; index < Fixture.PATIENT_COUNT; index++) {
+    for (int index = 0; index < PURGES_PER_SEED; index++) {
 
       faults.startFaults();
       CompletableFuture<Void> faultsEnd = new CompletableFuture<>();
@@ -97,6 +135,7 @@ final class ErasureTest {
             faultsEnd.complete(null);
           });
       String patient = "p" + index;
+      expected.addAll(fixture.createPatient(patient));
       String purge =
           index % 2 == 0 ? fixture.purgePatient(patient) : fixture.purgePatient(patient, "visit");
       expected.removeAll(
@@ -114,9 +153,8 @@ final class ErasureTest {
     }
   }
 
-  /** A cluster whose patients have been imported, shared, written to and reassigned. */
+  /** A cluster with three teams, and an administrator who repeats each call until it succeeds. */
   private static final class Fixture {
-    static final int PATIENT_COUNT = 4;
 
     final Scheduler scheduler;
     final SimulatedCluster cluster;
@@ -128,20 +166,25 @@ final class ErasureTest {
       administrator = new Administrator(cluster, cluster.getNodes());
       List.of("north", "south", "east")
           .forEach(team -> awaitResult(administrator.createTeam(team)));
-      for (int index = 0; index < PATIENT_COUNT; index++) {
-        String patient = "p" + index;
-        Operations records =
-            Operations.of(
-                Operation.create("chart", createMarkedField(patient + "-chart")),
-                Operation.create("visit", createMarkedField(patient + "-visit")));
-        awaitResult(administrator.importPatient(patient, List.of("north", "south"), records));
-        awaitResult(
-            cluster.pushMutations(
-                cluster.getNodes().getFirst(),
-                SimulatedCluster.ADMINISTRATOR,
-                List.of(Mutation.of(patient, patient, records))));
-        awaitResult(administrator.assignPatient(patient, List.of("east", "south")));
-      }
+    }
+
+    /** Imports a shared patient, writes to it, and moves its home. Returns its markers. */
+    List<String> createPatient(String patient) {
+      List<String> markers = List.of(patient + "-chart", patient + "-visit");
+      Operations records =
+          Operations.of(
+              Operation.create("chart", createMarkedField(markers.getFirst())),
+              Operation.create("visit", createMarkedField(markers.getLast())));
+      awaitResult(administrator.importPatient(patient, List.of("north", "south"), records));
+      awaitResult(
+          cluster
+              .pushMutations(
+                  cluster.getNodes().getFirst(),
+                  SimulatedCluster.ADMINISTRATOR,
+                  List.of(Mutation.of(patient, patient, records)))
+              .exceptionally(_ -> List.of()));
+      awaitResult(administrator.assignPatient(patient, List.of("east", "south")));
+      return markers;
     }
 
     String purgePatient(String patient, String... records) {
