@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerTest {
   @Test
@@ -90,6 +92,35 @@ class ControllerTest {
                 assertThat(node.getView().getCursorKeys())
                     .extracting(CursorKey::id)
                     .containsExactly(2, 1));
+  }
+
+  @ParameterizedTest(name = "{0} teams created after the rollback")
+  @ValueSource(ints = {0, 1, 2})
+  void nodeHaltsIfTheControllerHasLostCachedChanges(int laterTeamCount) {
+    TestCluster cluster = new TestCluster(1, 1, 1, 4, 1).formCluster();
+    TestNode controller = cluster.getNode(0);
+    TestNode spare = cluster.startNewNode(true);
+    cluster.waitUntilSettled();
+    TestNode.DiskCopy oldDisk = controller.copyDisk();
+    cluster.awaitResult(spare.getView().createTeam("lost"));
+    cluster.stopNode(spare);
+    controller.killProcess();
+    controller.restoreDisk(oldDisk);
+    controller.startProcess(false);
+    cluster.waitUntilSettled();
+    IntStream.range(0, laterTeamCount)
+        .forEach(index -> cluster.awaitResult(controller.getView().createTeam("later-" + index)));
+
+    CompletableFuture<Throwable> haltCause = new CompletableFuture<>();
+    spare.getMachine().setHaltHandler(haltCause::complete);
+    spare.startProcess(false);
+    assertThat(cluster.awaitResult(haltCause))
+        .hasMessageContaining("deleting this node's file cluster-view");
+
+    spare.getMachine().getDisk().deleteFile("cluster-view");
+    spare.startProcess(false);
+    cluster.waitUntilSettled();
+    assertThat(cluster.awaitResult(spare.getView().resolveTeam("lost"))).isEmpty();
   }
 
   @Test

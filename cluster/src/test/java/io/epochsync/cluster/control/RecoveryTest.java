@@ -69,6 +69,18 @@ class RecoveryTest {
   }
 
   @Test
+  void wipedMajorityCopiesTheRemainingReplica() {
+    cluster.assertFullyReplicated();
+    List<TestNode> wipedNodes = cluster.getNodes().subList(0, 2);
+    wipedNodes.forEach(TestNode::killProcess);
+    wipedNodes.forEach(TestNode::wipeDisk);
+    cluster.runFor(5_000);
+    wipedNodes.forEach(node -> node.startProcess(false));
+    cluster.assertFullyReplicated();
+    cluster.assertWritable();
+  }
+
+  @Test
   void corruptReplicaIsRebuiltFromItsPeers() {
     TestNode node = cluster.findLeader(0).orElseThrow();
     CounterReplica damaged = node.getReplica(0);

@@ -63,10 +63,27 @@ final class ControllerLeader {
   }
 
   CompletableFuture<ControllerResponse> handleRequest(ControllerRequest request) {
+    if (request.knownVersion() <= state.getVersion()) {
+      return executeRequest(request);
+    }
+    return group
+        .confirmLeadership()
+        .thenCompose(
+            _ ->
+                request.knownVersion() <= state.getVersion()
+                    ? executeRequest(request)
+                    : completedFuture(new ControllerResponse.Rollback()));
+  }
+
+  private CompletableFuture<ControllerResponse> executeRequest(ControllerRequest request) {
     return dispatchRequest(request.type(), new ByteReader(request.body()))
         .<ControllerResponse>thenApply(
             body ->
-                new ControllerResponse.Success(state.encodeChanges(request.knownVersion()), body))
+                new ControllerResponse.Success(
+                    state.encodeChanges(request.knownVersion()),
+                    state.getVersion(),
+                    state.getDigest(),
+                    body))
         .exceptionallyCompose(
             failure ->
                 Failures.unwrap(failure) instanceof ApiException refusal

@@ -141,11 +141,16 @@ public final class ControllerClient {
 
   private void handleResponse(Call call, int node, ControllerResponse response) {
     switch (response) {
-      case ControllerResponse.Success(byte[] changes, byte[] body) -> {
+      case ControllerResponse.Success(byte[] changes, long version, long digest, byte[] body) -> {
         leaderNode = node;
         cache.applyChanges(changes);
-        call.result().complete(new ByteReader(body));
+        if (cache.getState().getVersion() == version && cache.getState().getDigest() != digest) {
+          cache.haltOnDivergence();
+        } else {
+          call.result().complete(new ByteReader(body));
+        }
       }
+      case ControllerResponse.Rollback _ -> cache.haltOnDivergence();
       case ControllerResponse.Refusal(ErrorCode code, String detail) ->
           call.result().completeExceptionally(new ApiException(code, detail));
       case ControllerResponse.Redirect(int suggestedNode) -> retryCall(call, node, suggestedNode);

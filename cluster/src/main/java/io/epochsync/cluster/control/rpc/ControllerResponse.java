@@ -6,8 +6,12 @@ import io.epochsync.protocol.ErrorCode;
 
 /** The answer to a {@link ControllerRequest}. */
 public sealed interface ControllerResponse {
-  /** The request succeeded. {@code changes} update the sender's {@link StateCache}. */
-  record Success(byte[] changes, byte[] body) implements ControllerResponse {}
+  /**
+   * The request succeeded. {@code changes} bring the sender's {@link StateCache} to {@code
+   * version}, at which the state has {@code digest}.
+   */
+  record Success(byte[] changes, long version, long digest, byte[] body)
+      implements ControllerResponse {}
 
   /** The request was refused and changed nothing. */
   record Refusal(ErrorCode code, String detail) implements ControllerResponse {}
@@ -15,17 +19,24 @@ public sealed interface ControllerResponse {
   /** The receiver does not lead. {@code leaderNode} can be {@link RaftGroup#NO_LEADER}. */
   record Redirect(int leaderNode) implements ControllerResponse {}
 
+  /** The sender's cache is ahead of a confirmed leader, so the controller has lost changes. */
+  record Rollback() implements ControllerResponse {}
+
   /** The ordinals are part of the format, so new types go last. */
   enum Type {
     SUCCESS,
     REFUSAL,
-    REDIRECT
+    REDIRECT,
+    ROLLBACK
   }
 
   static ControllerResponse decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     return switch (reader.readEnum(Type.values())) {
-      case SUCCESS -> new Success(reader.readBytes(), reader.readBytes());
+      case SUCCESS ->
+          new Success(
+              reader.readBytes(), reader.readVarint(), reader.readLong(), reader.readBytes());
+      case ROLLBACK -> new Rollback();
       case REFUSAL -> new Refusal(ErrorCode.valueOf(reader.readString()), reader.readString());
       case REDIRECT -> new Redirect((int) reader.readSignedVarint());
     };
@@ -34,8 +45,14 @@ public sealed interface ControllerResponse {
   default byte[] encode() {
     ByteWriter writer = new ByteWriter();
     switch (this) {
-      case Success(byte[] changes, byte[] body) ->
-          writer.writeEnum(Type.SUCCESS).writeBytes(changes).writeBytes(body);
+      case Success(byte[] changes, long version, long digest, byte[] body) ->
+          writer
+              .writeEnum(Type.SUCCESS)
+              .writeBytes(changes)
+              .writeVarint(version)
+              .writeLong(digest)
+              .writeBytes(body);
+      case Rollback _ -> writer.writeEnum(Type.ROLLBACK);
       case Refusal(ErrorCode code, String detail) ->
           writer.writeEnum(Type.REFUSAL).writeString(code.name()).writeString(detail);
       case Redirect(int leaderNode) ->

@@ -3,6 +3,7 @@ package io.epochsync.cluster.control.state;
 import static java.util.Objects.requireNonNull;
 
 import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.runtime.Checksums;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
@@ -36,10 +37,16 @@ public final class ClusterState {
   private @Nullable CursorKeyRing cursorKeys;
   private long version;
   private long topologyVersion;
+  private long digest;
 
   /** Returns the version of the latest record, or 0 if the state is empty. */
   public long getVersion() {
     return version;
+  }
+
+  /** Returns a hash of the current records, which is equal in all copies of one version. */
+  public long getDigest() {
+    return digest;
   }
 
   /** Returns the version of the latest node or placement record. */
@@ -145,12 +152,19 @@ public final class ClusterState {
     return version != oldVersion;
   }
 
+  private static int hashRecord(StateRecord record) {
+    ByteWriter writer = new ByteWriter(64);
+    record.write(writer);
+    return Checksums.computeCrc32c(writer.getArray(), 0, writer.size());
+  }
+
   private void putRecord(long recordVersion, StateRecord record) {
     Long supersededVersion =
         versionsById.put(new RecordId(record.getType(), record.getKey()), recordVersion);
     if (supersededVersion != null) {
-      recordsByVersion.remove(supersededVersion);
+      digest -= hashRecord(requireNonNull(recordsByVersion.remove(supersededVersion)));
     }
+    digest += hashRecord(record);
     recordsByVersion.put(recordVersion, record);
     version = recordVersion;
     switch (record) {

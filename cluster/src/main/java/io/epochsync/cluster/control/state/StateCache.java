@@ -106,6 +106,18 @@ public final class StateCache {
     }
   }
 
+  /** Halts the node, which could otherwise route a team to another partition than its peers do. */
+  public void haltOnDivergence() {
+    loop.halt(
+        new IllegalStateException(
+            "the controller has lost changes that node "
+                + localNode
+                + " has cached, up to version "
+                + state.getVersion()
+                + "; restore the controller's current disks, or accept the loss by deleting this node's file "
+                + FILE_NAME));
+  }
+
   /** Completes when the current state is durable. */
   public CompletableFuture<Void> saveFile() {
     long version = state.getVersion();
