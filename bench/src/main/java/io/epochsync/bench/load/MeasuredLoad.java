@@ -25,6 +25,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /**
  * A shard's warm-up, storm and final pull. The load is open-loop: every operation starts at its
@@ -43,6 +44,9 @@ public final class MeasuredLoad {
   /** The connections that a process opens besides those of storm tablets and of streams. */
   public static final int SHARED_CONNECTION_COUNT = LIVE_CONNECTION_COUNT + ADMIN_CONNECTION_COUNT;
 
+  /** Live writes wait for no handshake as long as their latency is below this. */
+  private static final double PRECONNECTED_WRITE_SECONDS = 0.5;
+
   private static final int VERIFY_CONCURRENCY = 256;
   private static final long TEAM_LIST_INTERVAL_MICROS = 60_000_000;
   private static final long LAG_PROBE_INTERVAL_MICROS = 20_000;
@@ -60,6 +64,7 @@ public final class MeasuredLoad {
   private final Administrator administrator;
   private final List<StormTablet> stormTablets;
   private final Semaphore finishedCatchUps = new Semaphore(0);
+  private final LongAccumulator lastCatchUpMicros = new LongAccumulator(Math::max, 0);
   private final Queue<Latency> latencies = new ConcurrentLinkedQueue<>();
   private CompletableFuture<?> liveWriter = completedFuture(true);
   private long stormStartMicros;
@@ -111,11 +116,14 @@ public final class MeasuredLoad {
    * Opens the connections that online clients would already have, and lists every team's replicas.
    */
   public void openConnections() {
+    int poolCount = context.urls.size() * context.plan.getShard().count();
+    double liveCount =
+        workload.liveWritesPerSecond() * workload.scale() * PRECONNECTED_WRITE_SECONDS;
     Tasks.runAll(
         context.urls,
         url -> {
-          livePool.openConnections(url);
-          adminPool.openConnections(url);
+          livePool.openConnections(url, (int) Math.ceil(liveCount / poolCount));
+          adminPool.openConnections(url, Math.ceilDiv(ADMIN_CONNECTION_COUNT, poolCount));
         });
     context.refreshRoutes(adminPool, _ -> true);
   }
@@ -143,7 +151,7 @@ public final class MeasuredLoad {
         startMicros,
         LAG_PROBE_INTERVAL_MICROS,
         () -> {
-          if (stormEndMicros == Long.MAX_VALUE) {
+          if (context.clock.getMicros() < stormEndMicros) {
             bulkConnector.measureLag(micros -> tally.recordValue(Metrics.BULK_LOOP_LAG, micros));
             liveConnector.measureLag(micros -> tally.recordValue(Metrics.LIVE_LOOP_LAG, micros));
           }
@@ -151,13 +159,16 @@ public final class MeasuredLoad {
   }
 
   /**
-   * Waits until every storm tablet of every process is current or has failed, and returns that
-   * time.
+   * Waits until every storm tablet of every process is current or has failed. Without storm
+   * tablets, the whole duration counts as the storm.
    */
-  public long awaitStorm(GeneratorMesh mesh) throws InterruptedException {
+  public void awaitStorm(GeneratorMesh mesh) throws InterruptedException {
     finishedCatchUps.acquire(stormTablets.size());
-    stormEndMicros = mesh.findMaximum(context.clock.getMicros());
-    return stormEndMicros;
+    stormEndMicros =
+        workload.stormTabletCount() == 0
+            ? toRunMicros(workload.durationSeconds())
+            : mesh.findMaximum(lastCatchUpMicros.get());
+    context.clock.sleepUntil(stormEndMicros);
   }
 
   /** Starts no further operation, and closes the streams. */
@@ -300,6 +311,7 @@ public final class MeasuredLoad {
                 + " s");
       }
     } finally {
+      lastCatchUpMicros.accumulate(context.clock.getMicros());
       finishedCatchUps.release();
     }
   }

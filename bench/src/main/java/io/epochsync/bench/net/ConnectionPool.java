@@ -33,12 +33,12 @@ public final class ConnectionPool implements AutoCloseable {
   }
 
   /**
-   * Opens every permitted connection to {@code baseUrl}, so that no later request waits for a
+   * Opens {@code count} connections to {@code baseUrl}, so that no later request waits for a
    * handshake.
    */
-  public void openConnections(String baseUrl) {
+  public void openConnections(String baseUrl, int count) {
     Node node = getNode(baseUrl);
-    int remainingCount = maxConnectionsPerNode - node.idleConnections.size();
+    int remainingCount = Math.min(count, maxConnectionsPerNode);
     while (remainingCount > 0
         && exchangeOnNewConnection(node, Request.createGet("/health/live", "")).problem() == null) {
       remainingCount--;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class UsageMonitor {
-  private static final int READ_TIMEOUT_MILLIS = 1000;
+  private static final int READ_TIMEOUT_MILLIS = 5000;
 
   private final TargetCluster cluster;
   private final List<NodeMonitor> nodes;
