@@ -34,9 +34,7 @@ public final class OperationScanner {
 
   /** Advances to the next operation, skipping unvisited fields. Returns false at the end. */
   public boolean nextOperation() {
-    while (nextField()) {
-      // The fields have no length prefix, so they are skipped by reading them.
-    }
+    skipFields();
     if (remainingOperations == 0) {
       return false;
     }
@@ -75,6 +73,12 @@ public final class OperationScanner {
     valueLength = tag >>> 1;
     valueStart = values.skip(valueLength);
     return true;
+  }
+
+  void skipFields() {
+    while (nextField()) {
+      // The fields have no length prefix, so they are skipped by reading them.
+    }
   }
 
   void skipAll() {

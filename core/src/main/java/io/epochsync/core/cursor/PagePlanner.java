@@ -13,6 +13,7 @@ import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Event.ResyncReason;
 import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.Limits;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -64,6 +65,21 @@ public final class PagePlanner {
     this.reader = reader;
     this.budget = budget;
     member = Objects.requireNonNull(team.findMember(reader.user()));
+  }
+
+  /** Returns what cursors from the horizon on share: sealed blocks and gained patients' states. */
+  public static List<SharedBuild<byte[]>> listCatchUpBuilds(Team team) {
+    List<SharedBuild<byte[]>> builds = new ArrayList<>(team.getFeed().listSealedBlocks());
+    for (PatientCopy copy : team.getCopiesAdmittedAfter(0).reversed()) {
+      long admissionOffset = copy.getAdmission().offset();
+      if (admissionOffset <= team.getFeed().getHorizon()) {
+        break;
+      }
+      if (copy.getRecordBytesBound() <= Limits.DEFAULT_PAGE_BYTES) {
+        builds.add(new StateBuild(team, copy, admissionOffset));
+      }
+    }
+    return builds;
   }
 
   public PagePlan planPage(StartPosition start) {

@@ -51,6 +51,8 @@ final class MutationApplier {
   /** The mirrors' outboxes on which the result of the current command depends. */
   private final Set<Outbox> dependencies = new LinkedHashSet<>();
 
+  private final CopyPrefetcher prefetcher = new CopyPrefetcher();
+
   /** What the mutations of one command have in common. */
   private record Context(
       Team team, Author author, long authorHash, @Nullable Reason denial, long timeMillis) {}
@@ -75,8 +77,9 @@ final class MutationApplier {
             push.authority() instanceof Authority.Denied denied ? denied.reason() : null,
             timeMillis);
     List<WriteOutcome> outcomes = new ArrayList<>(push.mutations().size());
+    @Nullable PatientCopy[] copies = prefetcher.findCopies(team, push.mutations(), hashes);
     for (Mutation mutation : push.mutations()) {
-      PatientCopy copy = team.findCopy(mutation.patient());
+      PatientCopy copy = copies[outcomes.size()];
       if (copy != null
           && copy.getRole() == PatientCopy.Role.MIRROR
           && push.authority() instanceof Authority.AsMember) {

@@ -50,7 +50,7 @@ public final class Partition {
   private final Directory directory;
   private final NavigableMap<String, Team> teams = new TreeMap<>();
   private final NavigableMap<String, PatientCopy> homesWithHeldWrites = new TreeMap<>();
-  private final Map<Integer, Outbox> outboxes = new TreeMap<>();
+  private final Map<Integer, Outbox> outboxes = new HashMap<>();
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
   private final MutationApplier mutationApplier;
   private final MessageApplier messageApplier;
@@ -155,6 +155,7 @@ public final class Partition {
   /** Returns the changes since the previous checkpoint, which must have finished. */
   public Checkpoint captureCheckpoint() {
     Checkpoint checkpoint = changes.captureCheckpoint();
+    storage.replaceJournalBuffer();
     byte[] row =
         new ByteWriter()
             .writeByte(FORMAT_VERSION)

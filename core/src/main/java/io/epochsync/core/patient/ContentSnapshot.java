@@ -22,15 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Snapshots are not compared.
 public record ContentSnapshot(
-    long contentId, byte @Nullable [] unstoredImage, List<JournalChunk> chunks, Hashes hashes) {
-  /** The first {@code length} bytes of {@code bytes}: entries numbered from {@code firstEntry}. */
-  @SuppressWarnings("ArrayRecordComponent") // Chunks are not compared.
-  record JournalChunk(long firstEntry, byte[] bytes, int length) {
-    ByteReader openReader() {
-      return new ByteReader(bytes, 0, length);
-    }
-  }
-
+    long contentId,
+    byte @Nullable [] unstoredImage,
+    List<JournalBuffer.Chunk> chunks,
+    Hashes hashes) {
   /** The position in the key of the image row. Journal entries are numbered from 1. */
   static final long IMAGE_POSITION = 0;
 
@@ -56,11 +51,11 @@ public record ContentSnapshot(
               loader.entryCount = reader.readVarint();
               loader.image = PatientImage.decode(reader.readBytes(), scope);
             } else {
-              loader.applyChunk(new JournalChunk(position, value, value.length));
+              loader.applyEntries(position, value);
             }
           });
     }
-    chunks.forEach(loader::applyChunk);
+    chunks.forEach(chunk -> loader.applyEntries(chunk.firstEntry(), chunk.gatherEntries()));
     return loader.image;
   }
 
@@ -80,9 +75,9 @@ public record ContentSnapshot(
       this.hashes = hashes;
     }
 
-    void applyChunk(JournalChunk chunk) {
-      ByteReader reader = chunk.openReader();
-      for (long number = chunk.firstEntry; image != null && reader.hasRemaining(); number++) {
+    void applyEntries(long firstEntry, byte[] entries) {
+      ByteReader reader = new ByteReader(entries);
+      for (long number = firstEntry; image != null && reader.hasRemaining(); number++) {
         JournalEntry entry = JournalEntry.read(reader);
         if (number > entryCount) {
           Invariants.checkEqual(++entryCount, number, "entry number", "a patient journal");

@@ -19,8 +19,7 @@ final class HashTable {
    * mask}, or of the empty entry where it belongs. An empty entry's first element is 0.
    */
   static int findEntry(long[] table, int width, long hash, long mask) {
-    int capacity = (table.length - 1) / width;
-    int index = 1 + (int) (((hash >>> 32) * capacity) >>> 32) * width;
+    int index = getFirstIndex(table, width, hash);
     while (table[index] != 0 && ((table[index] ^ hash) & mask) != 0) {
       index += width;
       if (index == table.length) {
@@ -30,13 +29,22 @@ final class HashTable {
     return index;
   }
 
-  /** Counts an entry that was just filled, and returns {@code table} or a larger copy of it. */
-  static long[] finishInsert(long[] table, int width) {
-    int entryCount = (int) ++table[0];
-    if (entryCount * 8L * width < (table.length - 1) * 7L
-        && (entryCount + 1L) * width < table.length - 1) {
-      return table;
-    }
+  /** Counts an entry that was just filled, and returns whether the table must grow. */
+  static boolean countInsert(long[] table, int width) {
+    long entryCount = ++table[0];
+    return entryCount * 8 * width >= (table.length - 1) * 7L
+        || (entryCount + 1) * width >= table.length - 1;
+  }
+
+  /** Returns the index at which the search for {@code hash} starts. */
+  static int getFirstIndex(long[] table, int width, long hash) {
+    int capacity = (table.length - 1) / width;
+    return 1 + (int) (((hash >>> 32) * capacity) >>> 32) * width;
+  }
+
+  /** Returns a larger copy of {@code table}. */
+  static long[] grow(long[] table, int width) {
+    int entryCount = (int) table[0];
     long[] larger = create(entryCount * 3 / 2 + 2, width);
     larger[0] = entryCount;
     for (int index = 1; index < table.length; index += width) {

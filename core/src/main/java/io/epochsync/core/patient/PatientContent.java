@@ -1,13 +1,10 @@
 package io.epochsync.core.patient;
 
-import io.epochsync.core.model.Hashes;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.RowBatch;
 import io.epochsync.core.store.Table;
 import io.epochsync.protocol.ByteReader;
-import io.epochsync.protocol.ByteWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +21,9 @@ public final class PatientContent {
 
   private final long id;
   private byte @Nullable [] unstoredImage;
-  private ContentSnapshot.@Nullable JournalChunk flushingChunk;
-  private @Nullable ByteWriter buffer;
+  private JournalBuffer.@Nullable Chunk flushingChunk;
+  private int bufferedBytes;
+  private long lastBufferedPosition;
   private long firstBufferedEntry;
   private long entryCount;
   private int storedRowCount;
@@ -68,42 +66,42 @@ public final class PatientContent {
   }
 
   /** Appends {@code entry} and returns the number of bytes that it takes. */
-  public int append(JournalEntry entry) {
-    if (buffer == null) {
-      buffer = new ByteWriter(entry.operations().getByteCount() + 192);
-      firstBufferedEntry = entryCount + 1;
-    }
-    int start = buffer.size();
-    entry.write(buffer);
+  int append(JournalEntry entry, JournalBuffer journal) {
     entryCount++;
+    if (bufferedBytes == 0) {
+      firstBufferedEntry = entryCount;
+    }
+    JournalBuffer.Location location = journal.append(entry, lastBufferedPosition);
+    lastBufferedPosition = location.position();
+    bufferedBytes += location.byteCount();
     recordBytesBound += entry.operations().getByteCount();
     hasPurgedData |= entry.kind() == JournalEntry.Kind.RECORD_PURGED;
-    return buffer.size() - start;
+    return location.byteCount();
   }
 
-  public ContentSnapshot createSnapshot(Hashes hashes) {
-    List<ContentSnapshot.JournalChunk> chunks = new ArrayList<>(2);
+  ContentSnapshot createSnapshot(PatientStorage storage) {
+    List<JournalBuffer.Chunk> chunks = new ArrayList<>(2);
     if (flushingChunk != null) {
       chunks.add(flushingChunk);
     }
-    if (buffer != null) {
+    if (bufferedBytes > 0) {
       chunks.add(
-          new ContentSnapshot.JournalChunk(firstBufferedEntry, buffer.getArray(), buffer.size()));
+          storage.journal.createChunk(lastBufferedPosition, firstBufferedEntry, bufferedBytes));
     }
-    return new ContentSnapshot(id, unstoredImage, chunks, hashes);
+    return new ContentSnapshot(id, unstoredImage, chunks, storage.hashes);
   }
 
   /**
    * Returns the outcome of {@code key} if a short search of the buffered entries settles it, which
    * is the usual case for a retry. Null means that the image must decide.
    */
-  public @Nullable KeyOutcome findBufferedOutcome(String key, Hashes hashes) {
+  @Nullable KeyOutcome findBufferedOutcome(String key, PatientStorage storage) {
     JournalEntry found = null;
-    for (ContentSnapshot.JournalChunk chunk : createSnapshot(hashes).chunks()) {
-      if (chunk.length() > MAX_BYTES_TO_SEARCH) {
+    for (JournalBuffer.Chunk chunk : createSnapshot(storage).chunks()) {
+      if (chunk.byteCount() > MAX_BYTES_TO_SEARCH) {
         return null;
       }
-      for (ByteReader reader = chunk.openReader(); reader.hasRemaining(); ) {
+      for (ByteReader reader = new ByteReader(chunk.gatherEntries()); reader.hasRemaining(); ) {
         JournalEntry entry = JournalEntry.read(reader);
         if (entry.kind() != JournalEntry.Kind.APPLIED && entry.kind() != JournalEntry.Kind.HELD) {
           return null;
@@ -111,17 +109,17 @@ public final class PatientContent {
         found = entry.key().equals(key) ? entry : found;
       }
     }
-    return found == null ? null : KeyOutcome.of(found, hashes);
+    return found == null ? null : KeyOutcome.of(found, storage.hashes);
   }
 
   /** Adds the buffered content to {@code checkpoint} and returns the matching header. */
-  public Header captureRows(Checkpoint checkpoint, long keyHorizonMillis, Hashes hashes) {
-    ContentSnapshot snapshot = createSnapshot(hashes);
-    flushingChunk = buffer == null ? null : snapshot.chunks().getLast();
-    buffer = null;
+  Header captureRows(Checkpoint checkpoint, long keyHorizonMillis, PatientStorage storage) {
+    ContentSnapshot snapshot = createSnapshot(storage);
+    flushingChunk = bufferedBytes == 0 ? null : snapshot.chunks().getLast();
+    bufferedBytes = 0;
     if (flushingChunk != null) {
       storedRowCount++;
-      storedJournalBytes += flushingChunk.length();
+      storedJournalBytes += flushingChunk.byteCount();
     }
     // The threshold depends on the ID so that patients with equal histories do not fold together.
     if (hasPurgedData
@@ -153,10 +151,10 @@ public final class PatientContent {
       batch.put(
           createImageKey(snapshot), ContentSnapshot.encodeImageRow(0, snapshot.unstoredImage()));
     }
-    for (ContentSnapshot.JournalChunk chunk : snapshot.chunks()) {
+    for (JournalBuffer.Chunk chunk : snapshot.chunks()) {
       batch.put(
           Table.PATIENT_CONTENT.createKey(snapshot.contentId(), chunk.firstEntry()),
-          Arrays.copyOf(chunk.bytes(), chunk.length()));
+          chunk.gatherEntries());
     }
   }
 

@@ -150,7 +150,17 @@ public final class PatientCopy extends Persistent {
   }
 
   public ContentSnapshot createSnapshot() {
-    return content.createSnapshot(storage.hashes);
+    return content.createSnapshot(storage);
+  }
+
+  /**
+   * Reads the memory that a write with these hashes needs, and returns a number without meaning.
+   */
+  public long prefetch(long keyHash, long recordHash, long fieldHash) {
+    return content.getEntryCount()
+        + assignment.teams().size()
+        + admission.epoch
+        + (index == null ? 0 : index.prefetchEntries(keyHash, recordHash, fieldHash));
   }
 
   /** Returns the index of a home, reading the store if it is not in memory. */
@@ -199,7 +209,7 @@ public final class PatientCopy extends Persistent {
     if (!getIndex().mayContainKey(keyHash)) {
       return null;
     }
-    KeyOutcome outcome = image == null ? content.findBufferedOutcome(key, storage.hashes) : null;
+    KeyOutcome outcome = image == null ? content.findBufferedOutcome(key, storage) : null;
     if (outcome == null) {
       outcome = getImage().getLedger().outcomes.get(key);
     }
@@ -256,7 +266,7 @@ public final class PatientCopy extends Persistent {
 
   /** Appends {@code entry} to the journal and updates the held writes. */
   public void appendEntry(JournalEntry entry) {
-    storage.changes.addBufferedBytes(content.append(entry));
+    storage.changes.addBufferedBytes(content.append(entry, storage.journal));
     storage.changes.markDirty(this);
     if (image != null) {
       image.apply(entry, storage.hashes);
@@ -283,8 +293,7 @@ public final class PatientCopy extends Persistent {
   @Override
   protected void captureRows(Checkpoint checkpoint) {
     if (!isEvicted) {
-      PatientContent.Header header =
-          content.captureRows(checkpoint, keyHorizonMillis, storage.hashes);
+      PatientContent.Header header = content.captureRows(checkpoint, keyHorizonMillis, storage);
       checkpoint.putRow(
           Table.PATIENT_HEADER.createKey(header.id()),
           ROW_CODEC,

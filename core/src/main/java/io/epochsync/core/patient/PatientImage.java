@@ -44,7 +44,7 @@ public final class PatientImage {
     reader.readFormatVersion("patient image", FORMAT_VERSION);
     boolean isCompressed = reader.readBoolean();
     image.version = reader.readVarint();
-    image.records.applyAll(Operations.read(readSection(reader, isCompressed)));
+    image.records.load(Operations.read(readSection(reader, isCompressed)));
     if (scope == Scope.RECORDS_AND_LEDGER) {
       image.ledger.read(readSection(reader, isCompressed));
     }

@@ -72,6 +72,15 @@ public final class PatientIndex {
     return 96 + 8L * (keys.length + records.length + stamps.length);
   }
 
+  /**
+   * Reads the entries at which lookups of the hashes start, and returns a number without meaning.
+   */
+  long prefetchEntries(long keyHash, long recordHash, long fieldHash) {
+    return keys[HashTable.getFirstIndex(keys, 1, keyHash)]
+        + records[HashTable.getFirstIndex(records, 1, recordHash)]
+        + stamps[HashTable.getFirstIndex(stamps, STAMP_WIDTH, fieldHash)];
+  }
+
   /** Returns false if the patient has never seen the key. */
   public boolean mayContainKey(long keyHash) {
     return keys[HashTable.findEntry(keys, 1, keyHash | 1, -1)] != 0;
@@ -81,7 +90,9 @@ public final class PatientIndex {
     int index = HashTable.findEntry(keys, 1, keyHash | 1, -1);
     if (keys[index] == 0) {
       keys[index] = keyHash | 1;
-      keys = HashTable.finishInsert(keys, 1);
+      if (HashTable.countInsert(keys, 1)) {
+        keys = HashTable.grow(keys, 1);
+      }
     }
   }
 
@@ -95,8 +106,8 @@ public final class PatientIndex {
     int index = HashTable.findEntry(records, 1, recordHash, ~STATUS_MASK);
     boolean isNew = records[index] == 0;
     records[index] = (recordHash & ~STATUS_MASK) | status.ordinal();
-    if (isNew) {
-      records = HashTable.finishInsert(records, 1);
+    if (isNew && HashTable.countInsert(records, 1)) {
+      records = HashTable.grow(records, 1);
     }
   }
 
@@ -153,8 +164,8 @@ public final class PatientIndex {
     stamps[index] = fieldHash | 1;
     stamps[index + 1] = authorHash;
     stamps[index + 2] = version << 32 | otherVersion;
-    if (isNew) {
-      stamps = HashTable.finishInsert(stamps, STAMP_WIDTH);
+    if (isNew && HashTable.countInsert(stamps, STAMP_WIDTH)) {
+      stamps = HashTable.grow(stamps, STAMP_WIDTH);
     }
   }
 }

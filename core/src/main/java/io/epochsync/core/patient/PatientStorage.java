@@ -16,12 +16,18 @@ public final class PatientStorage {
   final Store store;
   final Hashes hashes;
   final ChangeTracker changes;
+  JournalBuffer journal = new JournalBuffer();
   private final Deque<PatientCopy> copiesWithImage = new ArrayDeque<>();
 
   public PatientStorage(Store store, Hashes hashes, ChangeTracker changes) {
     this.store = store;
     this.hashes = hashes;
     this.changes = changes;
+  }
+
+  /** Starts a new buffer. A checkpoint must have captured every entry of the current one. */
+  public void replaceJournalBuffer() {
+    journal = new JournalBuffer();
   }
 
   public void releaseImages() {

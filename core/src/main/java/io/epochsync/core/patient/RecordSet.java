@@ -3,7 +3,9 @@ package io.epochsync.core.patient;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,12 +20,37 @@ public final class RecordSet {
   private final NavigableMap<String, Content> records = new TreeMap<>();
   private long byteCount;
 
-  /** One record. Its size is the length of its ID, field names and values without their quotes. */
+  /**
+   * One record. It stays encoded until it changes, which most records of a patient never do. Its
+   * size is the length of its ID, field names and values without their quotes.
+   */
   private static final class Content {
-    final Map<String, Field> fields = new LinkedHashMap<>();
+    final String record;
+    private final Map<String, Field> fields = new LinkedHashMap<>();
+    private @Nullable Operations unchanged;
     int byteCount;
 
+    Content(String record) {
+      this.record = record;
+      byteCount = record.length();
+    }
+
+    Content(Operations creation) {
+      OperationScanner scanner = creation.scan();
+      scanner.nextOperation();
+      record = scanner.getRecord();
+      unchanged = creation;
+      byteCount = record.length();
+      while (scanner.nextField()) {
+        byteCount += scanner.getNameLength() + scanner.getValueLength();
+      }
+    }
+
     void apply(Operation operation) {
+      if (unchanged != null) {
+        unchanged.decode().getFirst().set().forEach(field -> fields.put(field.name(), field));
+        unchanged = null;
+      }
       for (Field field : operation.set()) {
         byteCount += getSize(field) - getSize(fields.put(field.name(), field));
       }
@@ -32,10 +59,20 @@ public final class RecordSet {
       }
     }
 
+    Operations encode() {
+      return unchanged != null
+          ? unchanged
+          : Operations.of(
+              new Operation(
+                  Operation.Kind.CREATE, record, List.copyOf(fields.values()), List.of()));
+    }
+
     private static int getSize(@Nullable Field field) {
       return field == null
           ? 0
-          : field.name().length() + field.json().length - (field.json()[0] == '"' ? 2 : 0);
+          : field.name().getBytes(StandardCharsets.UTF_8).length
+              + field.json().length
+              - (field.json()[0] == '"' ? 2 : 0);
     }
   }
 
@@ -58,8 +95,16 @@ public final class RecordSet {
     return records.values().stream().mapToInt(content -> content.byteCount).max().orElse(0);
   }
 
-  public void applyAll(Operations operations) {
-    operations.decode().forEach(this::apply);
+  /** Fills an empty set from {@code creations}, which names each record and field once. */
+  void load(Operations creations) {
+    for (Operations creation : creations.split()) {
+      addRecord(new Content(creation));
+    }
+  }
+
+  private void addRecord(Content content) {
+    records.put(content.record, content);
+    byteCount += content.byteCount;
   }
 
   public void apply(Operation operation) {
@@ -73,8 +118,7 @@ public final class RecordSet {
       if (operation.kind() == Operation.Kind.UPDATE) {
         return;
       }
-      content = new Content();
-      content.byteCount = operation.record().length();
+      content = new Content(operation.record());
       records.put(operation.record(), content);
     }
     content.apply(operation);
@@ -88,7 +132,7 @@ public final class RecordSet {
     for (Operation operation : decoded) {
       Content content = records.get(operation.record());
       if (content != null && !touched.contains(operation.record())) {
-        touched.apply(toOperation(operation.record(), content));
+        touched.addRecord(new Content(content.encode()));
       }
     }
     long untouchedBytes = byteCount - touched.byteCount;
@@ -116,20 +160,17 @@ public final class RecordSet {
    * Returns at least one of the records after ID {@code after}, and more up to {@code maxBytes}.
    */
   public Chunk encodeChunk(String after, long maxBytes) {
-    List<Operation> operations = new ArrayList<>();
+    List<Operations> operations = new ArrayList<>();
+    String lastRecord = after;
     long chunkBytes = 0;
     for (Map.Entry<String, Content> entry : records.tailMap(after, false).entrySet()) {
       chunkBytes += entry.getValue().byteCount;
       if (chunkBytes > maxBytes && !operations.isEmpty()) {
-        return new Chunk(Operations.encode(operations), operations.getLast().record());
+        return new Chunk(Operations.concatenate(operations), lastRecord);
       }
-      operations.add(toOperation(entry.getKey(), entry.getValue()));
+      operations.add(entry.getValue().encode());
+      lastRecord = entry.getKey();
     }
-    return new Chunk(Operations.encode(operations), null);
-  }
-
-  private static Operation toOperation(String record, Content content) {
-    return new Operation(
-        Operation.Kind.CREATE, record, List.copyOf(content.fields.values()), List.of());
+    return new Chunk(Operations.concatenate(operations), null);
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedCollection;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -140,8 +141,8 @@ public final class Team extends Persistent {
   }
 
   /** Returns the copies that were admitted after {@code epoch}, in order of admission. */
-  public Collection<PatientCopy> getCopiesAdmittedAfter(long epoch) {
-    return copiesByAdmission.tailMap(epoch, false).values();
+  public SequencedCollection<PatientCopy> getCopiesAdmittedAfter(long epoch) {
+    return copiesByAdmission.tailMap(epoch, false).sequencedValues();
   }
 
   /**

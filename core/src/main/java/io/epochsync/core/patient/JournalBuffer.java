@@ -1,0 +1,75 @@
+package io.epochsync.core.patient;
+
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * The journal entries of all patients of a partition since its last checkpoint. Entries are
+ * appended to shared slabs, and each points to its patient's previous one. A buffer per patient
+ * would cost each write three cache misses and an object for the collector to copy.
+ *
+ * <p>Owned by the state thread. A {@link Chunk} can be read on any thread.
+ */
+final class JournalBuffer {
+  private static final int MIN_SLAB_BYTES = 1 << 10;
+  private static final int MAX_SLAB_BYTES = 128 << 10;
+
+  private byte[][] slabs = new byte[4][];
+  private int slabCount;
+  private int slabOffset;
+  private final ByteWriter scratch = new ByteWriter();
+
+  /**
+   * One patient's entries, numbered from {@code firstEntry}, which take {@code byteCount} bytes.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Chunks are not compared.
+  record Chunk(byte[][] slabs, long lastPosition, long firstEntry, int byteCount) {
+    /** Returns the entries in order, as a journal row holds them. */
+    byte[] gatherEntries() {
+      byte[] entries = new byte[byteCount];
+      long position = lastPosition;
+      for (int end = byteCount; end > 0; ) {
+        byte[] slab = slabs[(int) (position >>> Integer.SIZE)];
+        int trailerOffset = (int) position;
+        ByteReader trailer = new ByteReader(slab, trailerOffset, slab.length - trailerOffset);
+        int length = trailer.readVarintAsInt();
+        position = trailer.readVarint();
+        end -= length;
+        System.arraycopy(slab, trailerOffset - length, entries, end, length);
+      }
+      return entries;
+    }
+  }
+
+  /** Where an entry is, and its size without the trailer that links it. */
+  record Location(long position, int byteCount) {}
+
+  Location append(JournalEntry entry, long previousPosition) {
+    scratch.clear();
+    entry.write(scratch);
+    int length = scratch.size();
+    scratch.writeVarint(length).writeVarint(previousPosition);
+    byte[] slab = reserveSlab(scratch.size());
+    System.arraycopy(scratch.getArray(), 0, slab, slabOffset, scratch.size());
+    long position = ((slabCount - 1L) << Integer.SIZE) | (slabOffset + length);
+    slabOffset += scratch.size();
+    return new Location(position, length);
+  }
+
+  Chunk createChunk(long lastPosition, long firstEntry, int byteCount) {
+    return new Chunk(slabs, lastPosition, firstEntry, byteCount);
+  }
+
+  private byte[] reserveSlab(int byteCount) {
+    int currentBytes = slabCount == 0 ? 0 : slabs[slabCount - 1].length;
+    if (currentBytes - slabOffset < byteCount) {
+      slabs = slabCount == slabs.length ? Arrays.copyOf(slabs, slabCount * 2) : slabs;
+      slabs[slabCount++] =
+          new byte
+              [Math.max(byteCount, Math.clamp(currentBytes * 2L, MIN_SLAB_BYTES, MAX_SLAB_BYTES))];
+      slabOffset = 0;
+    }
+    return slabs[slabCount - 1];
+  }
+}
