@@ -25,6 +25,7 @@ final class AdmissionQueue {
   private final Deque<Runnable> queue = new ArrayDeque<>();
   private long runningWeight;
   private long queuedWeight;
+  private long lastBusyMillis = Long.MIN_VALUE / 2;
   private boolean isPaused;
   private boolean isDrainScheduled;
 
@@ -38,6 +39,11 @@ final class AdmissionQueue {
   /** Returns whether a new task would have to wait. */
   boolean isBusy() {
     return isPaused || runningWeight >= window || !queue.isEmpty();
+  }
+
+  /** Returns the time since a task last had to wait. */
+  long getMillisSinceBusy() {
+    return isBusy() ? 0 : loop.getMonotonicMillis() - lastBusyMillis;
   }
 
   void setPaused(boolean paused) {
@@ -56,6 +62,7 @@ final class AdmissionQueue {
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     queuedWeight += weight;
+    lastBusyMillis = loop.getMonotonicMillis();
     queue.add(
         () -> {
           queuedWeight -= weight;

@@ -29,7 +29,7 @@ public record DataPlaneConfig(
         1_500,
         8_000,
         Duration.ofDays(14).toMillis(),
-        heapBytes / 6,
+        heapBytes / 5,
         heapBytes / 8,
         heapBytes / 3,
         heapBytes / 20,

@@ -48,6 +48,7 @@ public final class NodeDataPlane implements DataPlane {
     GateRequest.registerHandler(context);
     new CheckpointScheduler(context).schedule();
     new IndexKeeper(context).schedule();
+    new CacheWarmer(context).schedule();
     Retention.schedule(context);
     LogExpiry.schedule(context);
   }

@@ -64,7 +64,7 @@ final class PartitionStateMachine implements ReplicatedStateMachine {
   CompletableFuture<Void> loadState() {
     PartitionConfig config =
         new PartitionConfig(replica.partition, context.view.getPartitionCount(), context.hashes);
-    BuildCache cache = context.builds.createView(replica.partition);
+    BuildCache cache = context.builds.createView(replica);
     return store
         .runJob(
             EventLoop.Priority.MAINTENANCE, rows -> Partition.load(config, rows, cache, replica))

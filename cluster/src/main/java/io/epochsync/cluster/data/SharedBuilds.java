@@ -107,13 +107,19 @@ final class SharedBuilds {
     return result;
   }
 
+  /** Returns whether {@code build} is outdated, or is missing although the cache has room. */
+  boolean isWorthPreparing(SharedBuild<?> build) {
+    SharedBuild.Stamped<?> value = findAny(build);
+    return value == null ? hasRoom() : value.stamp() < build.getRequiredStamp();
+  }
+
   void discardPartition(int partition) {
     longLived.removePartition(partition);
     shortLived.removePartition(partition);
   }
 
-  /** Returns the view through which the checkpoints of {@code partition} share blocks. */
-  BuildCache createView(int partition) {
+  /** Returns the view through which the checkpoints of {@code replica} share blocks. */
+  BuildCache createView(PartitionReplica replica) {
     return new BuildCache() {
       @Override
       public SharedBuild.@Nullable Stamped<byte[]> findValue(SharedBuild<byte[]> build) {
@@ -122,8 +128,8 @@ final class SharedBuilds {
 
       @Override
       public void offerValue(SharedBuild<byte[]> build, SharedBuild.Stamped<byte[]> value) {
-        if (findAny(build) != null || longLived.byteCount < longLived.budgetBytes / 2) {
-          put(partition, build, value);
+        if (findAny(build) != null || (replica.isLeader() && hasRoom())) {
+          put(replica.partition, build, value);
         }
       }
 
@@ -150,6 +156,10 @@ final class SharedBuilds {
       getRegion(build)
           .put(build.getKey(), new Entry(partition, value, weight + ENTRY_OVERHEAD_BYTES));
     }
+  }
+
+  private boolean hasRoom() {
+    return longLived.byteCount < longLived.budgetBytes * 7 / 8;
   }
 
   private Region getRegion(SharedBuild<?> build) {
