@@ -120,7 +120,10 @@ final class GatedChannel implements ResponseChannel {
     if (recordBytes <= MAX_URGENT_PAGE_BYTES) {
       writeChunk(transmission, buffers, null);
     } else {
-      connection.executeBulk(() -> writeChunk(transmission, buffers, null));
+      connection
+          .getWriter()
+          .awaitEgressWindow(
+              () -> connection.runTask(() -> writeChunk(transmission, buffers, null)));
     }
   }
 

@@ -231,7 +231,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void runTask(Runnable task) {
+  void runTask(Runnable task) {
     try {
       task.run();
     } catch (RuntimeException error) {

@@ -20,6 +20,8 @@ final class IoThread {
   static final int MAX_SLICE_BYTES = 128 << 10;
   private static final int MIN_SLICE_BYTES = 4 << 10;
 
+  final EgressWindow egress;
+
   private final EventExecutor executor;
   private final long responseBudgetBytes;
   private final Deque<Runnable> bulkTasks = new ArrayDeque<>();
@@ -34,6 +36,7 @@ final class IoThread {
 
   IoThread(EventExecutor executor, long responseBudgetBytes) {
     this.executor = executor;
+    egress = new EgressWindow(executor, this::executeBulk);
     this.responseBudgetBytes = responseBudgetBytes;
   }
 

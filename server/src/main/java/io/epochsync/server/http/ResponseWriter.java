@@ -51,6 +51,11 @@ final class ResponseWriter {
     return byteCount;
   }
 
+  /** Runs {@code task}, which starts a large output, when the egress window has room. */
+  void awaitEgressWindow(Runnable task) {
+    thread.egress.submit(task, false);
+  }
+
   /** Writes {@code parts}, which have no record data. */
   void writeUnguarded(Runnable onWritten, byte[]... parts) {
     Deque<ByteBuffer> buffers = new ArrayDeque<>(parts.length);
@@ -105,6 +110,9 @@ final class ResponseWriter {
     }
     int byteCount = (int) Math.min(remainingBytes, thread.getSliceLimit());
     thread.addSliceBytes(byteCount);
+    if (byteCount >= MIN_COUNTED_BYTES) {
+      thread.egress.recordWrite(channel, socket, byteCount);
+    }
     socket.setGuard(output.guard);
     ChannelFuture write = channel.writeAndFlush(copySlice(output.buffers, byteCount));
     if (!write.isDone()) {
@@ -127,7 +135,7 @@ final class ResponseWriter {
 
   private void continueOutput(Output output, long remainingBytes, long countedBytes) {
     if (remainingBytes > 0) {
-      thread.executeBulk(() -> writeSlice(output, remainingBytes, countedBytes));
+      thread.egress.submit(() -> writeSlice(output, remainingBytes, countedBytes), true);
       return;
     }
     if (countedBytes > 0) {

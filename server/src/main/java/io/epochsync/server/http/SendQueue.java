@@ -9,10 +9,18 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import org.jspecify.annotations.Nullable;
 
 /** Inspects the kernel's send queue of a TCP socket. */
 final class SendQueue {
   private static final long SIOCOUTQ = 0x5411;
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_INFO = 11;
+  private static final int TCP_INFO_BYTES = 152;
+  private static final int UNACKED_OFFSET = 24;
+  private static final int BYTES_ACKED_OFFSET = 120;
+  private static final int NOTSENT_BYTES_OFFSET = 144;
+  private static final int MIN_RTT_OFFSET = 148;
 
   @SuppressWarnings("restricted")
   private static final MethodHandle IOCTL =
@@ -26,7 +34,47 @@ final class SendQueue {
                   ValueLayout.ADDRESS),
               Linker.Option.firstVariadicArg(2));
 
+  @SuppressWarnings("restricted")
+  private static final MethodHandle GETSOCKOPT =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("getsockopt"),
+              FunctionDescriptor.of(
+                  ValueLayout.JAVA_INT,
+                  ValueLayout.JAVA_INT,
+                  ValueLayout.JAVA_INT,
+                  ValueLayout.JAVA_INT,
+                  ValueLayout.ADDRESS,
+                  ValueLayout.ADDRESS));
+
+  /** Fields of Linux's {@code tcp_info}; {@code segmentCount} segments are in flight. */
+  record Flight(
+      int segmentCount, long acknowledgedBytes, boolean hasUnsentBytes, int minRoundTripMicros) {}
+
   private SendQueue() {}
+
+  /** Returns the state of the socket's transmission, or null if it cannot be inspected. */
+  static @Nullable Flight findFlight(Channel channel) {
+    if (!(channel instanceof UnixChannel socket) || !channel.isOpen()) {
+      return null;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment info = arena.allocate(TCP_INFO_BYTES, Long.BYTES);
+      MemorySegment length = arena.allocateFrom(ValueLayout.JAVA_INT, TCP_INFO_BYTES);
+      return (int)
+                  GETSOCKOPT.invokeExact(
+                      socket.fd().intValue(), IPPROTO_TCP, TCP_INFO, info, length)
+              != 0
+          ? null
+          : new Flight(
+              info.get(ValueLayout.JAVA_INT, UNACKED_OFFSET),
+              info.get(ValueLayout.JAVA_LONG, BYTES_ACKED_OFFSET),
+              info.get(ValueLayout.JAVA_INT, NOTSENT_BYTES_OFFSET) != 0,
+              info.get(ValueLayout.JAVA_INT, MIN_RTT_OFFSET));
+    } catch (Throwable error) {
+      throw new IllegalStateException("cannot call getsockopt(TCP_INFO)", error);
+    }
+  }
 
   /**
    * Returns the number of bytes that the kernel has accepted and the peer has not acknowledged.
