@@ -41,6 +41,18 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../bin</directory>
+        <targetPath>io/epochsync/cli</targetPath>
+        <includes>
+          <include>server-jvm.options</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <!-- Deleted rather than overwritten: running JVMs keep their open jars, and no stale jar stays. -->
       <plugin>

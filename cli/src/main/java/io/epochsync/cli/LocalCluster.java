@@ -1,14 +1,18 @@
 package io.epochsync.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochsync.server.auth.SharedSecret;
 import io.epochsync.server.config.ConfigLoader;
 import io.epochsync.server.config.NodeConfig;
 import io.epochsync.server.tls.TestAuthority;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -37,11 +41,6 @@ public final class LocalCluster implements AutoCloseable {
 
   private static final String HOST = "127.0.0.1";
   private static final String CREATED_MARKER_FILE = "cluster-created";
-  private static final List<String> DEFAULT_JVM_OPTIONS =
-      List.of(
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          "-XX:+ExitOnOutOfMemoryError");
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
@@ -294,7 +293,13 @@ public final class LocalCluster implements AutoCloseable {
     }
     List<String> command = new ArrayList<>(options.commandPrefix().apply(node));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(DEFAULT_JVM_OPTIONS);
+    try (InputStream file =
+        requireNonNull(LocalCluster.class.getResourceAsStream("server-jvm.options"))) {
+      new String(file.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .forEach(command::add);
+    }
     command.addAll(options.jvmOptions());
     command.addAll(
         List.of(

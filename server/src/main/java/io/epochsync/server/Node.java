@@ -4,6 +4,7 @@ import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.NodeDataPlane;
+import io.epochsync.consensus.netty.BackgroundThreadFactory;
 import io.epochsync.consensus.netty.NettyEventLoop;
 import io.epochsync.consensus.netty.NettyNetwork;
 import io.epochsync.consensus.runtime.FileDisk;
@@ -147,8 +148,7 @@ public final class Node implements AutoCloseable {
       throws IOException {
     ExecutorService workers =
         Executors.newFixedThreadPool(
-            config.threads().getHttpCount(),
-            Thread.ofPlatform().name("http-worker-", 0).daemon().factory());
+            config.threads().getHttpCount(), new BackgroundThreadFactory("http-worker"));
     addResource(workers::shutdownNow);
     Services services =
         new Services(

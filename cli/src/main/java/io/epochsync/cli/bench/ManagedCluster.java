@@ -247,7 +247,8 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
     List<String> jvmOptions =
         new ArrayList<>(
             List.of(
-                "-XX:+UseCompactObjectHeaders",
+                "-XX:+AlwaysPreTouch",
+                "-Xms" + memoryMebibytes / 2 + "m",
                 "-Xmx" + memoryMebibytes / 2 + "m",
                 "-XX:MaxDirectMemorySize=" + memoryMebibytes / 4 + "m"));
     if (options.serverCoreCount > 0) {

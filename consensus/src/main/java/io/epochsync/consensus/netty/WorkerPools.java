@@ -15,7 +15,8 @@ final class WorkerPools {
   private static final int MAINTENANCE_THREADS = 4;
 
   private final ExecutorService workers;
-  private final ExecutorService maintenance = createPool("maintenance", MAINTENANCE_THREADS);
+  private final ExecutorService maintenance =
+      Executors.newFixedThreadPool(MAINTENANCE_THREADS, new BackgroundThreadFactory("maintenance"));
   private final ExecutorService logWriter = createPool("log-write", 1);
   private final ExecutorService logReader = createPool("log-read", 1);
   private long nextSequence;
@@ -43,7 +44,7 @@ final class WorkerPools {
             0,
             TimeUnit.SECONDS,
             new PriorityBlockingQueue<>(),
-            new DefaultThreadFactory("worker", true));
+            new BackgroundThreadFactory("worker"));
   }
 
   void execute(Priority priority, Runnable job) {

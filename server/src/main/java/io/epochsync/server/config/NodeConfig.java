@@ -268,7 +268,7 @@ public record NodeConfig(
     }
 
     public int getWorkerCount() {
-      return resolveCount(workers);
+      return workers == 0 ? Runtime.getRuntime().availableProcessors() : workers;
     }
 
     private static int resolveCount(int count) {
