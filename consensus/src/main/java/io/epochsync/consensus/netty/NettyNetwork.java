@@ -10,6 +10,7 @@ import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Network;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -133,13 +134,20 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private CompletableFuture<Void> awaitHandshake(
       Connection connection, Consumer<Handshake> handler) {
     CompletableFuture<Void> result = new CompletableFuture<>();
-    EventLoop.Timer timeout = loop.schedule(HANDSHAKE_TIMEOUT_MILLIS, connection::close);
+    EventLoop.Timer timeout =
+        loop.schedule(
+            HANDSHAKE_TIMEOUT_MILLIS,
+            () -> {
+              result.completeExceptionally(new UnavailableException("the handshake timed out"));
+              connection.close();
+            });
     String remoteAddress = String.valueOf(connection.getChannel().remoteAddress());
     connection.addCloseListener(
         failure -> {
           timeout.cancel();
           failure.ifPresent(cause -> logFailure(remoteAddress, cause));
-          result.completeExceptionally(new UnavailableException("the handshake failed"));
+          // A proxy in front of a stopped node accepts the connection and then closes it.
+          result.completeExceptionally(new ConnectException("the peer refused the handshake"));
         });
     connection.setFrameHandler(
         Handshake.MAX_BYTES,

@@ -26,6 +26,7 @@ final class Leadership {
   private final GroupLog log;
   private final RaftCore core;
   private final long firstIndex;
+  private final long startMillis;
   private final List<FollowerLink> links = new ArrayList<>();
   private final PendingRequests pending = new PendingRequests();
   private final Runnable flushTask = this::flush;
@@ -48,11 +49,19 @@ final class Leadership {
     this.core = core;
     this.firstIndex = log.getLastIndex();
     this.releasedIndex = firstIndex;
+    this.startMillis = context.getActiveMillis();
     updateLinks();
   }
 
   long getFirstIndex() {
     return firstIndex;
+  }
+
+  /** Returns whether only unapplied entries of earlier terms keep this leader from serving. */
+  boolean isReplaying() {
+    return replica.getAppliedIndex() < firstIndex
+        && log.getCommitIndex() >= firstIndex
+        && context.getActiveMillis() - startMillis >= 2 * context.config().heartbeatMillis();
   }
 
   List<FollowerLink> getLinks() {

@@ -298,7 +298,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
       snapshotReceiver.abortIfIdle();
       evictEntries();
       Leadership leadership = getLeadership();
-      if (leadership != null && context.wal().isStalled()) {
+      if (leadership != null && (context.wal().isStalled() || leadership.isReplaying())) {
         administration.transferToAnyVoter(leadership);
       }
     }

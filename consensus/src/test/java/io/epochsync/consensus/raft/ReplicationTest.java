@@ -139,6 +139,22 @@ final class ReplicationTest {
   }
 
   @Test
+  void winnerThatStillReplaysItsLogHandsOver() {
+    TestNode replaying = cluster.getNode(1);
+    cluster.writeEntries(10);
+    replaying.machine.killProcess();
+    replaying.start();
+    replaying.machine.getLoop().setJobsSuspended(EventLoop.Priority.LOG_READ, true);
+    cluster.scheduler.runFor(1_000);
+    cluster.isolateNodes(2);
+    cluster.writeEntries(1);
+
+    leader.machine.cutPower();
+    cluster.network.unblockLinks();
+    assertThat(cluster.awaitLeader().id).isEqualTo(2);
+  }
+
+  @Test
   void leaderIsReplacedByLearner() {
     cluster.writeEntries(10);
     Member learner = cluster.getNode(3).getMember();
