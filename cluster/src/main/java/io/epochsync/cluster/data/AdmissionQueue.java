@@ -17,6 +17,7 @@ import java.util.function.Supplier;
  */
 final class AdmissionQueue {
   private static final long MAX_HOLD_MILLIS = 500;
+  private static final long RECENT_MILLIS = 1_000;
 
   private final EventLoop loop;
   private final String name;
@@ -41,9 +42,8 @@ final class AdmissionQueue {
     return isPaused || runningWeight >= window || !queue.isEmpty();
   }
 
-  /** Returns the time since a task last had to wait. */
-  long getMillisSinceBusy() {
-    return isBusy() ? 0 : loop.getMonotonicMillis() - lastBusyMillis;
+  boolean wasRecentlyBusy() {
+    return isBusy() || loop.getMonotonicMillis() - lastBusyMillis < RECENT_MILLIS;
   }
 
   void setPaused(boolean paused) {

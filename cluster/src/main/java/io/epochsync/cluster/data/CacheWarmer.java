@@ -66,9 +66,7 @@ final class CacheWarmer {
         || target.team.getAccessEpoch() != accessEpoch
         || !target.replica.isServing(target.state)) {
       context.loop.execute(this::visitNextTeam);
-    } else if (context.changePages.isBusy()
-        || context.resyncPages.isBusy()
-        || context.bulkWrites.getMillisSinceBusy() < PASS_INTERVAL_MILLIS) {
+    } else if (context.isUnderBulkLoad()) {
       context.loop.schedule(BUSY_DELAY_MILLIS, () -> runStep(target, accessEpoch));
     } else {
       List<SharedBuild<byte[]>> builds =

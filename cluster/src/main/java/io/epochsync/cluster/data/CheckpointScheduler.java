@@ -2,7 +2,8 @@ package io.epochsync.cluster.data;
 
 /**
  * Keeps the buffered changes of all partitions within their budget by checkpointing the largest
- * buffers, and pauses bulk writes while checkpoints fall behind. Owned by the event loop.
+ * buffers, and pauses bulk writes while checkpoints fall behind. Half of the budget is kept free
+ * for bursts, which then need no checkpoint. Owned by the event loop.
  */
 final class CheckpointScheduler {
   private static final long INTERVAL_MILLIS = 200;
@@ -40,7 +41,9 @@ final class CheckpointScheduler {
       }
     }
     context.bulkWrites.setPaused(bufferedBytes + checkpointingBytes > budgetBytes * 3 / 2);
-    if (largest != null && bufferedBytes > budgetBytes && runningCount < MAX_RUNNING_CHECKPOINTS) {
+    if (largest != null
+        && bufferedBytes > (context.isUnderBulkLoad() ? budgetBytes : budgetBytes / 2)
+        && runningCount < MAX_RUNNING_CHECKPOINTS) {
       runningCount++;
       Futures.onComplete(
           context.loop,

@@ -75,6 +75,13 @@ final class DataContext {
                         new ApiException(ErrorCode.NOT_FOUND, "team " + team + " does not exist")));
   }
 
+  /** Returns whether bulk writes or pages have recently had to wait, so that other work should. */
+  boolean isUnderBulkLoad() {
+    return bulkWrites.wasRecentlyBusy()
+        || changePages.wasRecentlyBusy()
+        || resyncPages.wasRecentlyBusy();
+  }
+
   /** Returns the base URLs of the replicas of {@code partition}, leader first. */
   List<String> getReplicaUrls(int partition) {
     return router.listNodes(partition).stream().map(view::getClientUrl).toList();

@@ -6,6 +6,7 @@ import io.epochsync.core.patient.PatientIndex;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.OperationScanner;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,44 +15,42 @@ import org.jspecify.annotations.Nullable;
  * cache about 15 times in sequence; in these short loops, the misses of different writes overlap.
  */
 final class CopyPrefetcher {
-  private static final int HASHES_PER_MUTATION = 3;
-
   /** Keeps the compiler from removing the reads. */
   @SuppressWarnings("UnusedVariable")
   private long sink;
 
-  /** Returns the copy of each mutation's patient. */
-  @Nullable PatientCopy[] findCopies(Team team, List<Mutation> mutations, Hashes hashes) {
-    @Nullable PatientCopy[] copies = new PatientCopy[mutations.size()];
-    for (int index = 0; index < copies.length; index++) {
-      copies[index] = team.findCopy(mutations.get(index).patient());
+  /** The hashes of a mutation's patient, key, first record and first field. */
+  private record Probe(long patient, long key, long record, long field) {}
+
+  void prefetch(Team team, List<Mutation> mutations, Hashes hashes) {
+    if (mutations.size() == 1) {
+      return;
     }
-    if (copies.length > 1) {
-      long[] targets = hashFirstFields(mutations, hashes);
-      for (int index = 0, start = 0; index < copies.length; index++, start += HASHES_PER_MUTATION) {
-        PatientCopy copy = copies[index];
-        sink +=
-            copy == null
-                ? 0
-                : copy.prefetch(targets[start], targets[start + 1], targets[start + 2]);
-      }
+    Probe[] probes = new Probe[mutations.size()];
+    Arrays.setAll(probes, index -> createProbe(mutations.get(index), hashes));
+    @Nullable PatientCopy[] copies = new PatientCopy[probes.length];
+    for (int index = 0; index < probes.length; index++) {
+      copies[index] = team.findCandidateCopy(probes[index].patient);
     }
-    return copies;
+    for (PatientCopy copy : copies) {
+      sink += copy == null ? 0 : copy.prefetchMembers();
+    }
+    for (int index = 0; index < probes.length; index++) {
+      PatientCopy copy = copies[index];
+      sink +=
+          copy == null
+              ? 0
+              : copy.prefetchEntries(probes[index].key, probes[index].record, probes[index].field);
+    }
   }
 
-  private static long[] hashFirstFields(List<Mutation> mutations, Hashes hashes) {
-    long[] targets = new long[mutations.size() * HASHES_PER_MUTATION];
-    int start = 0;
-    for (Mutation mutation : mutations) {
-      targets[start] = hashes.hashText(mutation.key());
-      OperationScanner scanner = mutation.operations().scan();
-      if (scanner.nextOperation() && scanner.nextField()) {
-        targets[start + 1] = PatientIndex.hashRecord(hashes, mutation.operations(), scanner);
-        targets[start + 2] =
-            PatientIndex.hashField(hashes, targets[start + 1], mutation.operations(), scanner);
-      }
-      start += HASHES_PER_MUTATION;
-    }
-    return targets;
+  private static Probe createProbe(Mutation mutation, Hashes hashes) {
+    OperationScanner scanner = mutation.operations().scan();
+    boolean hasField = scanner.nextOperation() && scanner.nextField();
+    long record = hasField ? PatientIndex.hashRecord(hashes, mutation.operations(), scanner) : 0;
+    long field =
+        hasField ? PatientIndex.hashField(hashes, record, mutation.operations(), scanner) : 0;
+    return new Probe(
+        hashes.hashText(mutation.patient()), hashes.hashText(mutation.key()), record, field);
   }
 }

@@ -77,9 +77,9 @@ final class MutationApplier {
             push.authority() instanceof Authority.Denied denied ? denied.reason() : null,
             timeMillis);
     List<WriteOutcome> outcomes = new ArrayList<>(push.mutations().size());
-    @Nullable PatientCopy[] copies = prefetcher.findCopies(team, push.mutations(), hashes);
+    prefetcher.prefetch(team, push.mutations(), hashes);
     for (Mutation mutation : push.mutations()) {
-      PatientCopy copy = copies[outcomes.size()];
+      PatientCopy copy = team.findCopy(mutation.patient());
       if (copy != null
           && copy.getRole() == PatientCopy.Role.MIRROR
           && push.authority() instanceof Authority.AsMember) {

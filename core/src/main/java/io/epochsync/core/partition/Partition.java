@@ -172,7 +172,7 @@ public final class Partition {
   }
 
   Team getOrCreateTeam(String name) {
-    return teams.computeIfAbsent(name, _ -> new Team(name, changes, cache));
+    return teams.computeIfAbsent(name, _ -> new Team(name, changes, cache, config.hashes()));
   }
 
   Outbox getOutbox(int destination) {

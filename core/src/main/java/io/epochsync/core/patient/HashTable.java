@@ -36,8 +36,13 @@ final class HashTable {
         || (entryCount + 1) * width >= table.length - 1;
   }
 
-  /** Returns the index at which the search for {@code hash} starts. */
-  static int getFirstIndex(long[] table, int width, long hash) {
+  /** Reads the first two cache lines that a search for {@code hash} visits. */
+  static long prefetch(long[] table, int width, long hash) {
+    int index = getFirstIndex(table, width, hash);
+    return table[index] + table[Math.min(index + 8, table.length - 1)];
+  }
+
+  private static int getFirstIndex(long[] table, int width, long hash) {
     int capacity = (table.length - 1) / width;
     return 1 + (int) (((hash >>> 32) * capacity) >>> 32) * width;
   }

@@ -153,14 +153,17 @@ public final class PatientCopy extends Persistent {
     return content.createSnapshot(storage);
   }
 
-  /**
-   * Reads the memory that a write with these hashes needs, and returns a number without meaning.
-   */
-  public long prefetch(long keyHash, long recordHash, long fieldHash) {
+  /** Reads the objects that a write needs, and returns a number without meaning. */
+  public long prefetchMembers() {
     return content.getEntryCount()
         + assignment.teams().size()
-        + admission.epoch
-        + (index == null ? 0 : index.prefetchEntries(keyHash, recordHash, fieldHash));
+        + admission.patient.length()
+        + (index == null ? 0 : index.getMemoryBytes());
+  }
+
+  /** Reads the index entries of the hashes, and returns a number without meaning. */
+  public long prefetchEntries(long keyHash, long recordHash, long fieldHash) {
+    return index == null ? 0 : index.prefetchEntries(keyHash, recordHash, fieldHash);
   }
 
   /** Returns the index of a home, reading the store if it is not in memory. */

@@ -76,9 +76,9 @@ public final class PatientIndex {
    * Reads the entries at which lookups of the hashes start, and returns a number without meaning.
    */
   long prefetchEntries(long keyHash, long recordHash, long fieldHash) {
-    return keys[HashTable.getFirstIndex(keys, 1, keyHash)]
-        + records[HashTable.getFirstIndex(records, 1, recordHash)]
-        + stamps[HashTable.getFirstIndex(stamps, STAMP_WIDTH, fieldHash)];
+    return HashTable.prefetch(keys, 1, keyHash)
+        + HashTable.prefetch(records, 1, recordHash)
+        + HashTable.prefetch(stamps, STAMP_WIDTH, fieldHash);
   }
 
   /** Returns false if the patient has never seen the key. */

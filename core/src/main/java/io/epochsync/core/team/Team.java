@@ -1,6 +1,7 @@
 package io.epochsync.core.team;
 
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientCopy;
@@ -44,7 +45,7 @@ public final class Team extends Persistent {
   private final Feed feed;
   private final DeviceRegistry deviceRegistry;
   private final Map<String, Member> members = new HashMap<>();
-  private final Map<String, PatientCopy> copies = new HashMap<>();
+  private final CopyTable copies;
   private final NavigableMap<String, PatientCopy> copiesById = new TreeMap<>();
   private final NavigableMap<Long, PatientCopy> copiesByAdmission = new TreeMap<>();
   private long accessEpoch;
@@ -55,7 +56,8 @@ public final class Team extends Persistent {
 
   private record Row(String name, long accessEpoch, long membershipEpoch) {}
 
-  public Team(String name, ChangeTracker changes, BuildCache cache) {
+  public Team(String name, ChangeTracker changes, BuildCache cache, Hashes hashes) {
+    copies = new CopyTable(hashes);
     this.name = name;
     this.changes = changes;
     feed = new Feed(name, accessLog, changes, cache);
@@ -132,7 +134,12 @@ public final class Team extends Persistent {
   }
 
   public @Nullable PatientCopy findCopy(String patient) {
-    return copies.get(patient);
+    return copies.find(patient);
+  }
+
+  /** Returns the copy whose patient ID most likely has {@code patientHash}, for prefetching. */
+  public @Nullable PatientCopy findCandidateCopy(long patientHash) {
+    return copies.findCandidate(patientHash);
   }
 
   /** Returns the copies whose patient IDs follow {@code patient}, in ID order. */
@@ -152,9 +159,9 @@ public final class Team extends Persistent {
    */
   public long selectScanOffset(Member member) {
     long head = feed.getHeadOffset();
-    if (copies.size() < MIN_PATIENTS_TO_SHARE_SCANS
+    if (copiesById.size() < MIN_PATIENTS_TO_SHARE_SCANS
         || recentScanOffset < Math.max(member.joinOffset(), feed.getHorizon())
-        || head - recentScanOffset > (long) MAX_REPLAYED_CHANGES_PER_PATIENT * copies.size()) {
+        || head - recentScanOffset > (long) MAX_REPLAYED_CHANGES_PER_PATIENT * copiesById.size()) {
       recentScanOffset = head;
     }
     return recentScanOffset;
@@ -230,10 +237,10 @@ public final class Team extends Persistent {
   }
 
   private void addCopy(PatientCopy copy) {
-    if (copies.put(copy.getPatient(), copy) != null) {
+    if (copiesById.put(copy.getPatient(), copy) != null) {
       throw new IllegalStateException("team " + name + " already has patient " + copy.getPatient());
     }
-    copiesById.put(copy.getPatient(), copy);
+    copies.add(copy);
     copiesByAdmission.put(copy.getAdmission().epoch(), copy);
   }
 

@@ -1,0 +1,89 @@
+package io.epochsync.core.team;
+
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.patient.PatientCopy;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A team's patient copies by patient ID, with open addressing. A lookup in a {@code HashMap}
+ * follows five pointers in sequence, which was a third of the cost of a write. Owned by the state
+ * thread.
+ */
+final class CopyTable {
+  private final Hashes hasher;
+
+  private long[] hashes = new long[8];
+  private @Nullable PatientCopy[] copies = new PatientCopy[8];
+  private int copyCount;
+
+  CopyTable(Hashes hasher) {
+    this.hasher = hasher;
+  }
+
+  /** Returns the first copy whose patient ID has {@code hash}, without reading the copy. */
+  @Nullable PatientCopy findCandidate(long hash) {
+    int index = getFirstIndex(hash);
+    while (copies[index] != null && hashes[index] != hash) {
+      index = getNextIndex(index);
+    }
+    return copies[index];
+  }
+
+  @Nullable PatientCopy find(String patient) {
+    return copies[findIndex(patient, hasher.hashText(patient))];
+  }
+
+  void add(PatientCopy copy) {
+    if (++copyCount * 2 > copies.length) {
+      long[] oldHashes = hashes;
+      @Nullable PatientCopy[] oldCopies = copies;
+      hashes = new long[oldHashes.length * 2];
+      copies = new PatientCopy[oldHashes.length * 2];
+      for (int index = 0; index < oldCopies.length; index++) {
+        insert(oldHashes[index], oldCopies[index]);
+      }
+    }
+    insert(hasher.hashText(copy.getPatient()), copy);
+  }
+
+  /** Removes the copy of {@code patient}, which must be present. */
+  void remove(String patient) {
+    int index = findIndex(patient, hasher.hashText(patient));
+    copies[index] = null;
+    copyCount--;
+    // The entries that follow may have probed past the emptied one.
+    for (index = getNextIndex(index); copies[index] != null; index = getNextIndex(index)) {
+      PatientCopy displaced = copies[index];
+      copies[index] = null;
+      insert(hashes[index], displaced);
+    }
+  }
+
+  private void insert(long hash, @Nullable PatientCopy copy) {
+    if (copy != null) {
+      int index = getFirstIndex(hash);
+      while (copies[index] != null) {
+        index = getNextIndex(index);
+      }
+      hashes[index] = hash;
+      copies[index] = copy;
+    }
+  }
+
+  private int findIndex(String patient, long hash) {
+    for (int index = getFirstIndex(hash); ; index = getNextIndex(index)) {
+      PatientCopy copy = copies[index];
+      if (copy == null || (hashes[index] == hash && copy.getPatient().equals(patient))) {
+        return index;
+      }
+    }
+  }
+
+  private int getFirstIndex(long hash) {
+    return (int) hash & (copies.length - 1);
+  }
+
+  private int getNextIndex(int index) {
+    return (index + 1) & (copies.length - 1);
+  }
+}
