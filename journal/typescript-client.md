@@ -1,0 +1,73 @@
+# Storage layout of the TypeScript client
+
+## Problem
+
+A tablet is current only when it has stored its backlog, so a slow client cancels a fast server. The first design stored
+each patient as a log of operations in the server's encoding. A page added one segment row and rewrote one header row
+for each patient that it touched, and a log was folded into one state when its changes outweighed its base. A row for
+each record was rejected without measurement, because it needs a read and a write for almost every change.
+
+That design scaled badly. In Chromium, 30,000 changes ran at 21,600/s but 500,000 at 9,200/s, which is 55 s. This was
+the worst gap.
+
+## Method
+
+`npm run benchmark -- --recording FILE` replays the same recorded responses into a new store on disk. The team has 1,500
+patients of 30 records with 32 fields. Each change picks its patient independently, with a skew, so each page of about
+12,000 changes touches nearly every patient. Writes that arrive in visits would touch fewer.
+
+The five versions ran alternately, three times each, pinned to 2 cores of a 32-core machine whose load average was 28
+to 61. Differences below about 25% are noise.
+
+## Changes
+
+Each row adds one change to the row above. Times are for 500,000 changes, in seconds: the median, then the range.
+
+| Version | Node.js | Own gain | Chromium | Own gain | Rows written or deleted |
+| --- | --- | --- | --- | --- | --- |
+| First design | 15.4 (14.4 to 16.6) | | 54.5 (51.4 to 56.8) | | 173,182 |
+| 1. A fold copies values as byte ranges instead of decoding them | 12.0 (9.9 to 12.2) | 1.3x | 40.8 (37.1 to 49.2) | 1.3x | 173,182 |
+| 2. Short ASCII bypasses `TextDecoder` and `TextEncoder`; names are cached | 6.5 (6.5 to 7.1) | 1.8x | 32.7 (32.3 to 43.3) | 1.2x | 173,182 |
+| 3. Pages that have already arrived share a transaction | 2.7 (2.6 to 3.0) | 2.4x | 5.1 (4.0 to 5.3) | 6.5x | 10,868 |
+| 4. One row holds 32 headers | 2.1 (1.9 to 2.2) | 1.3x | 4.0 (3.6 to 4.4) | 1.3x | 6,516 |
+
+Small backlogs in Chromium, as medians in milliseconds:
+
+| | First design | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- | --- |
+| 1 change | 7 | 6 | 5 | 11 | 10 |
+| 1,000 changes | 187 | 206 | 206 | 219 | 107 |
+| 30,000 changes | 1,392 | 1,326 | 1,621 | 525 | 396 |
+| Open the store | 53 | 50 | 44 | 45 | 14 |
+
+**The wrong guess** was that string conversion in folds dominated, so changes 1 and 2 came first. That held in Node.js.
+In Chromium they left 33 s, and timing the store's calls showed 25 s in commits and 4 s in reads: IndexedDB costs about
+150 µs for each row written or deleted. Only fewer rows could help.
+
+Change 1 by itself slowed reads in Node.js, from 113 to 218 ms for 100 patients, because a read builds its maps twice.
+Change 2 brought that back to 108 ms.
+
+A replay from memory favors change 3, because every page has always arrived. With the stream paced at 20 Mbit/s into an
+unbounded buffer, where the transfer alone takes 3.6 s, the final version used 10 transactions in Node.js (5.2, 5.2 and
+6.3 s) and 5 in Chromium (7.9, 8.4 and 8.7 s), against 3 unpaced and 42 without batching. Batches grow only when the
+client is slower than its link. Larger pages would save the same rows, but a lost connection would cost more, and
+removals would wait for more bytes. A page with a removal ends its batch at once.
+
+## What remains
+
+- 1,000 changes run at only 9,300/s in Chromium, because most of them are their patient's only change and cost a row.
+  Segments shared by several patients would fix that, but every removal would then rewrite other patients' data. At
+  0.1 s, it was not built.
+- The SQLite store runs `VACUUM` after a page with removals: 0.3 s here. `secure_delete` would be cheaper, but in the
+  Java client's erasure test it left purged data in the file after 30 of 1,000 purges.
+
+## Bugs found
+
+All were found by reading the code against the protocol and the Java client, before the first run on a cluster.
+
+| Bug | Fix |
+| --- | --- |
+| A following client never presented a newer cursor, so it stayed in a purge's `pendingDevices`. | It pulls again after a purge. |
+| No listener learned that a team had exceeded `maxOfflineDurationMillis`, so an open page kept showing it. | Each transaction reports changes of visibility, and a timer runs one at least every minute. |
+| Pages that were already buffered were applied after an abort. | The transport checks the signal before each batch. |
+| The client sent its token over plain HTTP to any host. | Plain HTTP is accepted only for loopback. |
