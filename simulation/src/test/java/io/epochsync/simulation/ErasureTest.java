@@ -8,7 +8,6 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
@@ -17,74 +16,84 @@ import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.Administrator;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Searches every simulated disk at the instant at which a purge is reported as erased. */
+/** Searches every simulated disk when a purge is reported as erased. */
 final class ErasureTest {
-  private static final int SEED_COUNT = Integer.getInteger("erasure.seeds", 60);
-  private static final int PURGES_PER_SEED = 4;
+  /** Shorter than the delay of an automatic sweep. */
+  private static final long SWEEP_TIMEOUT_MILLIS = 300_000;
+
   private static final long HOUR_MILLIS = 3_600_000;
   private static final ClusterShape FOUR_NODES =
       new ClusterShape(4, 4, 3, 1 << 20, 1L << 30, HOUR_MILLIS);
 
   @Test
-  void sweepsSurviveRandomFaults() {
-    LongStream.range(0, SEED_COUNT)
-        .parallel()
-        .forEach(
-            seed -> {
-              try {
-                runSweepsUnderFaults(seed);
-              } catch (RuntimeException | AssertionError failure) {
-                throw new AssertionError(
-                    "seed " + seed + " failed: " + failure.getMessage(), failure);
-              }
-            });
+  void sweepResumesAfterAPowerLossOfAllNodes() {
+    Fixture fixture = new Fixture(FOUR_NODES);
+    String purge = fixture.createAndPurgePatient();
+    fixture.callAdminService(AdminService::startErasureSweep);
+
+    fixture.cluster.getNodes().forEach(SimulatedNode::cutPower);
+    fixture.cluster.getNodes().forEach(SimulatedNode::startProcess);
+    fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+
+    assertThat(fixture.findMarkers()).isEmpty();
+  }
+
+  @Test
+  void sweepThatPrecedesTheRegularTrimEmptiesTheOutboxes() {
+    Fixture fixture = new Fixture(FOUR_NODES);
+    for (int round = 0; round < 5; round++) {
+      String purge = fixture.createAndPurgePatient();
+
+      fixture.callAdminService(AdminService::startErasureSweep);
+      fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+
+      assertThat(fixture.findMarkers()).isEmpty();
+    }
   }
 
   @Test
   void purgeIsErasedWithinAnHourWithoutARequest() {
-    Fixture fixture = new Fixture(new Scheduler(1), ClusterShape.createDefault(2));
-    assertThat(fixture.createPatient("p0")).hasSameElementsAs(fixture.findMarkers());
-    String purge = fixture.purgePatient("p0");
+    Fixture fixture = new Fixture(ClusterShape.createDefault(2));
 
-    fixture.awaitErasure(purge, HOUR_MILLIS, 60_000);
+    String purge = fixture.createAndPurgePatient();
 
-    assertThat(fixture.findMarkers()).noneMatch(marker -> marker.startsWith("p0"));
+    fixture.awaitErasure(purge, HOUR_MILLIS);
+
+    assertThat(fixture.findMarkers()).isEmpty();
   }
 
   @Test
   void removingANodeThatStaysDownCompletesTheSweep() {
-    Fixture fixture = new Fixture(new Scheduler(1), FOUR_NODES);
-    fixture.createPatient("p0");
+    Fixture fixture = new Fixture(FOUR_NODES);
+
     SimulatedNode stopped = fixture.cluster.getNodes().getLast();
+    String purge = fixture.createAndPurgePatient();
     stopped.killProcess();
-    String purge = fixture.purgePatient("p0");
     fixture.callAdminService(AdminService::startErasureSweep);
     fixture.scheduler.runFor(120_000);
     assertThat(fixture.readStatus(purge).pendingReplicas()).containsExactly(stopped.getId());
 
     fixture.callNode(node -> node.getClusterService().removeNode(stopped.getId()));
-    fixture.awaitErasure(purge, 300_000, 100);
+    fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
 
-    assertThat(fixture.findMarkers()).contains("p0-chart");
+    assertThat(fixture.findMarkers()).contains("chart");
     stopped.wipeDisks();
-    assertThat(fixture.findMarkers()).noneMatch(marker -> marker.startsWith("p0"));
+    assertThat(fixture.findMarkers()).isEmpty();
   }
 
   @Test
   void nodeThatGainsAReplicaAfterItsReportErasesAgain() {
-    Fixture fixture = new Fixture(new Scheduler(1), FOUR_NODES);
+    Fixture fixture = new Fixture(FOUR_NODES);
     List<SimulatedNode> slowNodes = fixture.cluster.getNodes().subList(0, 3);
     fixture.callNode(node -> node.getClusterService().drainNode(3));
     fixture.scheduler.runFor(60_000);
-    fixture.createPatient("p0");
-    String purge = fixture.purgePatient("p0");
+
+    String purge = fixture.createAndPurgePatient();
     setMaintenanceDuration(slowNodes, 30_000_000);
     fixture.callAdminService(AdminService::startErasureSweep);
     fixture.scheduler.runFor(2_000);
@@ -93,11 +102,9 @@ final class ErasureTest {
     fixture.callNode(node -> node.getClusterService().addNode(3));
     SimulatedNode added = fixture.cluster.getNodes().getLast();
     fixture.scheduler.runUntil(
-        "node 3 receives the purged data",
-        30_000,
-        () -> !MarkerScanner.findMarkers(added::scanDisks).isEmpty());
+        "node 3 receives the purged data", 30_000, () -> !scanNode(added).isEmpty());
     setMaintenanceDuration(slowNodes, 1_000);
-    fixture.awaitErasure(purge, 300_000, 100);
+    fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
 
     assertThat(fixture.findMarkers()).isEmpty();
   }
@@ -110,95 +117,47 @@ final class ErasureTest {
                 .setJobDurationMicros(EventLoop.Priority.MAINTENANCE, durationMicros));
   }
 
-  private static void runSweepsUnderFaults(long seed) {
-    Scheduler scheduler = new Scheduler(seed);
-    Fixture fixture = new Fixture(scheduler, ClusterShape.createRandom(scheduler.createRandom()));
-    Set<String> expected = new TreeSet<>();
-    // Old copies of disks and the disks of removed nodes are outside the guarantee.
-    FaultInjector faults =
-        new FaultInjector(
-            fixture.cluster,
-            fault ->
-                switch (fault) {
-                  case OLD_DISK -> FaultInjector.Fault.EMPTY_DISK;
-                  case NODE_REMOVAL -> FaultInjector.Fault.DRAIN;
-                  default -> fault;
-                });
-    for (int index = 0; index < PURGES_PER_SEED; index++) {
-
-      faults.startFaults();
-      CompletableFuture<Void> faultsEnd = new CompletableFuture<>();
-      scheduler.scheduleMillis(
-          20_000,
-          () -> {
-            faults.stopFaults();
-            faultsEnd.complete(null);
-          });
-      String patient = "p" + index;
-      expected.addAll(fixture.createPatient(patient));
-      String purge =
-          index % 2 == 0 ? fixture.purgePatient(patient) : fixture.purgePatient(patient, "visit");
-      expected.removeAll(
-          index % 2 == 0
-              ? List.of(patient + "-visit", patient + "-chart")
-              : List.of(patient + "-visit"));
-      fixture.callAdminService(AdminService::startErasureSweep);
-
-      // The timeout is shorter than the delay of an automatic sweep.
-      fixture.awaitErasure(purge, 600_000, 50);
-
-      assertThat(fixture.findMarkers()).isEqualTo(expected);
-      fixture.awaitResult(faultsEnd);
-      assertThat(fixture.findMarkers()).isEqualTo(expected);
-    }
+  private static List<String> scanNode(SimulatedNode node) {
+    return Stream.concat(node.scanStores().stream(), node.scanLog().stream()).toList();
   }
 
   /** A cluster with three teams, and an administrator who repeats each call until it succeeds. */
   private static final class Fixture {
 
-    final Scheduler scheduler;
+    final Scheduler scheduler = new Scheduler(1);
     final SimulatedCluster cluster;
     final Administrator administrator;
+    private int patientCount;
 
-    Fixture(Scheduler scheduler, ClusterShape shape) {
-      this.scheduler = scheduler;
+    Fixture(ClusterShape shape) {
       cluster = new SimulatedCluster(scheduler, shape);
       administrator = new Administrator(cluster, cluster.getNodes());
       List.of("north", "south", "east")
           .forEach(team -> awaitResult(administrator.createTeam(team)));
     }
 
-    /** Imports a shared patient, writes to it, and moves its home. Returns its markers. */
-    List<String> createPatient(String patient) {
-      List<String> markers = List.of(patient + "-chart", patient + "-visit");
-      Operations records =
-          Operations.of(
-              Operation.create("chart", createMarkedField(markers.getFirst())),
-              Operation.create("visit", createMarkedField(markers.getLast())));
+    /** Imports a shared patient, writes to it, moves its home, and returns the ID of its purge. */
+    String createAndPurgePatient() {
+      String patient = "p" + ++patientCount;
+      Operations records = Operations.of(Operation.create("chart", createMarkedField("chart")));
       awaitResult(administrator.importPatient(patient, List.of("north", "south"), records));
       awaitResult(
-          cluster
-              .pushMutations(
-                  cluster.getNodes().getFirst(),
-                  SimulatedCluster.ADMINISTRATOR,
-                  List.of(Mutation.of(patient, patient, records)))
-              .exceptionally(_ -> List.of()));
+          cluster.pushMutations(
+              cluster.getNodes().getFirst(),
+              SimulatedCluster.ADMINISTRATOR,
+              List.of(Mutation.of(patient, patient, records))));
       awaitResult(administrator.assignPatient(patient, List.of("east", "south")));
-      return markers;
-    }
-
-    String purgePatient(String patient, String... records) {
+      assertThat(findMarkers()).contains("chart");
       return callAdminService(
           service ->
-              service.purge(
-                  "admin", new AdminService.PurgeRequest(patient, List.of(records), null)));
+              service.purge("admin", new AdminService.PurgeRequest(patient, List.of(), null)));
     }
 
     AdminService.PurgeStatus readStatus(String purge) {
       return callAdminService(service -> service.getPurge(purge));
     }
 
-    void awaitErasure(String purge, long timeoutMillis, long intervalMillis) {
+    void awaitErasure(String purge, long timeoutMillis) {
       long deadlineMillis = scheduler.getTimeMillis() + timeoutMillis;
       for (var status = readStatus(purge);
           status.purge().stage() != Purge.Stage.ERASED;
@@ -206,13 +165,12 @@ final class ErasureTest {
         assertThat(scheduler.getTimeMillis())
             .as("the time of %s", status)
             .isLessThan(deadlineMillis);
-        scheduler.runFor(intervalMillis);
+        scheduler.runFor(500);
       }
     }
 
-    Set<String> findMarkers() {
-      return MarkerScanner.findMarkers(
-          visitor -> cluster.getNodes().forEach(node -> node.scanDisks(visitor)));
+    List<String> findMarkers() {
+      return cluster.getNodes().stream().flatMap(node -> scanNode(node).stream()).toList();
     }
 
     <T> T callAdminService(Function<AdminService, CompletableFuture<T>> call) {

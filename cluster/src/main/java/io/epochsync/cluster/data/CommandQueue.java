@@ -8,6 +8,7 @@ import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.partition.CommandRedaction;
+import io.epochsync.protocol.Mutation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,6 +24,9 @@ final class CommandQueue {
   private static final int MAX_ENTRY_BYTES = 256 << 10;
   private static final int MAX_UNCOMMITTED_ENTRIES = 2;
   private static final int MAX_LIVE_MUTATIONS = 8;
+
+  /** The typical size of the IDs and the key that accompany record data. */
+  private static final int IDENTIFIER_BYTES = 50;
 
   private final DataContext context;
   private final PartitionReplica replica;
@@ -45,16 +49,10 @@ final class CommandQueue {
   }
 
   CompletableFuture<CommandResult> commit(Command command) {
-    byte[] encoded =
-        Command.CODEC.encode(CommandRedaction.redactCommand(replica.getState(), command));
-    replica.addLoad(1 + encoded.length / 1024);
-    boolean isBulk =
-        (command instanceof Command.Push push && isBulkPush(push.mutations().size()))
-            || (command instanceof Command.Submit submit
-                && submit.request().operation() instanceof AccessOperation.CreatePatient);
-    return isBulk
-        ? context.bulkWrites.submit(encoded.length, () -> enqueue(encoded))
-        : enqueue(encoded);
+    int bulkBytes = estimateBulkBytes(command);
+    return bulkBytes > 0
+        ? context.bulkWrites.submit(bulkBytes, () -> enqueue(command))
+        : enqueue(command);
   }
 
   void close(UnavailableException failure) {
@@ -64,11 +62,29 @@ final class CommandQueue {
     }
   }
 
-  private CompletableFuture<CommandResult> enqueue(byte[] command) {
+  /** Returns about the encoded size of a bulk command, and 0 for any other. */
+  private static int estimateBulkBytes(Command command) {
+    int byteCount = 0;
+    if (command instanceof Command.Push push && isBulkPush(push.mutations().size())) {
+      for (Mutation mutation : push.mutations()) {
+        byteCount += IDENTIFIER_BYTES + mutation.operations().getByteCount();
+      }
+    } else if (command instanceof Command.Submit submit
+        && submit.request().operation() instanceof AccessOperation.CreatePatient creation) {
+      byteCount = IDENTIFIER_BYTES + creation.image().length;
+    }
+    return byteCount;
+  }
+
+  /** Redaction happens here, because a purge can overtake a command that awaits admission. */
+  private CompletableFuture<CommandResult> enqueue(Command command) {
     if (closure != null) {
       return failedFuture(closure);
     }
-    Pending pending = new Pending(command, new CompletableFuture<>());
+    byte[] encoded =
+        Command.CODEC.encode(CommandRedaction.redactCommand(replica.getState(), command));
+    replica.addLoad(1 + encoded.length / 1024);
+    Pending pending = new Pending(encoded, new CompletableFuture<>());
     queue.add(pending);
     scheduleFlush();
     return pending.result;

@@ -50,7 +50,6 @@ public final class NodeDataPlane implements DataPlane {
     new IndexKeeper(context).schedule();
     new CacheWarmer(context).schedule();
     Retention.schedule(context);
-    LogExpiry.schedule(context);
   }
 
   @Override

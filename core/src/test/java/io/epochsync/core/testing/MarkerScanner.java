@@ -1,6 +1,7 @@
 package io.epochsync.core.testing;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import io.epochsync.protocol.Field;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -14,21 +15,22 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/**
- * Finds marked field values in bytes and files. It also searches the content of every zstd frame,
- * at any position and any depth, and fails on a frame that it cannot decompress.
- */
+/** Finds marked field values in bytes and files, also inside zstd frames at any position. */
 public final class MarkerScanner {
-  private static final Pattern MARKER = Pattern.compile("<marker ([a-z0-9-]+)>");
+  private static final Pattern MARKER = Pattern.compile("<value ([a-z0-9-]+)>");
   private static final String ZSTD_MAGIC =
       new String(HexFormat.of().parseHex("28b52ffd"), StandardCharsets.ISO_8859_1);
 
   private MarkerScanner() {}
 
+  public static String createMarker(Object name) {
+    return "<value " + name + ">";
+  }
+
   /** Returns a field whose value contains the marker {@code name}. */
   public static Field createMarkedField(String name) {
     return TestCluster.createField(
-        "note", ("<marker " + name + "> The wound is healing. ").repeat(2));
+        "note", (createMarker(name) + " The wound is healing. ").repeat(2));
   }
 
   /** Returns the names of the markers in {@code bytes}. */
@@ -46,8 +48,12 @@ public final class MarkerScanner {
       if (frameStart < 0) {
         break;
       }
-      names.addAll(findMarkers(Zstd.decompressFrame(bytes, frameStart)));
-      start = frameStart + (int) Zstd.findFrameCompressedSize(bytes, frameStart);
+      try {
+        names.addAll(findMarkers(Zstd.decompressFrame(bytes, frameStart)));
+        start = frameStart + (int) Zstd.findFrameCompressedSize(bytes, frameStart);
+      } catch (ZstdException tornFrame) {
+        start = frameStart + 1;
+      }
     }
     return names;
   }

@@ -12,6 +12,7 @@ import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.consensus.simulated.SimulatedDisk;
 import io.epochsync.consensus.simulated.SimulatedMachine;
 import io.epochsync.core.store.InMemoryStoreProvider;
+import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.simulation.check.Checkers;
 import java.util.List;
 import java.util.Set;
@@ -93,12 +94,6 @@ public final class SimulatedNode {
     machine.getLoop().pause();
   }
 
-  /** Visits the content of every file, and every stored value that is not erased. */
-  public void scanDisks(Consumer<byte[]> visitor) {
-    machine.getDisk().listFiles().forEach(name -> visitor.accept(machine.getDisk().readFile(name)));
-    stores.scanDisk(visitor);
-  }
-
   public Backup createBackup() {
     return new Backup(machine.getDisk().copy(), stores.copy());
   }
@@ -131,19 +126,16 @@ public final class SimulatedNode {
 
   /** Returns the markers in the stores, those in rows that are deleted but not erased included. */
   public Set<String> scanStores() {
-    DiskScanner scanner = new DiskScanner();
-    stores.scanDisk(scanner::scanBytes);
-    return scanner.getMarkers();
+    return MarkerScanner.findMarkers(stores::scanDisk);
   }
 
   /** Returns the markers in the write-ahead log. */
   public Set<String> scanLog() {
-    DiskScanner scanner = new DiskScanner();
-    machine
-        .getDisk()
-        .listFiles()
-        .forEach(name -> scanner.scanBytes(machine.getDisk().readFile(name)));
-    return scanner.getMarkers();
+    return MarkerScanner.findMarkers(
+        visitor ->
+            machine.getDisk().listFiles().stream()
+                .map(machine.getDisk()::readFile)
+                .forEach(visitor));
   }
 
   public int getId() {

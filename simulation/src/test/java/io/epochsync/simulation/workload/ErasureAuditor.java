@@ -1,8 +1,8 @@
 package io.epochsync.simulation.workload;
 
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.simulation.check.Checkers;
-import io.epochsync.simulation.cluster.DiskScanner;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import java.nio.charset.StandardCharsets;
@@ -50,15 +50,16 @@ public final class ErasureAuditor {
 
   /** Shows that the scan can find values, and that the sweeps have erased nothing else. */
   public void checkLiveValuesAreFound() {
-    DiskScanner liveValues = new DiskScanner();
+    Set<String> missingMarkers = new TreeSet<>();
     for (String patient : checkers.writes().listPatients()) {
       if (!checkers.access().getLifetime(patient).isRevokeStarted()) {
         var records = checkers.writes().computeRecords(patient, Long.MAX_VALUE);
         records.keySet().removeAll(checkers.access().getPurgedRecords(patient));
-        liveValues.scanBytes(records.toString().getBytes(StandardCharsets.UTF_8));
+        missingMarkers.addAll(
+            MarkerScanner.findMarkers(records.toString().getBytes(StandardCharsets.UTF_8)));
       }
     }
-    Set<String> missingMarkers = liveValues.getMarkers();
+
     for (SimulatedNode node : cluster.getNodes()) {
       missingMarkers.removeAll(node.scanStores());
       missingMarkers.removeAll(node.scanLog());
@@ -74,12 +75,16 @@ public final class ErasureAuditor {
 
   private void scanDisks(Purge purge) {
     checkers.statistics().countEvent("erased purges");
-    DiskScanner purgedValues = new DiskScanner();
+    Set<String> purgedValues = new TreeSet<>();
     checkers.writes().listOperations(purge.patient()).stream()
         .filter(
             operation -> purge.records().isEmpty() || purge.records().contains(operation.record()))
         .forEach(
-            operation -> operation.set().forEach(field -> purgedValues.scanBytes(field.json())));
+            operation ->
+                operation
+                    .set()
+                    .forEach(
+                        field -> purgedValues.addAll(MarkerScanner.findMarkers(field.json()))));
     for (SimulatedNode node : cluster.getNodes()) {
       if (!node.isExemptFromErasure()) {
         requireErased(
@@ -92,10 +97,10 @@ public final class ErasureAuditor {
   private void requireErased(
       String rule,
       Set<String> storedMarkers,
-      DiskScanner purgedValues,
+      Set<String> purgedValues,
       SimulatedNode node,
       Purge purge) {
-    storedMarkers.retainAll(purgedValues.getMarkers());
+    storedMarkers.retainAll(purgedValues);
     checkers.violations().require(storedMarkers.isEmpty(), rule, node, storedMarkers, purge);
   }
 }

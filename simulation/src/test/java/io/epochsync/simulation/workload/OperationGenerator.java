@@ -1,10 +1,10 @@
 package io.epochsync.simulation.workload;
 
 import io.epochsync.client.Edit;
+import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
-import io.epochsync.simulation.cluster.DiskScanner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,7 +50,7 @@ final class OperationGenerator {
   private Field createField() {
     return Edit.createTextField(
         "field" + choices.random().nextInt(3),
-        DiskScanner.createMarker(++lastValue)
+        MarkerScanner.createMarker(++lastValue)
             + "x".repeat(choices.drawLogUniform(1, maxValueBytes)));
   }
 }
