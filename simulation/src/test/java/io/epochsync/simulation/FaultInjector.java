@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,16 +70,11 @@ final class FaultInjector {
   private boolean isRunning;
 
   FaultInjector(SimulatedCluster cluster) {
-    this(cluster, UnaryOperator.identity());
-  }
-
-  /** Injects the fault that {@code replacement} returns for each one of a random profile. */
-  FaultInjector(SimulatedCluster cluster, UnaryOperator<Fault> replacement) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     network = cluster.getNetwork();
     choices = new Choices(scheduler.createRandom());
-    profile = FaultProfile.createRandom(choices, cluster.getShape()).replaceFaults(replacement);
+    profile = FaultProfile.createRandom(choices, cluster.getShape());
     for (SimulatedNode node :
         choices.selectElements(cluster.getNodes(), cluster.getShape().replicationFactor() / 2)) {
       backups.put(node, new ArrayList<>());

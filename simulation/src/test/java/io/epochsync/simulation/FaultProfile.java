@@ -5,7 +5,6 @@ import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.LeaderEvent;
 import io.epochsync.simulation.workload.Choices;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * The faults of one seed. Few kinds per seed reach states that a uniform mix of all kinds does not.
@@ -48,15 +47,6 @@ record FaultProfile(
         faults,
         choices.random().nextDouble(0.01),
         choices.random().nextDouble(0.5));
-  }
-
-  FaultProfile replaceFaults(UnaryOperator<Fault> replacement) {
-    return new FaultProfile(
-        timedFaults.stream().map(replacement).toList(),
-        maxIntervalMillis,
-        triggeredFaults.stream().map(replacement).toList(),
-        commitProbability,
-        roleChangeProbability);
   }
 
   double getProbability(LeaderEvent event) {
