@@ -64,11 +64,21 @@ runs from the fault until the last of about 22 groups has a leader that takes wr
 | --- | --- |
 | SIGSTOP | 1.17 s |
 | Network isolation | 1.08 s |
-| SIGKILL, peers behind the benchmark's proxy | 1.32 s and 1.15 s |
+| SIGKILL, peers behind the benchmark's proxy | 1.32 s and 1.15 s; 1.31 s after the proxy fix below |
 | SIGKILL, direct connections (`server-lost.yaml`): at the peak of the storm, and after it | 1.43 s and 0.68 s |
 
-Neither run had an election apart from the faults and the balancer's transfers. After a SIGKILL the first new
-leader took 0.5 to 0.7 s, while the simulation finishes all groups within 0.5 s. The difference was not diagnosed.
+Neither run had an election apart from the faults and the balancer's transfers.
+
+`ReplicationBenchmark` alone, at 25,000 entries/s, failed over 0.29, 0.47 and 0.26 s after a SIGKILL. The killed
+process's sockets stayed open for 0.11, 0.24 and 0.06 s of that: with a default heap, a pre-touched 1 GiB heap, and
+that heap on huge pages. The election took about 0.2 s each time. The kernel seems to free a process's memory before
+it closes its sockets, which would explain why a full server on overloaded cores gains little from the refusal.
+
+## Catching up
+
+Real processes at scale 0.01, with every answer checked and no violation. A node that was down for 90 s caught up
+from the log, and was ready 25 s after it began to listen. A node that was wiped while an erasure compacted the other logs
+returned by snapshots under load, and was ready 16 s after it began to listen.
 
 ## Bugs
 
@@ -77,4 +87,4 @@ leader took 0.5 to 0.7 s, while the simulation finishes all groups within 0.5 s.
 | With every disk full, leadership circled until the votes had used the last bytes, and reads stopped too. | `DiskFaultTest` | Hand over only after 2 s, to a voter whose heartbeat response shows space. |
 | Leaders were moved to a restarted node that was still replaying its log. Writes stalled for 12 s. | Real processes | "Caught up" includes the applied index. |
 | Such a node could also win an election. | Reasoning from the previous bug; `ReplicationTest` | It hands over after 0.4 s. Delaying its campaign is not enough, because it may have the longest log. |
-| A killed peer behind a TCP proxy was not recognized, because the proxy accepts the connection. | The failover times above | A connection that closes during the handshake counts as refused. |
+| A killed peer behind a TCP proxy was not recognized, because the proxy accepts the connection. | The failover times above | A connection that closes during the handshake counts as refused. One run showed no gain. |
