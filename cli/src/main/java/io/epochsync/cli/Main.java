@@ -2,6 +2,7 @@ package io.epochsync.cli;
 
 import io.epochsync.cli.admin.AdminCommand;
 import io.epochsync.cli.bench.BenchCommand;
+import io.epochsync.cli.bench.HistoryCommand;
 import io.epochsync.cli.demo.DemoCommand;
 import io.epochsync.server.config.ConfigException;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       TokenCommand.class,
       AdminCommand.class,
       BenchCommand.class,
+      HistoryCommand.class,
       CertificatesCommand.class,
     })
 public final class Main {

@@ -35,8 +35,6 @@ import picocli.CommandLine.Spec;
     description =
         "Run a workload, check every answer and report the timings. Exits with 1 on any violation.")
 public final class BenchCommand implements Callable<Integer> {
-  private static final Duration TOKEN_VALIDITY = Duration.ofDays(1);
-
   @Spec private CommandSpec spec;
 
   @Parameters(paramLabel = "WORKLOAD.yaml", description = "The workload; see docs/benchmark.md.")
@@ -60,28 +58,7 @@ public final class BenchCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false, heading = "%nOn a given, empty cluster:%n")
   private @Nullable RemoteOptions remoteOptions;
 
-  static final class RemoteOptions {
-    @Option(
-        names = "--urls",
-        required = true,
-        split = ",",
-        paramLabel = "URL",
-        description = "The base URL of every node.")
-    List<String> urls;
-
-    @Option(
-        names = "--secret-file",
-        required = true,
-        paramLabel = "FILE",
-        description = "The nodes' auth.secretFile.")
-    Path secretFile;
-
-    @Option(
-        names = "--authority-file",
-        paramLabel = "FILE",
-        description = "The PEM certificate of the nodes' authority.")
-    @Nullable Path authorityFile;
-
+  static final class RemoteOptions extends TargetOptions {
     @Option(
         names = "--generators",
         split = ",",
@@ -94,18 +71,6 @@ public final class BenchCommand implements Callable<Integer> {
         paramLabel = "N",
         description = "This process's index in --generators, from 0.")
     int generatorIndex;
-  }
-
-  private record SecretTokenIssuer(SharedSecret secret) implements TokenIssuer {
-    @Override
-    public String createDeviceToken(String user, String device) {
-      return secret.createDeviceToken(user, device, Instant.now().plus(TOKEN_VALIDITY));
-    }
-
-    @Override
-    public String createAdminToken(String user) {
-      return secret.createAdminToken(user, "admin", Instant.now().plus(TOKEN_VALIDITY));
-    }
   }
 
   @Override

@@ -1,0 +1,60 @@
+package io.epochsync.bench.fault;
+import io.epochsync.bench.fault.HistoryEntry.Outcome;
+import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
+import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
+
+import java.util.stream.Collectors;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import io.epochsync.protocol.MutationResult;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+
+/** A recorded history in memory, in the order of its file. Immutable. */
+public final class History {
+  private final List<HistoryEntry> entries;
+  private final Map<Class<?>, List<HistoryEntry>> entriesByType;
+
+  History(List<HistoryEntry> entries) {
+    this.entries = entries;
+    entriesByType = entries.stream().collect(Collectors.groupingBy(HistoryEntry::getClass));
+  }
+
+  public static History readFile(Path file) throws IOException {
+    return new History(HistoryFile.readEntries(file));
+  }
+
+  /** Counts the entries, results and events of each kind, which shows what the load exercised. */
+  public Map<String, Long> countObservations() {
+    Map<String, Long> counts = new TreeMap<>();
+    entriesByType.forEach((type, group) -> counts.put("entry " + type.getSimpleName(), (long) group.size()));
+    Stream.concat(
+            streamEntries(PushAttempt.class).flatMap(push -> push.outcomes().stream()).map(History::describeOutcome),
+            streamEntries(ReceivedPage.class).flatMap(page -> page.events().stream()).map(History::describeEvent))
+        .forEach(name -> counts.merge(name, 1L, Long::sum));
+    return counts;
+  }
+
+  List<HistoryEntry> getEntries() {
+    return entries;
+  }
+
+  <T extends HistoryEntry> Stream<T> streamEntries(Class<T> type) {
+    return entriesByType.getOrDefault(type, List.of()).stream().map(type::cast);
+  }
+
+  private static String describeOutcome(Outcome outcome) {
+    MutationResult.Reason reason = outcome.reason();
+    if (reason != null) {
+      return "result " + reason.getWireName();
+    }
+    return outcome.duplicate() ? "result duplicate" : "result applied";
+  }
+
+  private static String describeEvent(PageEvent event) {
+    return ("event " + event.type().name().toLowerCase(Locale.ROOT) + " " + event.reason()).strip();
+  }
+}

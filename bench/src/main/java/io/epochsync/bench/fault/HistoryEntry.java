@@ -1,0 +1,84 @@
+package io.epochsync.bench.fault;
+
+
+import java.util.List;
+import io.epochsync.protocol.MutationResult;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/**
+ * What a client sent and received. Times are microseconds since 1970 on the recorder's monotonic
+ * clock: {@code start} precedes the request's first byte, and {@code end} follows the response's last.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "entry")
+sealed interface HistoryEntry {
+  /** The {@code end} of a call that was not acknowledged, and may take effect at any later time. */
+  long NEVER = Long.MAX_VALUE;
+
+  record Device(String user, String id) {}
+
+  /** A mutation. Each one stores its key in {@link #KEY_FIELD}, which identifies its change. */
+  record KeyedWrite(String key, String patient, List<RecordEdit> edits) {
+    static final String CHART = "chart";
+    static final String KEY_FIELD = "lastKey";
+  }
+
+  /**
+   * The result of one mutation.
+   *
+   * @param reason null if it was applied; {@code UNAVAILABLE} also stands for a missing response
+   */
+  record Outcome(MutationResult.@Nullable Reason reason, long version, boolean duplicate) {
+    static final Outcome UNKNOWN = new Outcome(MutationResult.Reason.UNAVAILABLE, 0, false);
+
+    static Outcome of(MutationResult result) {
+      return new Outcome(result.reason(), result.version(), result.duplicate());
+    }
+  }
+
+  /** One attempt of a push. */
+  record PushAttempt(long start, long end, String url, Device device, List<KeyedWrite> writes, List<Outcome> outcomes) implements HistoryEntry {}
+
+  /** An administrator's release or discard of a held write, with all its attempts. */
+  record HeldDecision(long start, long end, String key, boolean isRelease, Outcome outcome) implements HistoryEntry {}
+
+  record Assignment(long start, long end, String patient, List<String> teams) implements HistoryEntry {}
+
+  record Membership(long start, long end, String user, String team, boolean isMember) implements HistoryEntry {}
+
+  record DeviceRevocation(long start, long end, Device device) implements HistoryEntry {}
+
+  /** The purge of a record, or of the patient if {@code record} is empty. */
+  record Purge(long start, long end, String patient, String record) implements HistoryEntry {}
+
+  record Truncation(long start, long end) implements HistoryEntry {}
+
+  /**
+   * A whole page. It answers the cursor of the previous page of the same device and team.
+   *
+   * @param start the start of the request, which the pages of a stream share
+   * @param isThrottled whether the page may have waited in a slow reader's receive buffer
+   */
+  record ReceivedPage(long start, long end, String url, Device device, String team, boolean isThrottled,
+      List<PageEvent> events, boolean hasMore) implements HistoryEntry {
+    String describeRequest() {
+      return "page of %s for %s from %s (%d to %d)".formatted(team, device.id(), url, start, end);
+    }
+  }
+
+  /** Status 403 for a pull without a cursor. */
+  record RefusedPull(long start, long end, Device device, String team) implements HistoryEntry {}
+
+  /** An administrator's read. Status 404 is recorded as the version {@link #NOT_FOUND}. */
+  record PatientRead(long start, long end, String patient, long version, List<RecordEdit> records) implements HistoryEntry {
+    static final long NOT_FOUND = -1;
+  }
+
+  /** A response that the API does not permit, or a call without an answer after the faults ended. */
+  record FailedCall(long end, String detail) implements HistoryEntry {}
+
+  /** The end of a complete history, with the keys of the writes that the cluster still holds. */
+  record Completion(long loadStart, long loadEnd, Set<String> heldKeys) implements HistoryEntry {}
+}

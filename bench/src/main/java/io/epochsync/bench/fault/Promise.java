@@ -1,0 +1,36 @@
+package io.epochsync.bench.fault;
+
+
+import io.epochsync.protocol.WireName;
+
+/** The promises that a history is checked against. docs/guarantees.md states their limits. */
+public enum Promise implements WireName {
+  /** An acknowledged write keeps its version, and every later read and write follows it. */
+  DURABLE_WRITES,
+  /** A key takes at most one version, and a repeat gets that version. */
+  AT_MOST_ONCE,
+  /** One patient's mutations in a push are applied in list order. */
+  PUSH_ORDER,
+  /** A write is applied only with authority, and is refused only for a true reason. */
+  WRITE_AUTHORITY,
+  /** A held write stays stored until it is decided or purged. */
+  HELD_WRITES_KEPT,
+  /** A delivered change equals its write, apart from purged records. */
+  EXACT_CHANGES,
+  /** A state equals the result of all writes up to its version, so no field is reverted. */
+  EXACT_STATES,
+  /** Changes after a cursor arrive once, in version order, without gaps. */
+  ORDERED_DELIVERY,
+  /** A tablet that is current has every write that was acknowledged before its request. */
+  COMPLETE_CATCH_UP,
+  /** A tablet gets its removals before any data. */
+  REMOVALS_FIRST,
+  /** No response that was built after a revoke or purge was acknowledged contains its data. */
+  NO_LEAKS,
+  /** No page that was built earlier arrives with such data after the acknowledgement. */
+  FENCE,
+  /** Each resync, removal and refusal has a true reason, so none is wider than necessary. */
+  TRUE_REASONS,
+  /** Every response is one that the API permits, and every call is answered once faults end. */
+  RECOVERY
+}

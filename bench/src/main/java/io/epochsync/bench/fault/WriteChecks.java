@@ -1,0 +1,140 @@
+package io.epochsync.bench.fault;
+import io.epochsync.bench.fault.HistoryEntry.KeyedWrite;
+import io.epochsync.bench.fault.HistoryEntry.Outcome;
+import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
+import io.epochsync.bench.fault.HistoryEntry.PatientRead;
+import io.epochsync.bench.fault.HistoryEntry.Completion;
+import io.epochsync.bench.fault.AccessModel.Interval;
+import io.epochsync.bench.fault.WriteModel.Reply;
+import io.epochsync.bench.fault.WriteModel.WriteTrace;
+import io.epochsync.bench.fault.WriteModel.PatientLog;
+
+import java.util.HashMap;
+import java.util.Map;
+import io.epochsync.protocol.MutationResult;
+
+/** Checks the promises about the results of pushes. */
+record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
+  void checkHistory(History history) {
+    for (WriteTrace trace : writes.getTraces()) {
+      checkDurability(trace);
+      checkAtMostOnce(trace);
+      checkAuthority(trace);
+    }
+    history.streamEntries(PatientRead.class).forEach(this::checkReadDurability);
+    history.streamEntries(PushAttempt.class).forEach(this::checkPushOrder);
+    history.streamEntries(Completion.class).forEach(this::checkHeldWritesKept);
+  }
+
+  private void checkDurability(WriteTrace trace) {
+    PatientLog log = writes.getLog(trace.write.patient());
+    for (long version : trace.versions) {
+      WriteTrace owner = log.writesByVersion.get(version);
+      if (owner != trace) {
+        findings.addViolation(Promise.DURABLE_WRITES, trace + " took the version of " + owner);
+      } else if (version <= log.getAcknowledgedVersion(trace.firstStart)) {
+        findings.addViolation(Promise.DURABLE_WRITES, trace + " precedes a version that was acknowledged before it was sent");
+      }
+    }
+  }
+
+  private void checkReadDurability(PatientRead read) {
+    long expected = writes.getLog(read.patient()).getAcknowledgedVersion(read.start());
+    boolean isPurged = read.version() == PatientRead.NOT_FOUND && access.mayBePurged(read.patient(), "", read.end());
+    if (read.version() < expected && !isPurged) {
+      findings.addViolation(Promise.DURABLE_WRITES,
+          "read of %s at %d has version %d, expected at least %d".formatted(read.patient(), read.start(), read.version(), expected));
+    }
+  }
+
+  private void checkAtMostOnce(WriteTrace trace) {
+    if (trace.versions.size() > 1) {
+      findings.addViolation(Promise.AT_MOST_ONCE, trace.toString());
+    }
+    for (Reply reply : trace.replies) {
+      Outcome outcome = reply.outcome();
+      if (reply.start() > trace.firstAcknowledgement && !outcome.duplicate()
+          && !outcome.equals(Outcome.UNKNOWN) && outcome.reason() != MutationResult.Reason.PURGED) {
+        findings.addViolation(Promise.AT_MOST_ONCE, "a repeat of " + trace + " got " + reply);
+      }
+    }
+  }
+
+  private void checkPushOrder(PushAttempt push) {
+    Map<String, Long> versions = new HashMap<>();
+    for (int index = 0; index < push.writes().size(); index++) {
+      KeyedWrite write = push.writes().get(index);
+      Outcome outcome = push.outcomes().get(index);
+      if (outcome.reason() == null && !outcome.duplicate()) {
+        Long previous = versions.put(write.patient(), outcome.version());
+        if (previous != null && previous > outcome.version()) {
+          findings.addViolation(Promise.PUSH_ORDER,
+              "key %s has version %d after version %d in its push".formatted(write.key(), outcome.version(), previous));
+        }
+      }
+    }
+  }
+
+  private void checkAuthority(WriteTrace trace) {
+    if (!trace.versions.isEmpty() && !mayBeApplied(trace)) {
+      findings.addViolation(Promise.WRITE_AUTHORITY, trace + " was applied without authority: " + trace.replies);
+    }
+    for (Reply reply : trace.replies) {
+      if (!isJustified(trace, reply)) {
+        findings.addViolation(Promise.WRITE_AUTHORITY, trace + " has no cause for " + reply);
+      }
+    }
+  }
+
+  private void checkHeldWritesKept(Completion completion) {
+    for (WriteTrace trace : writes.getTraces()) {
+      if (trace.hasStatus(MutationResult.Status.HELD) && trace.decision == null
+          && !mayBePurged(trace.write, HistoryEntry.NEVER) && !completion.heldKeys().contains(trace.write.key())) {
+        findings.addViolation(Promise.HELD_WRITES_KEPT, trace + " is not in the final listing");
+      }
+    }
+  }
+
+  private boolean mayBeApplied(WriteTrace trace) {
+    if (isPurged(trace.write, trace.firstStart)
+        || (trace.firstAcknowledgement == HistoryEntry.NEVER && !trace.mayBeAppliedSilently())) {
+      return false;
+    }
+    if (trace.hasStatus(MutationResult.Status.HELD)) {
+      return trace.mayBeReleased();
+    }
+    Interval interval = new Interval(trace.firstStart, trace.firstAcknowledgement);
+    return !access.isRevoked(trace.device, trace.firstStart)
+        && access.getTeams().stream().anyMatch(
+            team -> access.mayBeMember(trace.device.user(), team, interval) && access.mayBeAssigned(trace.write.patient(), team, interval));
+  }
+
+  private boolean isJustified(WriteTrace trace, Reply reply) {
+    MutationResult.Reason reason = reply.outcome().reason();
+    if (reason == null) {
+      return !isPurged(trace.write, reply.start());
+    }
+    return switch (reason) {
+      case UNAVAILABLE -> true;
+      case PURGED -> mayBePurged(trace.write, reply.end());
+      case DEVICE_REVOKED -> access.mayBeRevoked(trace.device, reply.end());
+      case ACCESS_REVOKED, FORBIDDEN -> mayLackAccess(trace, new Interval(trace.firstStart, reply.end()));
+      case DISCARDED -> trace.decision != null && !trace.decision.isRelease();
+      case RECORD_DELETED, RECORD_NOT_FOUND -> trace.write.edits().stream().anyMatch(edit -> !edit.isDelete() && !edit.record().equals(KeyedWrite.CHART));
+      case KEY_EXPIRED, CONFLICT, KEY_REUSED, INVALID, TOO_LARGE -> false;
+    };
+  }
+
+  private boolean mayLackAccess(WriteTrace trace, Interval interval) {
+    return access.getTeams().stream().allMatch(
+        team -> access.mayBeNonMember(trace.device.user(), team, interval) || access.mayBeUnassigned(trace.write.patient(), team, interval));
+  }
+
+  private boolean mayBePurged(KeyedWrite write, long time) {
+    return write.edits().stream().anyMatch(edit -> access.mayBePurged(write.patient(), edit.record(), time));
+  }
+
+  private boolean isPurged(KeyedWrite write, long time) {
+    return write.edits().stream().anyMatch(edit -> access.isPurged(write.patient(), edit.record(), time));
+  }
+}

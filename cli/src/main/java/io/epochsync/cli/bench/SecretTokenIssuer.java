@@ -1,0 +1,21 @@
+package io.epochsync.cli.bench;
+
+import java.time.Duration;
+import java.time.Instant;
+import io.epochsync.server.auth.SharedSecret;
+import io.epochsync.bench.load.TokenIssuer;
+
+/** Signs the tokens of a load with a cluster's shared secret. */
+record SecretTokenIssuer(SharedSecret secret) implements TokenIssuer {
+  private static final Duration TOKEN_VALIDITY = Duration.ofDays(1);
+
+  @Override
+  public String createDeviceToken(String user, String device) {
+    return secret.createDeviceToken(user, device, Instant.now().plus(TOKEN_VALIDITY));
+  }
+
+  @Override
+  public String createAdminToken(String user) {
+    return secret.createAdminToken(user, "admin", Instant.now().plus(TOKEN_VALIDITY));
+  }
+}
