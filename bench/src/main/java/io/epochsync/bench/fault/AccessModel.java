@@ -1,20 +1,20 @@
 package io.epochsync.bench.fault;
-import io.epochsync.bench.fault.HistoryEntry.Device;
+
 import io.epochsync.bench.fault.HistoryEntry.Assignment;
-import io.epochsync.bench.fault.HistoryEntry.Membership;
+import io.epochsync.bench.fault.HistoryEntry.Device;
 import io.epochsync.bench.fault.HistoryEntry.DeviceRevocation;
+import io.epochsync.bench.fault.HistoryEntry.Membership;
 import io.epochsync.bench.fault.HistoryEntry.Purge;
 import io.epochsync.bench.fault.HistoryEntry.Truncation;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.function.Predicate;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * What a history says about access at each time. A call takes effect at an unknown instant between
@@ -62,13 +62,18 @@ final class AccessModel {
   AccessModel(List<HistoryEntry> entries) {
     for (HistoryEntry entry : entries) {
       switch (entry) {
-        case Assignment call -> getAssignments(call.patient()).addUpdate(call.start(), call.end(), call.teams());
+        case Assignment call ->
+            getAssignments(call.patient()).addUpdate(call.start(), call.end(), call.teams());
         case Membership call -> {
           teams.add(call.team());
-          createFlag(memberships, List.of(call.user(), call.team())).addUpdate(call.start(), call.end(), call.isMember());
+          createFlag(memberships, List.of(call.user(), call.team()))
+              .addUpdate(call.start(), call.end(), call.isMember());
         }
-        case DeviceRevocation call -> createFlag(deviceRevocations, call.device()).addUpdate(call.start(), call.end(), true);
-        case Purge call -> createFlag(purges, List.of(call.patient(), call.record())).addUpdate(call.start(), call.end(), true);
+        case DeviceRevocation call ->
+            createFlag(deviceRevocations, call.device()).addUpdate(call.start(), call.end(), true);
+        case Purge call ->
+            createFlag(purges, List.of(call.patient(), call.record()))
+                .addUpdate(call.start(), call.end(), true);
         case Truncation call -> truncations.add(call);
         default -> {}
       }
@@ -92,11 +97,15 @@ final class AccessModel {
   }
 
   boolean mayBeMember(String user, String team, Interval interval) {
-    return memberships.getOrDefault(List.of(user, team), neverSet).mayMatch(interval, isMember -> isMember);
+    return memberships
+        .getOrDefault(List.of(user, team), neverSet)
+        .mayMatch(interval, isMember -> isMember);
   }
 
   boolean mayBeNonMember(String user, String team, Interval interval) {
-    return memberships.getOrDefault(List.of(user, team), neverSet).mayMatch(interval, isMember -> !isMember);
+    return memberships
+        .getOrDefault(List.of(user, team), neverSet)
+        .mayMatch(interval, isMember -> !isMember);
   }
 
   boolean mayBeRevoked(Device device, long time) {
@@ -107,26 +116,35 @@ final class AccessModel {
     return !mayEqual(deviceRevocations, device, time, false);
   }
 
-  /** Returns whether a purge of the patient, or of {@code record} if not empty, began by {@code time}. */
+  /**
+   * Returns whether a purge of the patient, or of {@code record} if not empty, began by {@code
+   * time}.
+   */
   boolean mayBePurged(String patient, String record, long time) {
-    return mayEqual(purges, List.of(patient, ""), time, true) || mayEqual(purges, List.of(patient, record), time, true);
+    return mayEqual(purges, List.of(patient, ""), time, true)
+        || mayEqual(purges, List.of(patient, record), time, true);
   }
 
   /** Returns whether such a purge was acknowledged before {@code time}. */
   boolean isPurged(String patient, String record, long time) {
-    return !mayEqual(purges, List.of(patient, ""), time, false) || !mayEqual(purges, List.of(patient, record), time, false);
+    return !mayEqual(purges, List.of(patient, ""), time, false)
+        || !mayEqual(purges, List.of(patient, record), time, false);
   }
 
   boolean mayBeTruncated(Interval interval) {
-    return truncations.stream().anyMatch(call -> call.start() <= interval.to && call.end() >= interval.from);
+    return truncations.stream()
+        .anyMatch(call -> call.start() <= interval.to && call.end() >= interval.from);
   }
 
   private Register<List<String>> getAssignments(String patient) {
     return assignments.computeIfAbsent(patient, _ -> new Register<>(List.of()));
   }
 
-  private <K> boolean mayEqual(Map<K, Register<Boolean>> flags, K key, long time, boolean expected) {
-    return flags.getOrDefault(key, neverSet).mayMatch(new Interval(time, time), value -> value == expected);
+  private <K> boolean mayEqual(
+      Map<K, Register<Boolean>> flags, K key, long time, boolean expected) {
+    return flags
+        .getOrDefault(key, neverSet)
+        .mayMatch(new Interval(time, time), value -> value == expected);
   }
 
   private static <K> Register<Boolean> createFlag(Map<K, Register<Boolean>> flags, K key) {

@@ -1,37 +1,37 @@
 package io.epochsync.bench.fault;
-import io.epochsync.bench.fault.HistoryEntry.Device;
-import io.epochsync.bench.fault.HistoryEntry.Outcome;
-import io.epochsync.bench.fault.HistoryEntry.HeldDecision;
-import io.epochsync.bench.fault.HistoryEntry.Assignment;
-import io.epochsync.bench.fault.HistoryEntry.Membership;
-import io.epochsync.bench.fault.HistoryEntry.DeviceRevocation;
-import io.epochsync.bench.fault.HistoryEntry.Purge;
-import io.epochsync.bench.fault.HistoryEntry.Truncation;
-import io.epochsync.bench.fault.HistoryEntry.PatientRead;
-import static io.epochsync.bench.fault.ClusterCaller.drawInt;
-import static io.epochsync.bench.fault.ClusterCaller.drawElement;
-import java.net.URLEncoder;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.util.HashSet;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.epochsync.protocol.Mutation;
-import io.epochsync.protocol.MutationResult;
-import io.epochsync.client.wire.Problem;
-import io.epochsync.bench.net.Response;
-import io.epochsync.client.wire.ResponseDecoder;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
+import static io.epochsync.bench.fault.ClusterCaller.drawElement;
+import static io.epochsync.bench.fault.ClusterCaller.drawInt;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.bench.fault.HistoryEntry.Assignment;
+import io.epochsync.bench.fault.HistoryEntry.Device;
+import io.epochsync.bench.fault.HistoryEntry.DeviceRevocation;
+import io.epochsync.bench.fault.HistoryEntry.HeldDecision;
+import io.epochsync.bench.fault.HistoryEntry.Membership;
+import io.epochsync.bench.fault.HistoryEntry.Outcome;
+import io.epochsync.bench.fault.HistoryEntry.PatientRead;
+import io.epochsync.bench.fault.HistoryEntry.Purge;
+import io.epochsync.bench.fault.HistoryEntry.Truncation;
 import io.epochsync.bench.net.Request;
+import io.epochsync.bench.net.Response;
+import io.epochsync.client.wire.Problem;
+import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
 import io.netty.handler.codec.http.HttpMethod;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Makes and records administrators' calls. Thread-safe, but the assignments of one patient, and the
@@ -71,20 +71,28 @@ final class AdminLoad {
   /** Assigns {@code patient} to between zero and three random teams. */
   void reassignPatient(String patient) {
     int teamCount = drawElement(List.of(0, 1, 1, 1, 2, 2, 2, 2, 3, 3));
-    assignPatient(patient, Stream.generate(() -> drawElement(Population.TEAMS)).distinct().limit(teamCount).toList());
+    assignPatient(
+        patient,
+        Stream.generate(() -> drawElement(Population.TEAMS)).distinct().limit(teamCount).toList());
   }
 
   void assignPatient(String patient, List<String> teams) {
-    Request request = createRequest(HttpMethod.PUT, "patients/" + patient + "/teams",
-        Map.of("teams", teams, "sourceVersion", sourceVersion.incrementAndGet()));
+    Request request =
+        createRequest(
+            HttpMethod.PUT,
+            "patients/" + patient + "/teams",
+            Map.of("teams", teams, "sourceVersion", sourceVersion.incrementAndGet()));
     Answer answer = sendCall(request, 409);
     caller.recordEntry(new Assignment(answer.start, answer.end, patient, teams));
     repeatSupersededCall(request);
   }
 
   void setMembership(String user, String team, boolean isMember) {
-    Request request = createRequest(isMember ? HttpMethod.PUT : HttpMethod.DELETE, "teams/" + team + "/members/" + user,
-        Map.of("sourceVersion", sourceVersion.incrementAndGet()));
+    Request request =
+        createRequest(
+            isMember ? HttpMethod.PUT : HttpMethod.DELETE,
+            "teams/" + team + "/members/" + user,
+            Map.of("sourceVersion", sourceVersion.incrementAndGet()));
     Answer answer = sendCall(request);
     caller.recordEntry(new Membership(answer.start, answer.end, user, team, isMember));
     repeatSupersededCall(request);
@@ -94,7 +102,10 @@ final class AdminLoad {
   void revokeDevice() {
     int tablet = drawInt(population.getTabletCount());
     Device device = population.getDevice(tablet);
-    Answer answer = sendCall(createRequest(HttpMethod.DELETE, "users/" + device.user() + "/devices/" + device.id(), Map.of()));
+    Answer answer =
+        sendCall(
+            createRequest(
+                HttpMethod.DELETE, "users/" + device.user() + "/devices/" + device.id(), Map.of()));
     caller.recordEntry(new DeviceRevocation(answer.start, answer.end, device));
     caller.sleepMillis(DEVICE_REPLACEMENT_DELAY_MILLIS);
     population.replaceDevice(tablet);
@@ -110,7 +121,10 @@ final class AdminLoad {
     } else {
       int visitSlot = drawInt(Population.VISITS_PER_PATIENT);
       String visit = population.getVisit(slot, visitSlot);
-      sendPurge(patient, visit, Map.of("scope", "records", "patient", patient, "records", List.of(visit)));
+      sendPurge(
+          patient,
+          visit,
+          Map.of("scope", "records", "patient", patient, "records", List.of(visit)));
       population.replaceVisit(slot, visitSlot);
     }
     readPatient(patient);
@@ -118,7 +132,8 @@ final class AdminLoad {
 
   void truncateFeeds() {
     Instant before = Instant.ofEpochMilli(caller.getMicros() / 1000).minus(RETENTION);
-    Answer answer = sendCall(createRequest(HttpMethod.POST, "truncate", Map.of("before", before.toString())));
+    Answer answer =
+        sendCall(createRequest(HttpMethod.POST, "truncate", Map.of("before", before.toString())));
     caller.recordEntry(new Truncation(answer.start, answer.end));
   }
 
@@ -128,19 +143,33 @@ final class AdminLoad {
   }
 
   void decideHeldWrite(Mutation mutation, boolean isRelease) {
-    String path = "patients/" + mutation.patient() + "/held/" + mutation.key() + (isRelease ? "/release" : "/discard");
+    String path =
+        "patients/"
+            + mutation.patient()
+            + "/held/"
+            + mutation.key()
+            + (isRelease ? "/release" : "/discard");
     Answer answer = sendCall(createRequest(HttpMethod.POST, path, Map.of()), 404, 409);
     Outcome outcome =
         answer.isRefusal()
             ? new Outcome(MutationResult.Reason.PURGED, 0, false)
-            : Outcome.of(ResponseDecoder.decodePushResults(ClusterCaller.formatJson(Map.of("results", List.of(answer.body))), 1).getFirst());
-    caller.recordEntry(new HeldDecision(answer.start, caller.getMicros(), mutation.key(), isRelease, outcome));
+            : Outcome.of(
+                ResponseDecoder.decodePushResults(
+                        ClusterCaller.formatJson(Map.of("results", List.of(answer.body))), 1)
+                    .getFirst());
+    caller.recordEntry(
+        new HeldDecision(answer.start, caller.getMicros(), mutation.key(), isRelease, outcome));
   }
 
   void readPatient(String patient) {
     Answer answer = sendCall(createRequest(HttpMethod.GET, "patients/" + patient, Map.of()), 404);
-    caller.recordEntry(new PatientRead(answer.start, caller.getMicros(), patient,
-        answer.body.path("version").asLong(PatientRead.NOT_FOUND), PageEvent.parseEdits(answer.body)));
+    caller.recordEntry(
+        new PatientRead(
+            answer.start,
+            caller.getMicros(),
+            patient,
+            answer.body.path("version").asLong(PatientRead.NOT_FOUND),
+            PageEvent.parseEdits(answer.body)));
   }
 
   Set<String> listHeldKeys() {
@@ -160,7 +189,9 @@ final class AdminLoad {
     caller.recordEntry(new Purge(answer.start, answer.end, patient, record));
   }
 
-  /** Sometimes repeats the target's previous call. It must change nothing, so it is not recorded. */
+  /**
+   * Sometimes repeats the target's previous call. It must change nothing, so it is not recorded.
+   */
   private void repeatSupersededCall(Request latest) {
     Request superseded = supersededRequests.put(latest.path(), latest);
     if (superseded != null && !latest.path().contains(Population.PROBE_PREFIX) && drawInt(5) == 0) {
@@ -169,16 +200,24 @@ final class AdminLoad {
   }
 
   private Request createRequest(HttpMethod method, String path, Map<String, ?> body) {
-    return Request.createJson(method, "/v1/admin/" + path, token, body.isEmpty() ? new byte[0] : ClusterCaller.formatJson(body));
+    return Request.createJson(
+        method,
+        "/v1/admin/" + path,
+        token,
+        body.isEmpty() ? new byte[0] : ClusterCaller.formatJson(body));
   }
 
   private Answer sendCall(Request request, int... refusalStatuses) {
     long start = caller.getMicros();
     Response response = caller.sendCall(request);
     Problem problem = response.problem();
-    if (problem != null && IntStream.of(refusalStatuses).noneMatch(status -> status == problem.status())) {
+    if (problem != null
+        && IntStream.of(refusalStatuses).noneMatch(status -> status == problem.status())) {
       throw new IllegalStateException(request.method() + " " + request.path() + " got " + problem);
     }
-    return new Answer(start, problem == null ? response.receivedMicros() : HistoryEntry.NEVER, ClusterCaller.parseJson(response.body()));
+    return new Answer(
+        start,
+        problem == null ? response.receivedMicros() : HistoryEntry.NEVER,
+        ClusterCaller.parseJson(response.body()));
   }
 }

@@ -1,32 +1,32 @@
 package io.epochsync.bench.fault;
-import io.epochsync.bench.fault.HistoryEntry.FailedCall;
-
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import io.epochsync.bench.net.ConnectionPool;
-import io.epochsync.bench.net.Connector;
-import java.io.IOException;
-import io.epochsync.bench.net.Link;
-import java.util.List;
-import java.util.Optional;
-import io.epochsync.bench.net.Response;
-import io.epochsync.bench.net.RunClock;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.TimeUnit;
-import java.io.UncheckedIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.epochsync.bench.fault.HistoryEntry.FailedCall;
+import io.epochsync.bench.net.ConnectionPool;
+import io.epochsync.bench.net.Connector;
+import io.epochsync.bench.net.Link;
 import io.epochsync.bench.net.Request;
+import io.epochsync.bench.net.Response;
+import io.epochsync.bench.net.RunClock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Sends each call to random nodes until one gives a final answer. A slow attempt stays in flight
- * while the next one starts, so the cluster receives concurrent and delayed duplicates. Thread-safe.
+ * while the next one starts, so the cluster receives concurrent and delayed duplicates.
+ * Thread-safe.
  */
 final class ClusterCaller implements AutoCloseable {
   private static final JsonMapper JSON = new JsonMapper();
@@ -46,7 +46,12 @@ final class ClusterCaller implements AutoCloseable {
     boolean isFinal(String url, long startMicros, Response response);
   }
 
-  ClusterCaller(List<String> urls, Connector connector, RunClock clock, HistoryFile history, long deadlineMicros) {
+  ClusterCaller(
+      List<String> urls,
+      Connector connector,
+      RunClock clock,
+      HistoryFile history,
+      long deadlineMicros) {
     this.urls = urls;
     this.clock = clock;
     this.history = history;
@@ -111,7 +116,9 @@ final class ClusterCaller implements AutoCloseable {
 
   /** Returns the first response that is not a transient failure. */
   Response sendCall(Request request) {
-    return sendCall(request, (_, _, response) -> response.problem() == null || !response.problem().isTransient());
+    return sendCall(
+        request,
+        (_, _, response) -> response.problem() == null || !response.problem().isTransient());
   }
 
   Response sendCall(Request request, AttemptHandler handler) {

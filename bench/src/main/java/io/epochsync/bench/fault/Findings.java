@@ -1,6 +1,5 @@
 package io.epochsync.bench.fault;
 
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -24,7 +23,9 @@ public final class Findings {
   public String formatSummary() {
     StringBuilder text = new StringBuilder();
     for (Promise promise : Promise.values()) {
-      text.append("promise %-32s %d violations%n".formatted(promise.getWireName(), counts.getOrDefault(promise, 0)));
+      text.append(
+          "promise %-32s %d violations%n"
+              .formatted(promise.getWireName(), counts.getOrDefault(promise, 0)));
     }
     examples.forEach(example -> text.append(example).append('\n'));
     return text + "violations: " + counts.values().stream().mapToInt(count -> count).sum() + "\n";

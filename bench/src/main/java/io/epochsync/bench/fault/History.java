@@ -1,17 +1,17 @@
 package io.epochsync.bench.fault;
+
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
 import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
-
-import java.util.stream.Collectors;
+import io.epochsync.protocol.MutationResult;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.epochsync.protocol.MutationResult;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A recorded history in memory, in the order of its file. Immutable. */
 public final class History {
@@ -30,10 +30,15 @@ public final class History {
   /** Counts the entries, results and events of each kind, which shows what the load exercised. */
   public Map<String, Long> countObservations() {
     Map<String, Long> counts = new TreeMap<>();
-    entriesByType.forEach((type, group) -> counts.put("entry " + type.getSimpleName(), (long) group.size()));
+    entriesByType.forEach(
+        (type, group) -> counts.put("entry " + type.getSimpleName(), (long) group.size()));
     Stream.concat(
-            streamEntries(PushAttempt.class).flatMap(push -> push.outcomes().stream()).map(History::describeOutcome),
-            streamEntries(ReceivedPage.class).flatMap(page -> page.events().stream()).map(History::describeEvent))
+            streamEntries(PushAttempt.class)
+                .flatMap(push -> push.outcomes().stream())
+                .map(History::describeOutcome),
+            streamEntries(ReceivedPage.class)
+                .flatMap(page -> page.events().stream())
+                .map(History::describeEvent))
         .forEach(name -> counts.merge(name, 1L, Long::sum));
     return counts;
   }

@@ -1,16 +1,15 @@
 package io.epochsync.bench.fault;
 
-
-import java.util.List;
-import io.epochsync.protocol.MutationResult;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.epochsync.protocol.MutationResult;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client sent and received. Times are microseconds since 1970 on the recorder's monotonic
- * clock: {@code start} precedes the request's first byte, and {@code end} follows the response's last.
+ * clock: {@code start} precedes the request's first byte, and {@code end} follows the response's
+ * last.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "entry")
 sealed interface HistoryEntry {
@@ -39,14 +38,24 @@ sealed interface HistoryEntry {
   }
 
   /** One attempt of a push. */
-  record PushAttempt(long start, long end, String url, Device device, List<KeyedWrite> writes, List<Outcome> outcomes) implements HistoryEntry {}
+  record PushAttempt(
+      long start,
+      long end,
+      String url,
+      Device device,
+      List<KeyedWrite> writes,
+      List<Outcome> outcomes)
+      implements HistoryEntry {}
 
   /** An administrator's release or discard of a held write, with all its attempts. */
-  record HeldDecision(long start, long end, String key, boolean isRelease, Outcome outcome) implements HistoryEntry {}
+  record HeldDecision(long start, long end, String key, boolean isRelease, Outcome outcome)
+      implements HistoryEntry {}
 
-  record Assignment(long start, long end, String patient, List<String> teams) implements HistoryEntry {}
+  record Assignment(long start, long end, String patient, List<String> teams)
+      implements HistoryEntry {}
 
-  record Membership(long start, long end, String user, String team, boolean isMember) implements HistoryEntry {}
+  record Membership(long start, long end, String user, String team, boolean isMember)
+      implements HistoryEntry {}
 
   record DeviceRevocation(long start, long end, Device device) implements HistoryEntry {}
 
@@ -61,8 +70,16 @@ sealed interface HistoryEntry {
    * @param start the start of the request, which the pages of a stream share
    * @param isThrottled whether the page may have waited in a slow reader's receive buffer
    */
-  record ReceivedPage(long start, long end, String url, Device device, String team, boolean isThrottled,
-      List<PageEvent> events, boolean hasMore) implements HistoryEntry {
+  record ReceivedPage(
+      long start,
+      long end,
+      String url,
+      Device device,
+      String team,
+      boolean isThrottled,
+      List<PageEvent> events,
+      boolean hasMore)
+      implements HistoryEntry {
     String describeRequest() {
       return "page of %s for %s from %s (%d to %d)".formatted(team, device.id(), url, start, end);
     }
@@ -72,11 +89,14 @@ sealed interface HistoryEntry {
   record RefusedPull(long start, long end, Device device, String team) implements HistoryEntry {}
 
   /** An administrator's read. Status 404 is recorded as the version {@link #NOT_FOUND}. */
-  record PatientRead(long start, long end, String patient, long version, List<RecordEdit> records) implements HistoryEntry {
+  record PatientRead(long start, long end, String patient, long version, List<RecordEdit> records)
+      implements HistoryEntry {
     static final long NOT_FOUND = -1;
   }
 
-  /** A response that the API does not permit, or a call without an answer after the faults ended. */
+  /**
+   * A response that the API does not permit, or a call without an answer after the faults ended.
+   */
   record FailedCall(long end, String detail) implements HistoryEntry {}
 
   /** The end of a complete history, with the keys of the writes that the cluster still holds. */

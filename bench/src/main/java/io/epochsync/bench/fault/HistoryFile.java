@@ -1,21 +1,20 @@
 package io.epochsync.bench.fault;
-import io.epochsync.bench.fault.HistoryEntry.Device;
-import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
-
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
 
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.epochsync.bench.fault.HistoryEntry.Device;
+import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
 import java.io.BufferedOutputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -28,7 +27,9 @@ final class HistoryFile implements AutoCloseable {
   private final OutputStream output;
 
   HistoryFile(Path file) throws IOException {
-    output = new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES), BUFFER_BYTES);
+    output =
+        new BufferedOutputStream(
+            new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES), BUFFER_BYTES);
   }
 
   /** Reads a whole history. Pages share their equal events, which most of a history consists of. */
@@ -38,14 +39,22 @@ final class HistoryFile implements AutoCloseable {
     Map<Device, Device> devices = new HashMap<>();
     try (InputStream compressed = Files.newInputStream(file);
         MappingIterator<HistoryEntry> lines =
-            JSON.readerFor(HistoryEntry.class).readValues(new GZIPInputStream(compressed, BUFFER_BYTES))) {
+            JSON.readerFor(HistoryEntry.class)
+                .readValues(new GZIPInputStream(compressed, BUFFER_BYTES))) {
       while (lines.hasNextValue()) {
         HistoryEntry entry = lines.nextValue();
         entries.add(
             entry instanceof ReceivedPage page
-                ? new ReceivedPage(page.start(), page.end(), page.url().intern(),
-                    devices.computeIfAbsent(page.device(), device -> device), page.team().intern(), page.isThrottled(),
-                    page.events().stream().map(event -> events.computeIfAbsent(event, _ -> event)).toList(),
+                ? new ReceivedPage(
+                    page.start(),
+                    page.end(),
+                    page.url().intern(),
+                    devices.computeIfAbsent(page.device(), device -> device),
+                    page.team().intern(),
+                    page.isThrottled(),
+                    page.events().stream()
+                        .map(event -> events.computeIfAbsent(event, _ -> event))
+                        .toList(),
                     page.hasMore())
                 : entry);
       }

@@ -1,28 +1,30 @@
 package io.epochsync.bench.fault;
-import io.epochsync.bench.fault.HistoryEntry.Device;
-import io.epochsync.bench.fault.HistoryEntry.Completion;
-import static io.epochsync.bench.fault.ClusterCaller.drawInt;
-import static io.epochsync.bench.fault.ClusterCaller.drawElement;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import io.epochsync.bench.net.Connector;
-import java.time.Duration;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.epochsync.bench.net.RunClock;
+import static io.epochsync.bench.fault.ClusterCaller.drawElement;
+import static io.epochsync.bench.fault.ClusterCaller.drawInt;
+
+import io.epochsync.bench.fault.HistoryEntry.Completion;
+import io.epochsync.bench.fault.HistoryEntry.Device;
 import io.epochsync.bench.load.Tasks;
 import io.epochsync.bench.load.TokenIssuer;
+import io.epochsync.bench.net.Connector;
+import io.epochsync.bench.net.RunClock;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives a contended load on an empty cluster and records its history. Something else injects the
- * faults. After the load, every call is retried until it has an answer, and every tablet catches up.
+ * faults. After the load, every call is retried until it has an answer, and every tablet catches
+ * up.
  */
 public final class HistoryRecorder {
   private static final int ACCESS_THREAD_COUNT = 4;
@@ -32,8 +34,8 @@ public final class HistoryRecorder {
   private static final int ACCESS_INTERVAL_MILLIS = 400;
   private static final int READ_INTERVAL_MILLIS = 50;
   private static final int TRUNCATION_INTERVAL_MILLIS = 5000;
- private static final int SWEEP_INTERVAL_MILLIS = 30_000;
- private static final int STOP_POLL_MILLIS = 500;
+  private static final int SWEEP_INTERVAL_MILLIS = 30_000;
+  private static final int STOP_POLL_MILLIS = 500;
 
   private final Connector connector;
   private final ClusterCaller caller;
@@ -47,16 +49,24 @@ public final class HistoryRecorder {
   /**
    * What to record.
    *
-   * @param recoveryTimeout the time, beyond {@code duration}, within which every call must be answered
+   * @param recoveryTimeout the time, beyond {@code duration}, within which every call must be
+   *     answered
    */
-  public record Options(List<String> urls, @Nullable Path authorityFile, int tabletCount, Duration duration, Duration recoveryTimeout) {
+  public record Options(
+      List<String> urls,
+      @Nullable Path authorityFile,
+      int tabletCount,
+      Duration duration,
+      Duration recoveryTimeout) {
     public Options {
       if (tabletCount < 8 || tabletCount > 1000) {
-        throw new IllegalArgumentException("tablet count is " + tabletCount + ", expected 8 to 1000");
+        throw new IllegalArgumentException(
+            "tablet count is " + tabletCount + ", expected 8 to 1000");
       }
       if (!duration.isPositive() || !recoveryTimeout.isPositive()) {
         throw new IllegalArgumentException(
-            "duration is %d s and recovery timeout is %d s, expected positive values".formatted(duration.toSeconds(), recoveryTimeout.toSeconds()));
+            "duration is %d s and recovery timeout is %d s, expected positive values"
+                .formatted(duration.toSeconds(), recoveryTimeout.toSeconds()));
       }
     }
   }
@@ -66,22 +76,33 @@ public final class HistoryRecorder {
     void awaitEnd() throws IOException, InterruptedException;
   }
 
-  private HistoryRecorder(Connector connector, ClusterCaller caller, int tabletCount, TokenIssuer issuer) {
+  private HistoryRecorder(
+      Connector connector, ClusterCaller caller, int tabletCount, TokenIssuer issuer) {
     this.connector = connector;
     this.caller = caller;
     population = new Population(tabletCount);
     admin = new AdminLoad(caller, population, issuer.createAdminToken("fault-test"));
     Map<Device, String> issuedTokens = new ConcurrentHashMap<>();
-    tokens = device -> issuedTokens.computeIfAbsent(device, _ -> issuer.createDeviceToken(device.user(), device.id()));
+    tokens =
+        device ->
+            issuedTokens.computeIfAbsent(
+                device, _ -> issuer.createDeviceToken(device.user(), device.id()));
   }
 
-  /** Records to {@code historyFile}. {@code phase} must return within the duration of {@code options}. */
-  public static void recordHistory(Options options, TokenIssuer issuer, Path historyFile, LoadPhase phase) throws IOException, InterruptedException {
+  /**
+   * Records to {@code historyFile}. {@code phase} must return within the duration of {@code
+   * options}.
+   */
+  public static void recordHistory(
+      Options options, TokenIssuer issuer, Path historyFile, LoadPhase phase)
+      throws IOException, InterruptedException {
     RunClock clock = new RunClock();
-    long deadlineMicros = clock.getMicros() + options.duration.plus(options.recoveryTimeout).toMillis() * 1000;
+    long deadlineMicros =
+        clock.getMicros() + options.duration.plus(options.recoveryTimeout).toMillis() * 1000;
     try (HistoryFile history = new HistoryFile(historyFile);
         Connector connector = new Connector("fault-test", 2, options.authorityFile, clock);
-        ClusterCaller caller = new ClusterCaller(options.urls, connector, clock, history, deadlineMicros)) {
+        ClusterCaller caller =
+            new ClusterCaller(options.urls, connector, clock, history, deadlineMicros)) {
       new HistoryRecorder(connector, caller, options.tabletCount, issuer).runLoad(phase);
     }
   }
@@ -113,7 +134,8 @@ public final class HistoryRecorder {
 
   private void populateCluster() throws IOException {
     if (!admin.isClusterEmpty()) {
-      throw new IOException("the cluster has teams; the test truncates every feed, so it needs an empty cluster");
+      throw new IOException(
+          "the cluster has teams; the test truncates every feed, so it needs an empty cluster");
     }
     Tasks.runAll(
         Population.TEAMS,
@@ -123,7 +145,9 @@ public final class HistoryRecorder {
           admin.setMembership(getProbeDevice(team).user(), team, true);
         });
     Tasks.runAll(listPatients(), admin::reassignPatient);
-    Tasks.runAll(population.listUsers(), user -> Population.TEAMS.forEach(team -> admin.setMembership(user, team, drawInt(2) == 0)));
+    Tasks.runAll(
+        population.listUsers(),
+        user -> Population.TEAMS.forEach(team -> admin.setMembership(user, team, drawInt(2) == 0)));
   }
 
   private List<String> listPatients() {
@@ -138,7 +162,8 @@ public final class HistoryRecorder {
     PushLoad pushes = new PushLoad(caller, population, admin, tokens);
     startLoop(PUSH_INTERVAL_MILLIS, () -> pushes.pushRandomMutations(population.getDevice(tablet)));
     for (String team : Population.TEAMS) {
-      PullLoad pull = new PullLoad(caller, connector, tokens, () -> population.getDevice(tablet), team);
+      PullLoad pull =
+          new PullLoad(caller, connector, tokens, () -> population.getDevice(tablet), team);
       pulls.add(pull);
       startLoop(1, pull::runSession);
     }
@@ -160,19 +185,29 @@ public final class HistoryRecorder {
     for (int thread = 0; thread < ACCESS_THREAD_COUNT; thread++) {
       List<Integer> patientSlots = listOwnedIndexes(thread, Population.PATIENT_COUNT);
       List<Integer> userIndexes = listOwnedIndexes(thread, users.size());
-      startLoop(ACCESS_INTERVAL_MILLIS, () -> admin.reassignPatient(population.getPatient(drawElement(patientSlots))));
-      startLoop(ACCESS_INTERVAL_MILLIS,
-          () -> admin.setMembership(users.get(drawElement(userIndexes)), drawElement(Population.TEAMS), drawInt(2) == 0));
+      startLoop(
+          ACCESS_INTERVAL_MILLIS,
+          () -> admin.reassignPatient(population.getPatient(drawElement(patientSlots))));
+      startLoop(
+          ACCESS_INTERVAL_MILLIS,
+          () ->
+              admin.setMembership(
+                  users.get(drawElement(userIndexes)),
+                  drawElement(Population.TEAMS),
+                  drawInt(2) == 0));
     }
     startLoop(ACCESS_INTERVAL_MILLIS, admin::purgeData);
     startLoop(ACCESS_INTERVAL_MILLIS, admin::revokeDevice);
     startLoop(READ_INTERVAL_MILLIS, () -> admin.readPatient(drawElement(listPatients())));
     startLoop(TRUNCATION_INTERVAL_MILLIS, admin::truncateFeeds);
- startLoop(SWEEP_INTERVAL_MILLIS, admin::startErasureSweep);
+    startLoop(SWEEP_INTERVAL_MILLIS, admin::startErasureSweep);
   }
 
   private static List<Integer> listOwnedIndexes(int thread, int count) {
-    return IntStream.range(0, count).filter(index -> index % ACCESS_THREAD_COUNT == thread).boxed().toList();
+    return IntStream.range(0, count)
+        .filter(index -> index % ACCESS_THREAD_COUNT == thread)
+        .boxed()
+        .toList();
   }
 
   private void startLoop(int meanIntervalMillis, Runnable step) {
@@ -181,8 +216,11 @@ public final class HistoryRecorder {
             () -> {
               while (!isLoadOver) {
                 step.run();
-                for (int millis = drawInt(2 * meanIntervalMillis); millis > 0 && !isLoadOver; millis -= STOP_POLL_MILLIS) {
- caller.sleepMillis(Math.min(millis, STOP_POLL_MILLIS)); }
+                for (int millis = drawInt(2 * meanIntervalMillis);
+                    millis > 0 && !isLoadOver;
+                    millis -= STOP_POLL_MILLIS) {
+                  caller.sleepMillis(Math.min(millis, STOP_POLL_MILLIS));
+                }
               }
             }));
   }

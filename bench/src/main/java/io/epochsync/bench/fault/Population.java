@@ -1,18 +1,18 @@
 package io.epochsync.bench.fault;
-import io.epochsync.bench.fault.HistoryEntry.Device;
 
+import io.epochsync.bench.fault.HistoryEntry.Device;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.List;
-
-import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
  * The IDs that the load currently uses. A slot's generation advances when its patient, record or
  * device is purged, deleted or revoked, so contention stays constant. Thread-safe.
  */
 final class Population {
-  static final List<String> TEAMS = IntStream.range(0, 6).mapToObj(index -> "team-" + index).toList();
+  static final List<String> TEAMS =
+      IntStream.range(0, 6).mapToObj(index -> "team-" + index).toList();
   static final int PATIENT_COUNT = 24;
   static final int VISITS_PER_PATIENT = 6;
 
@@ -22,7 +22,8 @@ final class Population {
   private static final int DEVICES_PER_USER = 2;
 
   private final AtomicIntegerArray patientGenerations = new AtomicIntegerArray(PATIENT_COUNT);
-  private final AtomicIntegerArray visitGenerations = new AtomicIntegerArray(PATIENT_COUNT * VISITS_PER_PATIENT);
+  private final AtomicIntegerArray visitGenerations =
+      new AtomicIntegerArray(PATIENT_COUNT * VISITS_PER_PATIENT);
   private final AtomicIntegerArray deviceGenerations;
 
   Population(int tabletCount) {
@@ -34,11 +35,16 @@ final class Population {
   }
 
   List<String> listUsers() {
-    return IntStream.range(0, getTabletCount()).mapToObj(tablet -> getDevice(tablet).user()).distinct().toList();
+    return IntStream.range(0, getTabletCount())
+        .mapToObj(tablet -> getDevice(tablet).user())
+        .distinct()
+        .toList();
   }
 
   Device getDevice(int tablet) {
-    return new Device("user-" + tablet / DEVICES_PER_USER, "tablet-" + tablet + "." + deviceGenerations.get(tablet));
+    return new Device(
+        "user-" + tablet / DEVICES_PER_USER,
+        "tablet-" + tablet + "." + deviceGenerations.get(tablet));
   }
 
   void replaceDevice(int tablet) {
@@ -56,7 +62,10 @@ final class Population {
   }
 
   String getVisit(int patientSlot, int visitSlot) {
-    return "visit-" + visitSlot + "." + visitGenerations.get(patientSlot * VISITS_PER_PATIENT + visitSlot);
+    return "visit-"
+        + visitSlot
+        + "."
+        + visitGenerations.get(patientSlot * VISITS_PER_PATIENT + visitSlot);
   }
 
   void replaceVisit(int patientSlot, int visitSlot) {

@@ -1,6 +1,5 @@
 package io.epochsync.bench.fault;
 
-
 import io.epochsync.protocol.WireName;
 
 /** The promises that a history is checked against. docs/guarantees.md states their limits. */

@@ -1,33 +1,33 @@
 package io.epochsync.bench.fault;
+
+import static io.epochsync.bench.fault.ClusterCaller.drawElement;
+import static io.epochsync.bench.fault.ClusterCaller.drawInt;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.bench.fault.HistoryEntry.Device;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
 import io.epochsync.bench.fault.HistoryEntry.RefusedPull;
-import static io.epochsync.bench.fault.ClusterCaller.drawInt;
-import static io.epochsync.bench.fault.ClusterCaller.drawElement;
-
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
 import io.epochsync.bench.net.ConnectionPool;
 import io.epochsync.bench.net.Connector;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import io.epochsync.bench.net.Link;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.epochsync.protocol.Page;
+import io.epochsync.bench.net.Request;
+import io.epochsync.bench.net.Response;
+import io.epochsync.bench.workload.Workload;
 import io.epochsync.client.wire.PageReader;
 import io.epochsync.client.wire.Problem;
-import io.epochsync.protocol.PullRequest;
 import io.epochsync.client.wire.RequestEncoder;
-import io.epochsync.bench.net.Response;
-import java.util.SplittableRandom;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import io.epochsync.bench.workload.Workload;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import io.epochsync.bench.net.Request;
+import io.epochsync.protocol.Page;
+import io.epochsync.protocol.PullRequest;
 import io.netty.handler.codec.http.HttpMethod;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes and records the pulls of one tablet from one team, member or not. Each session stays with
@@ -39,7 +39,8 @@ final class PullLoad {
   private static final int MAX_OFFLINE_MILLIS = 12_000;
   private static final int MAX_POLL_DELAY_MILLIS = 400;
   private static final List<Integer> PAGE_SIZES = List.of(1 << 10, 16 << 10, 1 << 20, 1 << 20);
-  private static final Workload.LinkProfile SLOW_LINK = new Workload.LinkProfile(1, 0.3, null, 0, 0);
+  private static final Workload.LinkProfile SLOW_LINK =
+      new Workload.LinkProfile(1, 0.3, null, 0, 0);
 
   private final ClusterCaller caller;
   private final Connector connector;
@@ -50,9 +51,20 @@ final class PullLoad {
   private @Nullable String cursor;
   private boolean hasMore;
 
-  private enum Mode { JSON, LONG_POLL, BINARY, FOLLOW, THROTTLED_FOLLOW }
+  private enum Mode {
+    JSON,
+    LONG_POLL,
+    BINARY,
+    FOLLOW,
+    THROTTLED_FOLLOW
+  }
 
-  PullLoad(ClusterCaller caller, Connector connector, Function<Device, String> tokens, Supplier<Device> currentDevice, String team) {
+  PullLoad(
+      ClusterCaller caller,
+      Connector connector,
+      Function<Device, String> tokens,
+      Supplier<Device> currentDevice,
+      String team) {
     this.caller = caller;
     this.connector = connector;
     this.tokens = tokens;
@@ -68,9 +80,13 @@ final class PullLoad {
       return;
     }
     Mode mode = drawElement(List.of(Mode.values()));
-    Link link = mode == Mode.THROTTLED_FOLLOW ? new Link(SLOW_LINK, new SplittableRandom()) : Link.createUnconstrained();
+    Link link =
+        mode == Mode.THROTTLED_FOLLOW
+            ? new Link(SLOW_LINK, new SplittableRandom())
+            : Link.createUnconstrained();
     try (ConnectionPool pool = new ConnectionPool(connector, link, 1)) {
-      CompletableFuture.delayedExecutor(drawInt(MAX_SESSION_MILLIS), TimeUnit.MILLISECONDS).execute(pool::close);
+      CompletableFuture.delayedExecutor(drawInt(MAX_SESSION_MILLIS), TimeUnit.MILLISECONDS)
+          .execute(pool::close);
       String url = caller.drawUrl();
       while (!pool.isClosed()) {
         Problem problem = pullPages(pool, url, mode);
@@ -104,8 +120,17 @@ final class PullLoad {
     }
     long start = caller.getMicros();
     Consumer<List<PageEvent>> recorder =
-        events -> caller.recordEntry(
-            new ReceivedPage(start, caller.getMicros(), url, device, team, mode == Mode.THROTTLED_FOLLOW, events, hasMore));
+        events ->
+            caller.recordEntry(
+                new ReceivedPage(
+                    start,
+                    caller.getMicros(),
+                    url,
+                    device,
+                    team,
+                    mode == Mode.THROTTLED_FOLLOW,
+                    events,
+                    hasMore));
     Request request = createRequest(mode, recorder);
     Response response = pool.exchange(url, request);
     Problem problem = response.problem();
@@ -122,12 +147,24 @@ final class PullLoad {
   }
 
   private Request createRequest(Mode mode, Consumer<List<PageEvent>> recorder) {
-    PullRequest pull = new PullRequest(team, cursor, false, drawElement(PAGE_SIZES), mode == Mode.LONG_POLL ? 3 : 0,
-        mode == Mode.FOLLOW || mode == Mode.THROTTLED_FOLLOW);
+    PullRequest pull =
+        new PullRequest(
+            team,
+            cursor,
+            false,
+            drawElement(PAGE_SIZES),
+            mode == Mode.LONG_POLL ? 3 : 0,
+            mode == Mode.FOLLOW || mode == Mode.THROTTLED_FOLLOW);
     PageReader reader = new PageReader();
-    return new Request(HttpMethod.POST, RequestEncoder.getPullPath(team), tokens.apply(device), Request.JSON,
+    return new Request(
+        HttpMethod.POST,
+        RequestEncoder.getPullPath(team),
+        tokens.apply(device),
+        Request.JSON,
         RequestEncoder.encodePull(pull),
-        mode == Mode.JSON || mode == Mode.LONG_POLL ? null : input -> readBinaryPages(reader, input, recorder));
+        mode == Mode.JSON || mode == Mode.LONG_POLL
+            ? null
+            : input -> readBinaryPages(reader, input, recorder));
   }
 
   private void readJsonPage(JsonNode page, Consumer<List<PageEvent>> recorder) {
@@ -136,7 +173,8 @@ final class PullLoad {
     recorder.accept(page.path("events").valueStream().map(PageEvent::parseEvent).toList());
   }
 
-  private void readBinaryPages(PageReader reader, ByteBuffer input, Consumer<List<PageEvent>> recorder) {
+  private void readBinaryPages(
+      PageReader reader, ByteBuffer input, Consumer<List<PageEvent>> recorder) {
     for (Page page = reader.readPage(input); page != null; page = reader.readPage(input)) {
       cursor = page.cursor();
       hasMore = page.hasMore();

@@ -1,34 +1,34 @@
 package io.epochsync.bench.fault;
-import java.util.Base64;
+
+import static io.epochsync.bench.fault.ClusterCaller.drawElement;
+import static io.epochsync.bench.fault.ClusterCaller.drawInt;
+
 import io.epochsync.bench.fault.HistoryEntry.Device;
 import io.epochsync.bench.fault.HistoryEntry.KeyedWrite;
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
 import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
-import static io.epochsync.bench.fault.ClusterCaller.drawInt;
-import static io.epochsync.bench.fault.ClusterCaller.drawElement;
-
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
+import io.epochsync.bench.net.Request;
+import io.epochsync.bench.net.Response;
+import io.epochsync.client.wire.Problem;
+import io.epochsync.client.wire.RequestEncoder;
+import io.epochsync.client.wire.ResponseDecoder;
 import io.epochsync.protocol.Field;
-import java.util.function.Function;
-import java.util.List;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
-import org.jspecify.annotations.Nullable;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
-import io.epochsync.client.wire.Problem;
-import java.util.Queue;
-import io.epochsync.client.wire.RequestEncoder;
-import io.epochsync.bench.net.Response;
-import io.epochsync.client.wire.ResponseDecoder;
-import java.util.stream.Stream;
-import java.util.UUID;
-
-import io.epochsync.bench.net.Request;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes and records the pushes of one tablet, whatever access it has. Owned by one thread. */
 final class PushLoad {
@@ -42,7 +42,11 @@ final class PushLoad {
   private final Function<Device, String> tokens;
   private final Queue<Runnable> repeats = new ArrayDeque<>();
 
-  PushLoad(ClusterCaller caller, Population population, AdminLoad admin, Function<Device, String> tokens) {
+  PushLoad(
+      ClusterCaller caller,
+      Population population,
+      AdminLoad admin,
+      Function<Device, String> tokens) {
     this.caller = caller;
     this.population = population;
     this.admin = admin;
@@ -50,13 +54,15 @@ final class PushLoad {
   }
 
   /**
-   * Pushes new mutations, and has some of the held ones decided. A quarter of the pushes is repeated
-   * seconds later, when their patients have usually moved.
+   * Pushes new mutations, and has some of the held ones decided. A quarter of the pushes is
+   * repeated seconds later, when their patients have usually moved.
    */
   void pushRandomMutations(Device device) {
     int firstSlot = drawInt(Population.PATIENT_COUNT - 1);
     List<Mutation> mutations =
-        Stream.generate(() -> drawMutation(device, firstSlot + drawInt(2))).limit(1L + drawInt(MAX_MUTATIONS_PER_PUSH)).toList();
+        Stream.generate(() -> drawMutation(device, firstSlot + drawInt(2)))
+            .limit(1L + drawInt(MAX_MUTATIONS_PER_PUSH))
+            .toList();
     List<Outcome> outcomes = pushMutations(device, mutations);
     MutationResult.Reason reason = outcomes.getFirst().reason();
     if (reason != null && reason.getStatus() == MutationResult.Status.HELD && drawInt(2) == 0) {
@@ -71,7 +77,8 @@ final class PushLoad {
   }
 
   void pushProbe(Device device, String team) {
-    pushMutations(device, List.of(createMutation(device, Population.PROBE_PREFIX + team, team, List.of())));
+    pushMutations(
+        device, List.of(createMutation(device, Population.PROBE_PREFIX + team, team, List.of())));
   }
 
   private Mutation drawMutation(Device device, int slot) {
@@ -83,28 +90,42 @@ final class PushLoad {
             population.replaceVisit(slot, visitSlot);
             yield List.of(Operation.delete(visit));
           }
-          case 1, 2 -> List.of(new Operation(Operation.Kind.UPDATE, visit, List.of(drawText("plan")), List.of("alert")));
+          case 1, 2 ->
+              List.of(
+                  new Operation(
+                      Operation.Kind.UPDATE, visit, List.of(drawText("plan")), List.of("alert")));
           case 3, 4 -> List.of(Operation.update(visit, drawText("alert")));
           case 5, 6, 7, 8, 9, 10, 11, 12 -> List.of(Operation.create(visit, drawText("note")));
           default -> List.of();
         };
-    return createMutation(device, population.getPatient(slot), drawInt(2) == 0 ? drawElement(Population.TEAMS) : null, operations);
+    return createMutation(
+        device,
+        population.getPatient(slot),
+        drawInt(2) == 0 ? drawElement(Population.TEAMS) : null,
+        operations);
   }
 
   /** Adds a write to the chart, in which each user has a field that no other user changes. */
-  private Mutation createMutation(Device device, String patient, @Nullable String team, List<Operation> visitOperations) {
+  private Mutation createMutation(
+      Device device, String patient, @Nullable String team, List<Operation> visitOperations) {
     String key = drawKey();
     String value = '"' + key + '"';
     List<Operation> operations = new ArrayList<>(visitOperations);
-    operations.add(Operation.create(KeyedWrite.CHART, Field.of(KeyedWrite.KEY_FIELD, value), Field.of(device.user(), value)));
-    return new Mutation(key, patient, Operations.encode(operations), Mutation.NO_BASE_VERSION, team, false, false);
+    operations.add(
+        Operation.create(
+            KeyedWrite.CHART,
+            Field.of(KeyedWrite.KEY_FIELD, value),
+            Field.of(device.user(), value)));
+    return new Mutation(
+        key, patient, Operations.encode(operations), Mutation.NO_BASE_VERSION, team, false, false);
   }
 
   /** Returns a UUID of version 4 or 7, because only the keys of version 7 expire. */
   private String drawKey() {
     UUID random = UUID.randomUUID();
     long timeBits = ((caller.getMicros() / 1000) << 16) | 0x7000;
-    return (drawInt(2) == 0 ? random : new UUID(timeBits, random.getLeastSignificantBits())).toString();
+    return (drawInt(2) == 0 ? random : new UUID(timeBits, random.getLeastSignificantBits()))
+        .toString();
   }
 
   private static Field drawText(String name) {
@@ -114,14 +135,26 @@ final class PushLoad {
   }
 
   private List<Outcome> pushMutations(Device device, List<Mutation> mutations) {
-    List<KeyedWrite> writes = mutations.stream()
-        .map(mutation -> new KeyedWrite(mutation.key(), mutation.patient(), RecordEdit.listEdits(mutation.operations()))).toList();
+    List<KeyedWrite> writes =
+        mutations.stream()
+            .map(
+                mutation ->
+                    new KeyedWrite(
+                        mutation.key(),
+                        mutation.patient(),
+                        RecordEdit.listEdits(mutation.operations())))
+            .toList();
     Response finalResponse =
         caller.sendCall(
-            Request.createJson(HttpMethod.POST, RequestEncoder.PUSH_PATH, tokens.apply(device), RequestEncoder.encodePush(mutations)),
+            Request.createJson(
+                HttpMethod.POST,
+                RequestEncoder.PUSH_PATH,
+                tokens.apply(device),
+                RequestEncoder.encodePush(mutations)),
             (url, start, response) -> {
               List<Outcome> outcomes = decodeOutcomes(response, writes.size());
-              caller.recordEntry(new PushAttempt(start, response.receivedMicros(), url, device, writes, outcomes));
+              caller.recordEntry(
+                  new PushAttempt(start, response.receivedMicros(), url, device, writes, outcomes));
               return !outcomes.contains(Outcome.UNKNOWN);
             });
     return decodeOutcomes(finalResponse, writes.size());
@@ -130,7 +163,9 @@ final class PushLoad {
   private static List<Outcome> decodeOutcomes(Response response, int mutationCount) {
     Problem problem = response.problem();
     if (problem == null) {
-      return ResponseDecoder.decodePushResults(response.body(), mutationCount).stream().map(Outcome::of).toList();
+      return ResponseDecoder.decodePushResults(response.body(), mutationCount).stream()
+          .map(Outcome::of)
+          .toList();
     }
     if (!problem.isTransient()) {
       throw new IllegalStateException("a push got " + problem);

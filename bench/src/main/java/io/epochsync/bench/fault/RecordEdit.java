@@ -1,13 +1,11 @@
 package io.epochsync.bench.fault;
 
-
 import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.epochsync.protocol.Operation;
-import io.epochsync.protocol.Operations;
-
 import java.util.zip.CRC32;
 
 /**

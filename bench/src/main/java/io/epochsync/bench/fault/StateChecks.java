@@ -1,13 +1,12 @@
 package io.epochsync.bench.fault;
+
+import io.epochsync.bench.fault.HistoryEntry.PatientRead;
 import io.epochsync.bench.fault.HistoryEntry.Purge;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
-import io.epochsync.bench.fault.HistoryEntry.PatientRead;
-import io.epochsync.bench.fault.WriteModel.WriteTrace;
 import io.epochsync.bench.fault.WriteModel.PatientLog;
-
+import io.epochsync.bench.fault.WriteModel.WriteTrace;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Compares delivered changes and states with the writes that were sent. */
 final class StateChecks {
@@ -41,8 +41,11 @@ final class StateChecks {
   void checkHistory(History history) {
     history.streamEntries(ReceivedPage.class).forEach(this::checkExactChanges);
     history.streamEntries(PatientRead.class).forEach(this::addState);
-    Map<String, Long> purgeCounts = history.streamEntries(Purge.class).filter(purge -> !purge.record().isEmpty())
-        .collect(Collectors.groupingBy(Purge::patient, Collectors.counting()));
+    Map<String, Long> purgeCounts =
+        history
+            .streamEntries(Purge.class)
+            .filter(purge -> !purge.record().isEmpty())
+            .collect(Collectors.groupingBy(Purge::patient, Collectors.counting()));
     statesByPatient.forEach(
         (patient, states) -> {
           states.sort(Comparator.comparingLong(PatientRead::version));
@@ -55,10 +58,16 @@ final class StateChecks {
     for (PageEvent event : page.events()) {
       if (event.type() == PageEvent.Type.CHANGE) {
         WriteTrace trace = writes.getLog(event.patient()).writesByVersion.get(event.version());
-        List<RecordEdit> expected = new ArrayList<>(trace == null ? List.of() : trace.write.edits());
-        expected.removeIf(edit -> !event.edits().contains(edit) && access.mayBePurged(event.patient(), edit.record(), page.end()));
+        List<RecordEdit> expected =
+            new ArrayList<>(trace == null ? List.of() : trace.write.edits());
+        expected.removeIf(
+            edit ->
+                !event.edits().contains(edit)
+                    && access.mayBePurged(event.patient(), edit.record(), page.end()));
         if (!expected.equals(event.edits())) {
-          findings.addViolation(Promise.EXACT_CHANGES, page.describeRequest() + " has " + event + ", expected " + expected);
+          findings.addViolation(
+              Promise.EXACT_CHANGES,
+              page.describeRequest() + " has " + event + ", expected " + expected);
         }
       }
     }
@@ -67,10 +76,15 @@ final class StateChecks {
   /** Finds a second application that no tablet received as a change. */
   private void checkVersionCount(PatientRead state, long recordPurgeCount) {
     PatientLog log = writes.getLog(state.patient());
-    long causeCount = recordPurgeCount + log.writesByVersion.headMap(state.version(), true).size() + log.indeterminateWrites.size();
+    long causeCount =
+        recordPurgeCount
+            + log.writesByVersion.headMap(state.version(), true).size()
+            + log.indeterminateWrites.size();
     if (state.version() > causeCount) {
-      findings.addViolation(Promise.AT_MOST_ONCE,
-          "%s has version %d after at most %d writes and purges".formatted(state.patient(), state.version(), causeCount));
+      findings.addViolation(
+          Promise.AT_MOST_ONCE,
+          "%s has version %d after at most %d writes and purges"
+              .formatted(state.patient(), state.version(), causeCount));
     }
   }
 
@@ -83,7 +97,9 @@ final class StateChecks {
         if (trace != null) {
           trace.write.edits().forEach(edit -> edit.applyTo(expected));
         } else {
-          log.indeterminateWrites.forEach(candidate -> candidate.write.edits().forEach(edit -> markIndeterminate(edit, expected)));
+          log.indeterminateWrites.forEach(
+              candidate ->
+                  candidate.write.edits().forEach(edit -> markIndeterminate(edit, expected)));
         }
       }
       compareRecords(state, expected);
@@ -104,15 +120,24 @@ final class StateChecks {
     for (String record : createUnion(expected.keySet(), actual.keySet())) {
       Map<String, String> expectedFields = expected.getOrDefault(record, Map.of());
       Map<String, String> actualFields = actual.getOrDefault(record, Map.of());
-      if (expectedFields.equals(actualFields) || (actualFields.isEmpty() && access.mayBePurged(state.patient(), record, state.end()))) {
+      if (expectedFields.equals(actualFields)
+          || (actualFields.isEmpty() && access.mayBePurged(state.patient(), record, state.end()))) {
         continue;
       }
       for (String name : createUnion(expectedFields.keySet(), actualFields.keySet())) {
         String value = expectedFields.get(name);
         if (!ANY_VALUE.equals(value) && !Objects.equals(value, actualFields.get(name))) {
-          findings.addViolation(Promise.EXACT_STATES,
+          findings.addViolation(
+              Promise.EXACT_STATES,
               "version %d of %s, received at %d, has %s.%s = %s, expected %s"
-                  .formatted(state.version(), state.patient(), state.end(), record, name, actualFields.get(name), value));
+                  .formatted(
+                      state.version(),
+                      state.patient(),
+                      state.end(),
+                      record,
+                      name,
+                      actualFields.get(name),
+                      value));
         }
       }
     }

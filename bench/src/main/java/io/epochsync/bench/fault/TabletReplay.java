@@ -1,8 +1,8 @@
 package io.epochsync.bench.fault;
-import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
-import io.epochsync.bench.fault.HistoryEntry.PatientRead;
-import io.epochsync.bench.fault.AccessModel.Interval;
 
+import io.epochsync.bench.fault.AccessModel.Interval;
+import io.epochsync.bench.fault.HistoryEntry.PatientRead;
+import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -101,7 +101,9 @@ final class TabletReplay {
     }
     Copy copy = partialCopies.get(event.patient());
     Copy previous = copies.get(event.patient());
-    if (copy == null || copy.version != event.version() || (previous != null && previous.version > event.version())) {
+    if (copy == null
+        || copy.version != event.version()
+        || (previous != null && previous.version > event.version())) {
       reportOrderViolation(page, event);
       return;
     }
@@ -118,7 +120,9 @@ final class TabletReplay {
     if (copy != null && event.version() == copy.version + 1) {
       copy.version++;
       applyEdits(page, event, copy);
-    } else if (copy == null || event.version() > copy.stateVersion || copy.version > copy.stateVersion) {
+    } else if (copy == null
+        || event.version() > copy.stateVersion
+        || copy.version > copy.stateVersion) {
       // Only the changes that a state includes may be redundant, and only before any newer one.
       reportOrderViolation(page, event);
     }
@@ -136,15 +140,27 @@ final class TabletReplay {
       copy.uncheckedEdits.addAll(event.edits());
     }
     if (copy.version == copy.throughVersion) {
-      states.addState(new PatientRead(page.start(), page.end(), event.patient(), copy.version, List.copyOf(copy.uncheckedEdits)));
+      states.addState(
+          new PatientRead(
+              page.start(),
+              page.end(),
+              event.patient(),
+              copy.version,
+              List.copyOf(copy.uncheckedEdits)));
       copy.uncheckedEdits.clear();
     }
   }
 
   private void reportOrderViolation(ReceivedPage page, PageEvent event) {
-    findings.addViolation(Promise.ORDERED_DELIVERY,
+    findings.addViolation(
+        Promise.ORDERED_DELIVERY,
         "%s has a %s of %s with version %d, and the tablet has %s"
-            .formatted(page.describeRequest(), event.type(), event.patient(), event.version(), describeCopy(event.patient())));
+            .formatted(
+                page.describeRequest(),
+                event.type(),
+                event.patient(),
+                event.version(),
+                describeCopy(event.patient())));
   }
 
   private void checkCompleteCatchUp(ReceivedPage page) {
@@ -154,11 +170,14 @@ final class TabletReplay {
       long expected = writes.getLog(patient).getAcknowledgedVersion(page.start());
       boolean isComplete =
           copy == null
-              ? access.mayBeUnassigned(patient, page.team(), interval) || access.mayBePurged(patient, "", page.end())
+              ? access.mayBeUnassigned(patient, page.team(), interval)
+                  || access.mayBePurged(patient, "", page.end())
               : copy.version >= Math.max(expected, copy.throughVersion);
       if (!isComplete) {
-        findings.addViolation(Promise.COMPLETE_CATCH_UP,
-            "%s leaves %s of %s, expected at least version %d".formatted(page.describeRequest(), describeCopy(patient), patient, expected));
+        findings.addViolation(
+            Promise.COMPLETE_CATCH_UP,
+            "%s leaves %s of %s, expected at least version %d"
+                .formatted(page.describeRequest(), describeCopy(patient), patient, expected));
       }
     }
   }
@@ -171,11 +190,15 @@ final class TabletReplay {
     copies.forEach(
         (patient, copy) -> {
           if (!access.mayBeAssigned(patient, page.team(), new Interval(page.start(), page.end()))
-              || !access.mayBeMember(page.device().user(), page.team(), new Interval(page.start(), page.end()))
+              || !access.mayBeMember(
+                  page.device().user(), page.team(), new Interval(page.start(), page.end()))
               || access.isRevoked(page.device(), page.start())
               || access.isPurged(patient, "", page.start())
-              || copy.records.stream().anyMatch(record -> access.isPurged(patient, record, page.start()))) {
-            findings.addViolation(Promise.REMOVALS_FIRST, page.describeRequest() + " leaves removed data of " + patient);
+              || copy.records.stream()
+                  .anyMatch(record -> access.isPurged(patient, record, page.start()))) {
+            findings.addViolation(
+                Promise.REMOVALS_FIRST,
+                page.describeRequest() + " leaves removed data of " + patient);
           }
         });
   }
@@ -185,17 +208,22 @@ final class TabletReplay {
     boolean isTrue =
         switch (event.reason()) {
           case "initial_sync" -> !hasCursor;
-          case "membership_revoked" -> access.mayBeNonMember(page.device().user(), page.team(), new Interval(page.start(), page.end()));
-          case "membership_changed" -> access.mayBeNonMember(page.device().user(), page.team(), interval);
+          case "membership_revoked" ->
+              access.mayBeNonMember(
+                  page.device().user(), page.team(), new Interval(page.start(), page.end()));
+          case "membership_changed" ->
+              access.mayBeNonMember(page.device().user(), page.team(), interval);
           case "device_revoked" -> access.mayBeRevoked(page.device(), page.end());
-          case "access_revoked", "access_gained" -> access.mayBeUnassigned(event.patient(), page.team(), interval);
+          case "access_revoked", "access_gained" ->
+              access.mayBeUnassigned(event.patient(), page.team(), interval);
           case "purged" -> access.mayBePurged(event.patient(), event.record(), page.end());
           case "tombstone_horizon_passed" -> access.mayBeTruncated(interval);
           // No fault of a minority of disks justifies cursor_invalid or history_changed.
           default -> false;
         };
     if (!isTrue) {
-      findings.addViolation(Promise.TRUE_REASONS, page.describeRequest() + " has no cause for " + event);
+      findings.addViolation(
+          Promise.TRUE_REASONS, page.describeRequest() + " has no cause for " + event);
     }
   }
 

@@ -1,20 +1,26 @@
 package io.epochsync.bench.fault;
+
+import io.epochsync.bench.fault.AccessModel.Interval;
+import io.epochsync.bench.fault.HistoryEntry.PatientRead;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
 import io.epochsync.bench.fault.HistoryEntry.RefusedPull;
-import io.epochsync.bench.fault.HistoryEntry.PatientRead;
-import io.epochsync.bench.fault.AccessModel.Interval;
 import io.epochsync.bench.fault.WriteModel.WriteTrace;
-
 import java.time.Duration;
 import java.util.List;
 
-/** Checks that no response contains data that was revoked or purged, and that no member is refused. */
-record VisibilityChecks(AccessModel access, WriteModel writes, Findings findings, Duration deliveryBound) {
+/**
+ * Checks that no response contains data that was revoked or purged, and that no member is refused.
+ */
+record VisibilityChecks(
+    AccessModel access, WriteModel writes, Findings findings, Duration deliveryBound) {
   void checkHistory(History history) {
-    history.streamEntries(ReceivedPage.class).forEach(page -> {
-      checkNoLeaks(page);
-      checkFence(page);
-    });
+    history
+        .streamEntries(ReceivedPage.class)
+        .forEach(
+            page -> {
+              checkNoLeaks(page);
+              checkFence(page);
+            });
     history.streamEntries(PatientRead.class).forEach(this::checkNoLeaksInRead);
     history.streamEntries(RefusedPull.class).forEach(this::checkRefusal);
   }
@@ -38,31 +44,42 @@ record VisibilityChecks(AccessModel access, WriteModel writes, Findings findings
   }
 
   private void checkNoLeaksInRead(PatientRead read) {
-    if (read.version() != PatientRead.NOT_FOUND && hasPurgedData(read.patient(), read.records(), read.start())) {
-      findings.addViolation(Promise.NO_LEAKS, "read of " + read.patient() + " at " + read.start() + " has purged data");
+    if (read.version() != PatientRead.NOT_FOUND
+        && hasPurgedData(read.patient(), read.records(), read.start())) {
+      findings.addViolation(
+          Promise.NO_LEAKS,
+          "read of " + read.patient() + " at " + read.start() + " has purged data");
     }
   }
 
   private void checkRefusal(RefusedPull pull) {
     if (!access.mayBeRevoked(pull.device(), pull.end())
-        && !access.mayBeNonMember(pull.device().user(), pull.team(), new Interval(pull.start(), pull.end()))) {
+        && !access.mayBeNonMember(
+            pull.device().user(), pull.team(), new Interval(pull.start(), pull.end()))) {
       findings.addViolation(Promise.TRUE_REASONS, "a member got " + pull);
     }
   }
 
   private void checkVisibleSince(Promise promise, ReceivedPage page, long time) {
     Interval interval = new Interval(time, page.end());
-    boolean maySeeTeam = !access.isRevoked(page.device(), time) && access.mayBeMember(page.device().user(), page.team(), interval);
+    boolean maySeeTeam =
+        !access.isRevoked(page.device(), time)
+            && access.mayBeMember(page.device().user(), page.team(), interval);
     for (PageEvent event : page.events()) {
       if (event.hasRecordData()
-          && (!maySeeTeam || !access.mayBeAssigned(event.patient(), page.team(), interval) || hasPurgedData(event.patient(), event.edits(), time))) {
-        findings.addViolation(promise,
-            "%s has version %d of %s, with data removed before %d".formatted(page.describeRequest(), event.version(), event.patient(), time));
+          && (!maySeeTeam
+              || !access.mayBeAssigned(event.patient(), page.team(), interval)
+              || hasPurgedData(event.patient(), event.edits(), time))) {
+        findings.addViolation(
+            promise,
+            "%s has version %d of %s, with data removed before %d"
+                .formatted(page.describeRequest(), event.version(), event.patient(), time));
       }
     }
   }
 
   private boolean hasPurgedData(String patient, List<RecordEdit> edits, long time) {
-    return access.isPurged(patient, "", time) || edits.stream().anyMatch(edit -> access.isPurged(patient, edit.record(), time));
+    return access.isPurged(patient, "", time)
+        || edits.stream().anyMatch(edit -> access.isPurged(patient, edit.record(), time));
   }
 }

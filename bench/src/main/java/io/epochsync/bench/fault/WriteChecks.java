@@ -1,17 +1,17 @@
 package io.epochsync.bench.fault;
+
+import io.epochsync.bench.fault.AccessModel.Interval;
+import io.epochsync.bench.fault.HistoryEntry.Completion;
 import io.epochsync.bench.fault.HistoryEntry.KeyedWrite;
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
-import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
 import io.epochsync.bench.fault.HistoryEntry.PatientRead;
-import io.epochsync.bench.fault.HistoryEntry.Completion;
-import io.epochsync.bench.fault.AccessModel.Interval;
+import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
+import io.epochsync.bench.fault.WriteModel.PatientLog;
 import io.epochsync.bench.fault.WriteModel.Reply;
 import io.epochsync.bench.fault.WriteModel.WriteTrace;
-import io.epochsync.bench.fault.WriteModel.PatientLog;
-
+import io.epochsync.protocol.MutationResult;
 import java.util.HashMap;
 import java.util.Map;
-import io.epochsync.protocol.MutationResult;
 
 /** Checks the promises about the results of pushes. */
 record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
@@ -33,17 +33,23 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
       if (owner != trace) {
         findings.addViolation(Promise.DURABLE_WRITES, trace + " took the version of " + owner);
       } else if (version <= log.getAcknowledgedVersion(trace.firstStart)) {
-        findings.addViolation(Promise.DURABLE_WRITES, trace + " precedes a version that was acknowledged before it was sent");
+        findings.addViolation(
+            Promise.DURABLE_WRITES,
+            trace + " precedes a version that was acknowledged before it was sent");
       }
     }
   }
 
   private void checkReadDurability(PatientRead read) {
     long expected = writes.getLog(read.patient()).getAcknowledgedVersion(read.start());
-    boolean isPurged = read.version() == PatientRead.NOT_FOUND && access.mayBePurged(read.patient(), "", read.end());
+    boolean isPurged =
+        read.version() == PatientRead.NOT_FOUND
+            && access.mayBePurged(read.patient(), "", read.end());
     if (read.version() < expected && !isPurged) {
-      findings.addViolation(Promise.DURABLE_WRITES,
-          "read of %s at %d has version %d, expected at least %d".formatted(read.patient(), read.start(), read.version(), expected));
+      findings.addViolation(
+          Promise.DURABLE_WRITES,
+          "read of %s at %d has version %d, expected at least %d"
+              .formatted(read.patient(), read.start(), read.version(), expected));
     }
   }
 
@@ -53,8 +59,10 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
     }
     for (Reply reply : trace.replies) {
       Outcome outcome = reply.outcome();
-      if (reply.start() > trace.firstAcknowledgement && !outcome.duplicate()
-          && !outcome.equals(Outcome.UNKNOWN) && outcome.reason() != MutationResult.Reason.PURGED) {
+      if (reply.start() > trace.firstAcknowledgement
+          && !outcome.duplicate()
+          && !outcome.equals(Outcome.UNKNOWN)
+          && outcome.reason() != MutationResult.Reason.PURGED) {
         findings.addViolation(Promise.AT_MOST_ONCE, "a repeat of " + trace + " got " + reply);
       }
     }
@@ -68,8 +76,10 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
       if (outcome.reason() == null && !outcome.duplicate()) {
         Long previous = versions.put(write.patient(), outcome.version());
         if (previous != null && previous > outcome.version()) {
-          findings.addViolation(Promise.PUSH_ORDER,
-              "key %s has version %d after version %d in its push".formatted(write.key(), outcome.version(), previous));
+          findings.addViolation(
+              Promise.PUSH_ORDER,
+              "key %s has version %d after version %d in its push"
+                  .formatted(write.key(), outcome.version(), previous));
         }
       }
     }
@@ -77,7 +87,8 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
 
   private void checkAuthority(WriteTrace trace) {
     if (!trace.versions.isEmpty() && !mayBeApplied(trace)) {
-      findings.addViolation(Promise.WRITE_AUTHORITY, trace + " was applied without authority: " + trace.replies);
+      findings.addViolation(
+          Promise.WRITE_AUTHORITY, trace + " was applied without authority: " + trace.replies);
     }
     for (Reply reply : trace.replies) {
       if (!isJustified(trace, reply)) {
@@ -88,8 +99,10 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
 
   private void checkHeldWritesKept(Completion completion) {
     for (WriteTrace trace : writes.getTraces()) {
-      if (trace.hasStatus(MutationResult.Status.HELD) && trace.decision == null
-          && !mayBePurged(trace.write, HistoryEntry.NEVER) && !completion.heldKeys().contains(trace.write.key())) {
+      if (trace.hasStatus(MutationResult.Status.HELD)
+          && trace.decision == null
+          && !mayBePurged(trace.write, HistoryEntry.NEVER)
+          && !completion.heldKeys().contains(trace.write.key())) {
         findings.addViolation(Promise.HELD_WRITES_KEPT, trace + " is not in the final listing");
       }
     }
@@ -105,8 +118,11 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
     }
     Interval interval = new Interval(trace.firstStart, trace.firstAcknowledgement);
     return !access.isRevoked(trace.device, trace.firstStart)
-        && access.getTeams().stream().anyMatch(
-            team -> access.mayBeMember(trace.device.user(), team, interval) && access.mayBeAssigned(trace.write.patient(), team, interval));
+        && access.getTeams().stream()
+            .anyMatch(
+                team ->
+                    access.mayBeMember(trace.device.user(), team, interval)
+                        && access.mayBeAssigned(trace.write.patient(), team, interval));
   }
 
   private boolean isJustified(WriteTrace trace, Reply reply) {
@@ -118,23 +134,31 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
       case UNAVAILABLE -> true;
       case PURGED -> mayBePurged(trace.write, reply.end());
       case DEVICE_REVOKED -> access.mayBeRevoked(trace.device, reply.end());
-      case ACCESS_REVOKED, FORBIDDEN -> mayLackAccess(trace, new Interval(trace.firstStart, reply.end()));
+      case ACCESS_REVOKED, FORBIDDEN ->
+          mayLackAccess(trace, new Interval(trace.firstStart, reply.end()));
       case DISCARDED -> trace.decision != null && !trace.decision.isRelease();
-      case RECORD_DELETED, RECORD_NOT_FOUND -> trace.write.edits().stream().anyMatch(edit -> !edit.isDelete() && !edit.record().equals(KeyedWrite.CHART));
+      case RECORD_DELETED, RECORD_NOT_FOUND ->
+          trace.write.edits().stream()
+              .anyMatch(edit -> !edit.isDelete() && !edit.record().equals(KeyedWrite.CHART));
       case KEY_EXPIRED, CONFLICT, KEY_REUSED, INVALID, TOO_LARGE -> false;
     };
   }
 
   private boolean mayLackAccess(WriteTrace trace, Interval interval) {
-    return access.getTeams().stream().allMatch(
-        team -> access.mayBeNonMember(trace.device.user(), team, interval) || access.mayBeUnassigned(trace.write.patient(), team, interval));
+    return access.getTeams().stream()
+        .allMatch(
+            team ->
+                access.mayBeNonMember(trace.device.user(), team, interval)
+                    || access.mayBeUnassigned(trace.write.patient(), team, interval));
   }
 
   private boolean mayBePurged(KeyedWrite write, long time) {
-    return write.edits().stream().anyMatch(edit -> access.mayBePurged(write.patient(), edit.record(), time));
+    return write.edits().stream()
+        .anyMatch(edit -> access.mayBePurged(write.patient(), edit.record(), time));
   }
 
   private boolean isPurged(KeyedWrite write, long time) {
-    return write.edits().stream().anyMatch(edit -> access.isPurged(write.patient(), edit.record(), time));
+    return write.edits().stream()
+        .anyMatch(edit -> access.isPurged(write.patient(), edit.record(), time));
   }
 }

@@ -1,23 +1,24 @@
 package io.epochsync.bench.fault;
+
+import static java.util.Objects.requireNonNull;
+
 import io.epochsync.bench.fault.HistoryEntry.Device;
+import io.epochsync.bench.fault.HistoryEntry.HeldDecision;
 import io.epochsync.bench.fault.HistoryEntry.KeyedWrite;
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
 import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
-import io.epochsync.bench.fault.HistoryEntry.HeldDecision;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
-
+import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.epochsync.protocol.MutationResult;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 /** What a history says about each idempotency key, and about the write behind each version. */
 final class WriteModel {
@@ -46,7 +47,9 @@ final class WriteModel {
     }
 
     boolean hasStatus(MutationResult.Status status) {
-      return replies.stream().map(reply -> reply.outcome.reason()).anyMatch(reason -> reason != null && reason.getStatus() == status);
+      return replies.stream()
+          .map(reply -> reply.outcome.reason())
+          .anyMatch(reason -> reason != null && reason.getStatus() == status);
     }
 
     boolean mayBeReleased() {
@@ -55,12 +58,15 @@ final class WriteModel {
 
     /** Returns whether it can have been applied without an acknowledgement. */
     boolean mayBeAppliedSilently() {
-      return hasStatus(MutationResult.Status.HELD) ? mayBeReleased() : hasStatus(MutationResult.Status.RETRY);
+      return hasStatus(MutationResult.Status.HELD)
+          ? mayBeReleased()
+          : hasStatus(MutationResult.Status.RETRY);
     }
 
     @Override
     public String toString() {
-      return "key %s of %s by %s, versions %s".formatted(write.key(), write.patient(), device.id(), versions);
+      return "key %s of %s by %s, versions %s"
+          .formatted(write.key(), write.patient(), device.id(), versions);
     }
   }
 
@@ -83,8 +89,13 @@ final class WriteModel {
   WriteModel(History history) {
     history.streamEntries(PushAttempt.class).forEach(this::addAttempt);
     history.streamEntries(HeldDecision.class).forEach(this::addDecision);
-    history.streamEntries(ReceivedPage.class).flatMap(page -> page.events().stream()).forEach(this::addDelivery);
-    traces.values().stream().sorted(Comparator.comparingLong(trace -> trace.firstAcknowledgement)).forEach(this::addToLog);
+    history
+        .streamEntries(ReceivedPage.class)
+        .flatMap(page -> page.events().stream())
+        .forEach(this::addDelivery);
+    traces.values().stream()
+        .sorted(Comparator.comparingLong(trace -> trace.firstAcknowledgement))
+        .forEach(this::addToLog);
   }
 
   Collection<WriteTrace> getTraces() {
@@ -109,7 +120,8 @@ final class WriteModel {
   private void addAttempt(PushAttempt push) {
     for (int index = 0; index < push.writes().size(); index++) {
       KeyedWrite write = push.writes().get(index);
-      addReply(traces.computeIfAbsent(write.key(), _ -> new WriteTrace(write, push.device())),
+      addReply(
+          traces.computeIfAbsent(write.key(), _ -> new WriteTrace(write, push.device())),
           new Reply(push.start(), push.end(), push.outcomes().get(index)));
     }
   }
@@ -140,7 +152,9 @@ final class WriteModel {
     PatientLog log = getLog(trace.write.patient());
     trace.versions.forEach(version -> log.writesByVersion.putIfAbsent(version, trace));
     if (trace.firstAcknowledgement != HistoryEntry.NEVER) {
-      log.highestVersionsByTime.put(trace.firstAcknowledgement, Math.max(trace.versions.last(), log.getAcknowledgedVersion(HistoryEntry.NEVER)));
+      log.highestVersionsByTime.put(
+          trace.firstAcknowledgement,
+          Math.max(trace.versions.last(), log.getAcknowledgedVersion(HistoryEntry.NEVER)));
     } else if (trace.versions.isEmpty() && trace.mayBeAppliedSilently()) {
       log.indeterminateWrites.add(trace);
     }

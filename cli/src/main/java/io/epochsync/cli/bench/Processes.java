@@ -96,7 +96,7 @@ final class Processes {
     return false;
   }
 
-  private static boolean runCommand(String... command) throws IOException, InterruptedException {
+  static boolean runCommand(String... command) throws IOException, InterruptedException {
     return new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)

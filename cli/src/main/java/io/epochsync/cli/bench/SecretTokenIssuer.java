@@ -1,9 +1,9 @@
 package io.epochsync.cli.bench;
 
+import io.epochsync.bench.load.TokenIssuer;
+import io.epochsync.server.auth.SharedSecret;
 import java.time.Duration;
 import java.time.Instant;
-import io.epochsync.server.auth.SharedSecret;
-import io.epochsync.bench.load.TokenIssuer;
 
 /** Signs the tokens of a load with a cluster's shared secret. */
 record SecretTokenIssuer(SharedSecret secret) implements TokenIssuer {

@@ -1,0 +1,103 @@
+package io.epochsync.bench.fault;
+
+import io.epochsync.bench.fault.HistoryEntry.Device;
+import io.epochsync.bench.fault.HistoryEntry.KeyedWrite;
+import io.epochsync.bench.fault.HistoryEntry.Outcome;
+import io.epochsync.bench.fault.HistoryEntry.PatientRead;
+import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
+import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
+import io.epochsync.protocol.MutationResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/** Builds a history in which each call takes one millisecond and follows the previous one. */
+final class ScriptedHistory {
+  static final String TEAM = "north";
+  static final String PATIENT = "p1";
+  static final Device DEVICE = new Device("nurse", "tablet");
+
+  private final List<HistoryEntry> entries = new ArrayList<>();
+  private long micros;
+
+  static KeyedWrite createWrite(String key, RecordEdit... visitEdits) {
+    List<RecordEdit> edits = new ArrayList<>(List.of(visitEdits));
+    edits.add(
+        new RecordEdit(
+            KeyedWrite.CHART,
+            false,
+            Map.of(KeyedWrite.KEY_FIELD, '"' + key + '"', key, "1"),
+            List.of()));
+    return new KeyedWrite(key, PATIENT, edits);
+  }
+
+  static PageEvent createChange(long version, KeyedWrite write) {
+    return PageEvent.createChange(PATIENT, version, write.edits());
+  }
+
+  static PageEvent createState(long version, KeyedWrite... writes) {
+    return new PageEvent(
+        PageEvent.Type.STATE,
+        "",
+        PATIENT,
+        "",
+        version,
+        true,
+        true,
+        version,
+        Stream.of(writes).flatMap(write -> write.edits().stream()).toList());
+  }
+
+  static PageEvent createResync(String reason, String patient) {
+    return PageEvent.createNotice(PageEvent.Type.RESYNC, reason, patient, "");
+  }
+
+  static PageEvent createRemoval(String reason, String patient, String record) {
+    return PageEvent.createNotice(PageEvent.Type.REMOVE, reason, patient, record);
+  }
+
+  List<HistoryEntry> getEntries() {
+    return entries;
+  }
+
+  long advanceMillis(long millis) {
+    micros += millis * 1000;
+    return micros;
+  }
+
+  void addCall(BiFunction<Long, Long, HistoryEntry> factory) {
+    entries.add(factory.apply(advanceMillis(1), advanceMillis(1)));
+  }
+
+  void addPush(KeyedWrite write, Outcome outcome) {
+    addCall(
+        (start, end) ->
+            new PushAttempt(start, end, "url", DEVICE, List.of(write), List.of(outcome)));
+  }
+
+  void addAppliedPush(KeyedWrite write, long version) {
+    addPush(write, new Outcome(null, version, false));
+  }
+
+  void addRefusedPush(KeyedWrite write, MutationResult.Reason reason) {
+    addPush(write, new Outcome(reason, 0, false));
+  }
+
+  void addPull(PageEvent... events) {
+    addStreamPage(advanceMillis(1), false, events);
+  }
+
+  void addStreamPage(long start, boolean isThrottled, PageEvent... events) {
+    entries.add(
+        new ReceivedPage(
+            start, advanceMillis(1), "url", DEVICE, TEAM, isThrottled, List.of(events), false));
+  }
+
+  void addRead(long version, KeyedWrite... writes) {
+    addCall(
+        (start, end) ->
+            new PatientRead(start, end, PATIENT, version, createState(version, writes).edits()));
+  }
+}

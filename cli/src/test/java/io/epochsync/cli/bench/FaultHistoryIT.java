@@ -1,0 +1,144 @@
+package io.epochsync.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.bench.fault.HistoryRecorder;
+import io.epochsync.cli.LocalCluster;
+import io.epochsync.cli.LocalClusterOptions;
+import io.epochsync.cli.Main;
+import io.epochsync.cli.admin.AdminRunner;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Records and checks a history while three server processes are killed, paused and lose their
+ * disks.
+ */
+@Timeout(600)
+final class FaultHistoryIT {
+  private static final int NODE_COUNT = 3;
+
+  /** Longer than an election plus a serving lease. */
+  private static final Duration FAULT_DURATION = Duration.ofSeconds(4);
+
+  @TempDir private Path directory;
+  private final List<String> faultLines = new ArrayList<>();
+
+  @Test
+  void everyPromiseHoldsUnderProcessAndDiskFaults() throws Exception {
+    Path historyFile = directory.resolve("history.jsonl.gz");
+    LocalClusterOptions options =
+        LocalClusterOptions.of(
+                directory.resolve("cluster"),
+                NODE_COUNT,
+                8,
+                LocalClusterOptions.findFreeBasePort(NODE_COUNT))
+            .withJvmOptions(List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
+    try (LocalCluster cluster = LocalCluster.start(options)) {
+      HistoryRecorder.recordHistory(
+          new HistoryRecorder.Options(
+              cluster.getClientUrls(), null, 12, Duration.ofMinutes(5), Duration.ofMinutes(2)),
+          new SecretTokenIssuer(cluster.getSecret()),
+          historyFile,
+          () -> injectFaults(cluster));
+
+      assertThat(
+              runCommand(
+                  1,
+                  "history",
+                  "record",
+                  directory.resolve("second.gz").toString(),
+                  "--urls",
+                  cluster.getClientUrl(0),
+                  "--secret-file",
+                  options.directory().resolve(LocalCluster.SECRET_FILE).toString()))
+          .contains("needs an empty cluster");
+    }
+
+    // The recorder shares its cores with the servers, so it can read a delivered page seconds late.
+    String report =
+        runCommand(
+            0,
+            "history",
+            "check",
+            historyFile.toString(),
+            "--delivery-bound-millis",
+            "2000",
+            "--faults",
+            Files.write(directory.resolve("faults.txt"), faultLines).toString());
+    assertThat(report)
+        .contains(
+            "violations: 0",
+            "result duplicate",
+            "result unavailable",
+            "event change",
+            "event remove purged",
+            "event resync access_gained")
+        .doesNotContain(" 0 writes applied");
+    assertThat(report.lines().filter(line -> line.startsWith("fault "))).hasSize(4);
+  }
+
+  private void injectFaults(LocalCluster cluster) throws IOException, InterruptedException {
+    Path oldDisk = directory.resolve("old-disk");
+    startFault(cluster, "kill");
+    cluster.killNode(0);
+    assertThat(
+            Processes.runCommand(
+                "cp", "-R", cluster.getDataDirectory(0).toString(), oldDisk.toString()))
+        .isTrue();
+    Thread.sleep(FAULT_DURATION);
+    cluster.startNode(0);
+
+    startFault(cluster, "pause");
+    Processes.sendSignal(cluster.getProcess(1), "STOP");
+    Thread.sleep(FAULT_DURATION);
+    Processes.sendSignal(cluster.getProcess(1), "CONT");
+
+    startFault(cluster, "wipe");
+    cluster.killNode(2);
+    Files.move(cluster.getDataDirectory(2), directory.resolve("wiped-disk"));
+    cluster.startNode(2);
+
+    startFault(cluster, "rollback");
+    cluster.killNode(0);
+    Files.move(cluster.getDataDirectory(0), directory.resolve("replaced-disk"));
+    Files.move(oldDisk, cluster.getDataDirectory(0));
+    cluster.startNode(0);
+    waitUntilRecovered(cluster);
+  }
+
+  private void startFault(LocalCluster cluster, String kind)
+      throws IOException, InterruptedException {
+    waitUntilRecovered(cluster);
+    faultLines.add(System.currentTimeMillis() + " " + kind);
+  }
+
+  /** Waits until every replica serves again, so that the next fault affects only a minority. */
+  private static void waitUntilRecovered(LocalCluster cluster)
+      throws IOException, InterruptedException {
+    for (int node = 0; node < NODE_COUNT; node++) {
+      cluster.waitUntilReady(node);
+    }
+    AdminRunner admin = new AdminRunner("--data-dir", cluster.getOptions().directory().toString());
+    do {
+      Thread.sleep(FAULT_DURATION);
+    } while (!admin.readJson("status").path("isSettled").asBoolean());
+  }
+
+  private static String runCommand(int expectedExitCode, String... arguments) {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    int exitCode = Main.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
+    assertThat(exitCode).as(output::toString).isEqualTo(expectedExitCode);
+    return output.toString();
+  }
+}
