@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -83,6 +84,14 @@ public final class LocalCluster implements AutoCloseable {
       throw error;
     }
     return cluster;
+  }
+
+  /** Deletes as much as possible of {@code directory}, whose cluster must have stopped. */
+  public static void deleteDirectory(Path directory) {
+    Stream.ofNullable(directory.toFile().listFiles())
+        .flatMap(Stream::of)
+        .forEach(child -> deleteDirectory(child.toPath()));
+    directory.toFile().delete();
   }
 
   public LocalClusterOptions getOptions() {

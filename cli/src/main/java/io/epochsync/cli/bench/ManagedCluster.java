@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -238,7 +237,7 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
       proxy.close();
     }
     if (options.dataDirectory == null) {
-      deleteRecursively(cluster.getOptions().directory().toFile());
+      LocalCluster.deleteDirectory(cluster.getOptions().directory());
     }
   }
 
@@ -267,12 +266,5 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
     return children == null
         ? file.length()
         : Arrays.stream(children).mapToLong(ManagedCluster::sumFileBytes).sum();
-  }
-
-  private static void deleteRecursively(File file) {
-    Stream.ofNullable(file.listFiles())
-        .flatMap(Arrays::stream)
-        .forEach(ManagedCluster::deleteRecursively);
-    file.delete();
   }
 }

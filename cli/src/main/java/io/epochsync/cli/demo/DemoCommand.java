@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -75,7 +74,7 @@ public final class DemoCommand implements Callable<Integer> {
         output.printf("ready %s/%n", server.getOrigins().getFirst()).flush();
         Thread.currentThread().join();
       } finally {
-        deleteRecursively(directory);
+        LocalCluster.deleteDirectory(directory);
       }
     }
   }
@@ -89,13 +88,5 @@ public final class DemoCommand implements Callable<Integer> {
             LocalClusterOptions.findFreeBasePort(NODE_COUNT))
         .withJvmOptions(List.of("-Xmx512m"))
         .withConfigOverrides(Map.of("cors", Map.of("allowedOrigins", origins)));
-  }
-
-  private static void deleteRecursively(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.toList().reversed()) {
-        Files.delete(path);
-      }
-    }
   }
 }
