@@ -6,7 +6,8 @@ demo_directory=$root/web/dist
 
 update_jars() (
   cd "$root" || exit
-  build_if_outdated build_jars "$library_directory" pom.xml ./*/pom.xml ./*/src/main
+  build_if_outdated build_jars "$library_directory" pom.xml ./*/pom.xml ./*/src/main \
+    bin/server-jvm.options
 )
 
 update_demo_page() (
