@@ -168,7 +168,10 @@ final class PullReplay implements PullLog.Visitor {
       reportViolation(Violation.LEAKED, "received data after its membership was revoked");
     }
     for (TeamPatient patient : frame.restrictedPatients()) {
-      if (!patient.assignment().isPossible(sentMicros, receivedMicros)) {
+      // A stream can outlast a purge, but nothing of the patient may follow the page that reports
+      // it.
+      if (!patient.assignment().isPossible(sentMicros, receivedMicros)
+          || store.isPatientPurged(patient.id())) {
         reportViolation(
             Violation.LEAKED,
             "received data of " + patient.id() + ", which was not in the team during the request");
@@ -196,7 +199,7 @@ final class PullReplay implements PullLog.Visitor {
       reportViolation(Violation.FALSE_REASON, "received " + notice + " without cause");
     }
     if (notice instanceof Event.Resync resync) {
-      context.tally().addCount(Metrics.RESYNCS + resync.reason().getWireName(), 1);
+      countResync(Metrics.RESYNCS, resync.reason(), 1);
       gainedPatient = resync.patient();
       if (gainedPatient == null) {
         scanReason = resync.reason();
@@ -219,10 +222,17 @@ final class PullReplay implements PullLog.Visitor {
     }
   }
 
+  /** Omits the final downloads, which are part of the verification and not of the workload. */
+  private void countResync(String prefix, Event.ResyncReason reason, int amount) {
+    if (context.plan().getFleet().getRole(log.tablet()) != Fleet.Role.AUTHOR_ONLY) {
+      context.tally().addCount(prefix + reason.getWireName(), amount);
+    }
+  }
+
   private void checkState(TeamPatient patient, FrameSummary.State state) {
     Event.ResyncReason reason =
         patient.id().equals(gainedPatient) ? Event.ResyncReason.ACCESS_GAINED : scanReason;
-    context.tally().addCount(Metrics.RESYNC_RECORDS + reason.getWireName(), state.recordCount());
+    countResync(Metrics.RESYNC_RECORDS, reason, state.recordCount());
     long digest =
         state.digest()
             + (state.first()

@@ -10,6 +10,7 @@ import io.epochsync.bench.net.GeneratorMesh;
 import io.epochsync.bench.net.Link;
 import io.epochsync.bench.net.RunClock;
 import io.epochsync.bench.plan.AccessOperation;
+import io.epochsync.bench.plan.Fleet;
 import io.epochsync.bench.plan.Names;
 import io.epochsync.bench.plan.Plan;
 import io.epochsync.bench.plan.Seeds;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -49,6 +51,11 @@ public final class MeasuredLoad {
 
   private static final int VERIFY_CONCURRENCY = 256;
   private static final long TEAM_LIST_INTERVAL_MICROS = 60_000_000;
+  private static final int MAX_DOWNLOADED_RECORDS = 1_000_000;
+
+  /** How long streams stay open after the load. Later changes arrive with the final pull. */
+  private static final long STREAM_DRAIN_MICROS = 3_000_000;
+
   private static final long LAG_PROBE_INTERVAL_MICROS = 20_000;
 
   private final LoadContext context;
@@ -171,15 +178,18 @@ public final class MeasuredLoad {
     context.clock.sleepUntil(stormEndMicros);
   }
 
-  /** Starts no further operation, and closes the streams. */
+  /** Starts no further operation. */
   public void stopLoad() {
     tasks.cancelSchedule();
-    streamPool.close();
   }
 
   /** Waits for the answers to all started operations, and records their latencies. */
   public void awaitAnswers() {
     liveWriter.join();
+    if (workload.livePollSeconds() == 0) {
+      context.clock.sleepMicros(STREAM_DRAIN_MICROS);
+    }
+    streamPool.close();
     tasks.awaitTasks();
     stormTablets.forEach(storm -> storm.pool.close());
     livePool.close();
@@ -204,8 +214,35 @@ public final class MeasuredLoad {
           tablets.stream().sorted(Comparator.comparingInt(tablet -> tablet.plan.tablet())).toList(),
           VERIFY_CONCURRENCY,
           tablet -> tasks.runTask(() -> tablet.synchronize(pool, List.of(), false)));
+      downloadTeams(pool);
     }
     tasks.awaitTasks();
+  }
+
+  /**
+   * Pulls a sample of teams without a cursor, so that the server's final records are checked too.
+   */
+  private void downloadTeams(ConnectionPool pool) {
+    Fleet fleet = context.plan.getFleet();
+    Map<Integer, Integer> tabletsByTeam = new TreeMap<>();
+    fleet
+        .streamTablets(Fleet.Role.AUTHOR_ONLY)
+        .forEach(tablet -> tabletsByTeam.put(fleet.getHomeTeam(tablet), tablet));
+    long teamCount =
+        Math.ceilDiv(
+            (long) MAX_DOWNLOADED_RECORDS * fleet.getTeamCount(),
+            workload.scaleCount(workload.recordCount()));
+    Tasks.runAll(
+        tabletsByTeam.entrySet().stream()
+            .filter(entry -> context.plan.getShard().ownsKey(entry.getKey()))
+            .limit(teamCount)
+            .toList(),
+        context.urls.size(),
+        entry ->
+            tasks.runTask(
+                () ->
+                    TeamPull.startWithoutCursor(context, entry.getValue(), entry.getKey())
+                        .pullTeam(pool)));
   }
 
   private long toRunMicros(double seconds) {

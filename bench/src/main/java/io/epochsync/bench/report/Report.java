@@ -25,6 +25,7 @@ public final class Report {
   private static final double MILLISECOND = 1e3;
   private static final double SECOND = 1e6;
   private static final int MAX_GENERATOR_BUSY_PERCENT = 70;
+  private static final int MAX_LOOP_LAG_MICROS = 250_000;
 
   private final ObjectMapper mapper = new ObjectMapper();
   private final ObjectNode root = mapper.createObjectNode();
@@ -104,6 +105,13 @@ public final class Report {
           "a generator used "
               + busyPercent
               + "% of its cores in the storm, so it may have limited the result");
+    }
+    long lagMicros = tally.getHistogram(Metrics.BULK_LOOP_LAG).getValueAtPercentile(99);
+    if (lagMicros > MAX_LOOP_LAG_MICROS) {
+      warnings.add(
+          "a generator's event loops lagged by "
+              + lagMicros / 1000
+              + " ms at p99, which the catch-up times include");
     }
     long limitBytes = root.path("settings").path(SERVER_MEMORY_SETTING).asLong(Long.MAX_VALUE);
     usage.run.nodes().stream()

@@ -71,6 +71,13 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsLeakInStreamThatHasReportedThePurge() {
+    run.pullMicros = ScriptedRun.PURGE_MICROS + 5;
+    run.followingPage.add(run.getChanges(run.purgedPatient).getLast());
+    assertViolations(Violation.LEAKED);
+  }
+
+  @Test
   void detectsLeakFromAnotherTeam() {
     int otherTeam = 1 - run.plan.getFleet().getPatientTeams(patient)[0];
     run.catchUpPage.add(

@@ -71,6 +71,9 @@ final class ScriptedRun {
   /** The page of a first-time tablet of that team. Its first event is the resync. */
   final List<Event> initialPage;
 
+  /** A second page in the stream that {@link #catchUpPage} starts. */
+  final List<Event> followingPage = new ArrayList<>();
+
   long pullMicros = 3_000_000;
   private final List<Event.Change> changes = new ArrayList<>();
   private final Map<TabletPlan, List<Event>> pages = new LinkedHashMap<>();
@@ -157,8 +160,11 @@ final class ScriptedRun {
                   tablet.cursorTeams().length == 0 ? PullLog.NO_CURSOR : tablet.cursorSlice());
           if (!events.isEmpty()) {
             log.recordRequest(pullMicros);
-            events.forEach(event -> log.recordFrame(encodeFrame(event)));
-            log.recordPageEnd(pullMicros + 1, new Page(List.of(), "next", false));
+            for (List<Event> page :
+                events == catchUpPage ? List.of(events, followingPage) : List.of(events)) {
+              page.forEach(event -> log.recordFrame(encodeFrame(event)));
+              log.recordPageEnd(pullMicros + 1, new Page(List.of(), "next", false));
+            }
           }
           recorder.recordClaim(
               new SyncClaim(tablet.tablet(), pullMicros, pullMicros, pullMicros + 1, true));

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.bench.workload.Workload;
 import io.epochsync.bench.workload.WorkloadLoader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +36,24 @@ class PlanTest {
     assertThat(shardWork)
         .hasSizeGreaterThan(30_000)
         .isEqualTo(describeWork(new Plan(workload, Shard.WHOLE)));
+  }
+
+  @Test
+  void plansEveryBacklogWriteOfEveryShippedWorkload() throws IOException {
+    try (Stream<Path> listing = Files.list(Path.of("../workloads"))) {
+      assertThat(listing)
+          .isNotEmpty()
+          .allSatisfy(
+              file -> {
+                Plan plan =
+                    new Plan(
+                        WorkloadLoader.parse(Files.readString(file), Map.of("scale", "0.002")),
+                        Shard.WHOLE);
+                assertThat(listWrites(planSlices(plan)).size())
+                    .as("%s", file)
+                    .isEqualTo(plan.countBacklogWrites(plan.getTimeline().sliceCount()));
+              });
+    }
   }
 
   @Test
