@@ -4,6 +4,19 @@ package io.epochsync.protocol;
 public final class Identifiers {
   public static final String PATTERN = "[A-Za-z0-9][A-Za-z0-9._:@|-]{0,127}";
 
+  /**
+   * For each ASCII character, the lowest index at which it is valid. Range checks would be
+   * mispredicted on random keys.
+   */
+  private static final int[] FIRST_VALID_INDEXES = new int[128];
+
+  static {
+    for (char next = 0; next < FIRST_VALID_INDEXES.length; next++) {
+      FIRST_VALID_INDEXES[next] =
+          Character.isLetterOrDigit(next) ? 0 : "-._:@|".indexOf(next) >= 0 ? 1 : Integer.MAX_VALUE;
+    }
+  }
+
   private Identifiers() {}
 
   /** Returns whether {@code text} matches {@link #PATTERN}. */
@@ -13,11 +26,7 @@ public final class Identifiers {
     }
     for (int index = 0; index < text.length(); index++) {
       char next = text.charAt(index);
-      boolean isAlphanumeric =
-          (next >= 'a' && next <= 'z')
-              || (next >= '0' && next <= '9')
-              || (next >= 'A' && next <= 'Z');
-      if (!isAlphanumeric && (index == 0 || "-._:@|".indexOf(next) < 0)) {
+      if (next >= FIRST_VALID_INDEXES.length || index < FIRST_VALID_INDEXES[next]) {
         return false;
       }
     }

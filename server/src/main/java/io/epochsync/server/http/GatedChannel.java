@@ -120,10 +120,7 @@ final class GatedChannel implements ResponseChannel {
     if (recordBytes <= MAX_URGENT_PAGE_BYTES) {
       writeChunk(transmission, buffers, null);
     } else {
-      connection
-          .getWriter()
-          .awaitEgressWindow(
-              () -> connection.runTask(() -> writeChunk(transmission, buffers, null)));
+      connection.executeInEgressWindow(() -> writeChunk(transmission, buffers, null), false);
     }
   }
 
@@ -148,9 +145,12 @@ final class GatedChannel implements ResponseChannel {
    * returns.
    */
   private void writeJson(Transmission transmission, GatedJson json, GatedJson.Part part) {
+    int maxBytes = connection.getWriter().getSliceLimit() - MAX_FRAMING_BYTES;
+    // The first chunk, which has the removals, does not wait for the egress window.
     writeChunk(
         transmission,
-        json.takeChunk(part, connection.getWriter().getSliceLimit() - MAX_FRAMING_BYTES),
+        json.takeChunk(
+            part, isCurrentStarted ? maxBytes : Math.min(maxBytes, MAX_URGENT_PAGE_BYTES)),
         json);
   }
 
@@ -173,7 +173,9 @@ final class GatedChannel implements ResponseChannel {
     Runnable onWritten =
         isComplete
             ? this::completeCurrent
-            : () -> connection.executeBulk(() -> sendJson(transmission, requireNonNull(json)));
+            : () ->
+                connection.executeInEgressWindow(
+                    () -> sendJson(transmission, requireNonNull(json)), true);
     connection
         .getWriter()
         .writeGuarded(new ResponseWriter.Output(buffers, transmission::mayWrite, onWritten));

@@ -72,9 +72,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** As {@link #execute}, with low priority. */
-  void executeBulk(Runnable task) {
-    thread.executeBulk(() -> runTask(task));
+  /** As {@link #execute}, with low priority. See {@link IoThread#executeBulk}. */
+  void executeBulk(Runnable task, boolean hasStarted) {
+    thread.executeBulk(() -> runTask(task), hasStarted);
+  }
+
+  /** As {@link #execute}, for a task that writes bulk data. See {@link EgressWindow#submit}. */
+  void executeInEgressWindow(Runnable task, boolean hasStarted) {
+    thread.egress.submit(() -> runTask(task), hasStarted);
   }
 
   void resetConnection(ResetCause cause) {
@@ -231,7 +236,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void runTask(Runnable task) {
+  private void runTask(Runnable task) {
     try {
       task.run();
     } catch (RuntimeException error) {

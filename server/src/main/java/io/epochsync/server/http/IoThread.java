@@ -36,13 +36,20 @@ final class IoThread {
 
   IoThread(EventExecutor executor, long responseBudgetBytes) {
     this.executor = executor;
-    egress = new EgressWindow(executor, this::executeBulk);
+    egress = new EgressWindow(executor, task -> executeBulk(task, false));
     this.responseBudgetBytes = responseBudgetBytes;
   }
 
-  /** Queues {@code task} behind all socket events and ordinary tasks. */
-  void executeBulk(Runnable task) {
-    bulkTasks.add(task);
+  /**
+   * Queues {@code task} behind all socket events and ordinary tasks. Work that has started goes
+   * before other bulk tasks.
+   */
+  void executeBulk(Runnable task, boolean hasStarted) {
+    if (hasStarted) {
+      bulkTasks.addFirst(task);
+    } else {
+      bulkTasks.addLast(task);
+    }
     scheduleBulkRun();
   }
 

@@ -51,11 +51,6 @@ final class ResponseWriter {
     return byteCount;
   }
 
-  /** Runs {@code task}, which starts a large output, when the egress window has room. */
-  void awaitEgressWindow(Runnable task) {
-    thread.egress.submit(task, false);
-  }
-
   /** Writes {@code parts}, which have no record data. */
   void writeUnguarded(Runnable onWritten, byte[]... parts) {
     Deque<ByteBuffer> buffers = new ArrayDeque<>(parts.length);

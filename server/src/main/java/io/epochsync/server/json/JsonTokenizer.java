@@ -2,7 +2,10 @@ package io.epochsync.server.json;
 
 import com.fasterxml.jackson.core.JsonToken;
 import io.epochsync.protocol.ApiException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -17,6 +20,9 @@ import java.util.HexFormat;
  */
 final class JsonTokenizer {
   private static final int END_OF_INPUT = -256;
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
   private final int start;
@@ -228,21 +234,41 @@ final class JsonTokenizer {
     position++;
     hasEscapes = false;
     while (true) {
-      int index = position;
-      while (index < end && JsonOutput.isPlainAscii(bytes[index])) {
-        index++;
-      }
-      position = index;
+      skipPlainAscii();
       if (acceptByte('"')) {
         return kind;
       }
       if (acceptByte('\\')) {
         scanEscape();
-      } else if (index < end && bytes[index] < 0) {
+      } else if (position < end && bytes[position] < 0) {
         scanMultibyteCharacter();
       } else {
         throw createSyntaxError("a closing quotation mark, and escapes for control characters");
       }
+    }
+  }
+
+  /**
+   * Examines eight bytes at a time, which avoids a mispredicted branch at the end of most strings.
+   */
+  private void skipPlainAscii() {
+    for (; end - position >= Long.BYTES; position += Long.BYTES) {
+      long word = (long) LONG_VIEW.get(bytes, position);
+      // A subtraction sets the high bit of a byte that is below its operand. Its borrow can also
+      // mark later bytes, but only the first marked byte is used.
+      long marks =
+          (word
+                  | (word - LOW_BITS * ' ')
+                  | ((word ^ (LOW_BITS * '"')) - LOW_BITS)
+                  | ((word ^ (LOW_BITS * '\\')) - LOW_BITS))
+              & (LOW_BITS << 7);
+      if (marks != 0) {
+        position += Long.numberOfTrailingZeros(marks) / Byte.SIZE;
+        return;
+      }
+    }
+    while (JsonOutput.isPlainAscii(peekByte())) {
+      position++;
     }
   }
 

@@ -35,9 +35,6 @@ public final class TlsContexts implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsContexts.class);
   private static final int CHECK_INTERVAL_SECONDS = 2;
 
-  /** A replaced context is released this much later, because a thread may be about to use it. */
-  private static final int RELEASE_DELAY_SECONDS = 600;
-
   private static final List<String> CIPHERS =
       List.of(
           "TLS_AES_128_GCM_SHA256",
@@ -54,6 +51,9 @@ public final class TlsContexts implements AutoCloseable {
           Thread.ofPlatform().name("tls-reload").daemon().factory());
   private volatile Contexts contexts;
   private List<String> fileContents;
+
+  /** Kept until the next reload, because a thread may be about to use one of them. */
+  private @Nullable Contexts replacedContexts;
 
   private record Contexts(
       SslContext api, SslContext peerServer, SslContext peerClient, Instant expiresAt) {}
@@ -91,7 +91,16 @@ public final class TlsContexts implements AutoCloseable {
 
   @Override
   public void close() {
-    executor.shutdownNow();
+    executor.close();
+    releaseContexts(replacedContexts);
+    releaseContexts(contexts);
+  }
+
+  private static void releaseContexts(@Nullable Contexts unused) {
+    if (unused != null) {
+      Stream.of(unused.api(), unused.peerServer(), unused.peerClient())
+          .forEach(ReferenceCountUtil::release);
+    }
   }
 
   synchronized void reloadIfChanged() {
@@ -102,13 +111,8 @@ public final class TlsContexts implements AutoCloseable {
         Contexts previous = contexts;
         contexts = buildContexts();
         LOGGER.info("reloaded the TLS certificates, which expire at {}", contexts.expiresAt());
-        var _ =
-            executor.schedule(
-                () ->
-                    Stream.of(previous.api(), previous.peerServer(), previous.peerClient())
-                        .forEach(ReferenceCountUtil::release),
-                RELEASE_DELAY_SECONDS,
-                TimeUnit.SECONDS);
+        releaseContexts(replacedContexts);
+        replacedContexts = previous;
       }
     } catch (ConfigException error) {
       LOGGER.error("the previous TLS certificates stay in use: {}", error.getMessage());

@@ -144,6 +144,20 @@ class ApiTest {
   }
 
   @Test
+  void cursorSurvivesAKeyRotation() throws Exception {
+    node.createTeam("rotation", "nurse", "rotated", "first");
+    String token = node.createDeviceToken("nurse", "tablet");
+    String cursor =
+        node.callSuccessfully("POST /v1/teams/rotation/pull", "", token).get("cursor").asText();
+    node.callAsAdmin("POST /v1/admin/cluster/cursor-keys", "");
+    assertThat(
+            node.callSuccessfully(
+                    "POST /v1/teams/rotation/pull", "{'cursor':'" + cursor + "'}", token)
+                .get("events"))
+        .isEmpty();
+  }
+
+  @Test
   void decodesPercentEncodedIdentifiers() throws Exception {
     node.callAsAdmin("PUT /v1/admin/teams/encoded", "");
     node.callAsAdmin("PUT /v1/admin/teams/encoded/members/provider%7C7", "");

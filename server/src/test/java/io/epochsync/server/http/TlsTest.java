@@ -44,6 +44,14 @@ class TlsTest {
   }
 
   @Test
+  void readsALargeFirstRequest() throws Exception {
+    try (RawConnection client = server.connect("tablet")) {
+      String body = "0123456".repeat(300_000);
+      assertThat(client.requestEcho(body).body()).isEqualTo(body);
+    }
+  }
+
+  @Test
   void servesTls12() throws Exception {
     try (RawConnection client = server.connect("tablet")) {
       ((SSLSocket) client.getSocket()).setEnabledProtocols(new String[] {"TLSv1.2"});
