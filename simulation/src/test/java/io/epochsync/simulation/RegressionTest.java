@@ -2,7 +2,18 @@ package io.epochsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.client.Edit;
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.simulated.SimulatedClock;
 import io.epochsync.consensus.simulated.SimulatedDisk;
+import io.epochsync.core.directory.Purge;
+import io.epochsync.core.testing.MarkerScanner;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.ClusterShape;
+import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
 import java.util.List;
@@ -10,8 +21,49 @@ import org.junit.jupiter.api.Test;
 
 /** Bugs that random seeds have found, each reduced to the steps that cause it. */
 final class RegressionTest {
-  private final Scenario scenario = new Scenario(1);
+  private static final ClusterShape SMALL_LOG = new ClusterShape(3, 1, 3, 2048, 1L << 30, 300_000);
+
+  private final Scenario scenario = new Scenario(SMALL_LOG);
   private final DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+
+  @Test
+  void sweepErasesABlockThatIsTruncatedDuringTheScrub() {
+    SimulatedNode node = scenario.otherNode;
+    AdminService service = scenario.leader.getProcess().getAdminService();
+    String marker = MarkerScanner.createMarker("visit");
+    Operations visit =
+        Operations.of(Operation.create("visit", Edit.createTextField("note", marker)));
+    scenario.importPatient("p1", "north");
+    scenario.awaitResult(
+        scenario.cluster.pushMutations(
+            node, SimulatedCluster.ADMINISTRATOR, List.of(Mutation.of("key", "p1", visit))));
+    // A first sweep seals the block that holds the marker.
+    scenario.awaitResult(scenario.administrator.purgePatient("p1", List.of("chart")));
+    scenario.awaitResult(service.startErasureSweep());
+    scenario.scheduler.runFor(10_000);
+    assertThat(node.scanStores()).containsExactly("visit");
+
+    // After a checkpoint of 8 s, the scrub pauses for 8 s.
+    String purge =
+        scenario.awaitResult(scenario.administrator.purgePatient("p1", List.of("visit")));
+    node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.MAINTENANCE, true);
+    scenario.awaitResult(service.startErasureSweep());
+    scenario.scheduler.runFor(8_000);
+    node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.MAINTENANCE, false);
+    // These writes compact the log, so that its erasure causes no further checkpoint.
+    for (int index = 0; index < 100; index++) {
+      scenario.awaitResult(scenario.pushRecord(node, "p1", "record" + index));
+    }
+    scenario.scheduler.runFor(1_000);
+    scenario.awaitResult(
+        scenario.administrator.truncateFeeds(
+            SimulatedClock.START_WALL_MILLIS + scenario.scheduler.getTimeMillis()));
+    scenario.scheduler.runFor(30_000);
+
+    assertThat(scenario.awaitResult(service.getPurge(purge)).purge().stage())
+        .isEqualTo(Purge.Stage.ERASED);
+    assertThat(node.scanStores()).isEmpty();
+  }
 
   @Test
   void clusterRestartsAfterOneNodeHasLostItsLogButNotItsStore() {

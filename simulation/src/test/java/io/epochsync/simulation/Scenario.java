@@ -32,7 +32,11 @@ final class Scenario {
   final Administrator administrator;
 
   Scenario(int partitionCount) {
-    cluster = new SimulatedCluster(scheduler, ClusterShape.createDefault(partitionCount));
+    this(ClusterShape.createDefault(partitionCount));
+  }
+
+  Scenario(ClusterShape shape) {
+    cluster = new SimulatedCluster(scheduler, shape);
     leader = cluster.getNodes().stream().filter(SimulatedNode::isLeader).findFirst().orElseThrow();
     otherNode = cluster.getNodes().get((leader.getId() + 1) % cluster.getNodes().size());
     administrator = new Administrator(cluster, List.of(leader));

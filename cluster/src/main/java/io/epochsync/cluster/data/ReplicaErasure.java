@@ -64,11 +64,14 @@ final class ReplicaErasure {
         runThrottled(stateMachine::checkpoint),
         _ -> rewriteBlocks(state, scrubs, completion),
         completion::completeExceptionally);
-    return completion.thenRun(
-        () -> {
-          stateMachine.cancelExports();
-          isScrubbed = true;
-        });
+    // A block that was truncated meanwhile is not rewritten, and only a checkpoint deletes its row.
+    return completion
+        .thenCompose(_ -> runThrottled(stateMachine::checkpoint))
+        .thenRun(
+            () -> {
+              stateMachine.cancelExports();
+              isScrubbed = true;
+            });
   }
 
   /** Removes what {@link #scrubRows} has deleted from the table files and from the cache. */
