@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * bulk work waits here and not ahead of urgent work. A task that is slow, for example because its
  * partition has no quorum, stops counting after a timeout. Owned by the event loop.
  */
-final class AdmissionQueue {
+public final class AdmissionQueue {
   private static final long MAX_HOLD_MILLIS = 500;
   private static final long RECENT_MILLIS = 1_000;
 
@@ -38,7 +38,7 @@ final class AdmissionQueue {
   }
 
   /** Returns whether a new task would have to wait. */
-  boolean isBusy() {
+  public boolean isBusy() {
     return isPaused || runningWeight >= window || !queue.isEmpty();
   }
 
@@ -46,13 +46,13 @@ final class AdmissionQueue {
     return isBusy() || loop.getMonotonicMillis() - lastBusyMillis < RECENT_MILLIS;
   }
 
-  void setPaused(boolean paused) {
+  public void setPaused(boolean paused) {
     isPaused = paused;
     scheduleDrain();
   }
 
   /** Returns the result of {@code task}, or fails with {@code OVERLOADED} if the queue is full. */
-  <T> CompletableFuture<T> submit(long weight, Supplier<CompletableFuture<T>> task) {
+  public <T> CompletableFuture<T> submit(long weight, Supplier<CompletableFuture<T>> task) {
     if (!isBusy()) {
       return start(weight, task);
     }

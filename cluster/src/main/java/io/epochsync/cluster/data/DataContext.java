@@ -1,6 +1,13 @@
 package io.epochsync.cluster.data;
 
 import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.data.erasure.DeviceConfirmations;
+import io.epochsync.cluster.data.erasure.NodeEraser;
+import io.epochsync.cluster.data.fence.PageMemory;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.Directories;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.data.sync.SharedBuilds;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -16,33 +23,33 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** What all partitions and requests of one node share. Owned by the event loop. */
-final class DataContext {
+public final class DataContext {
   /** About 10 ms of apply time, which is how long bulk writes can delay a live one. */
   private static final int BULK_WRITE_WINDOW_BYTES = 192 << 10;
 
   private static final int MAX_BUILDING_PAGES = 16;
   private static final int MAX_WAITING_PAGES = 200_000;
 
-  final EventLoop loop;
-  final RaftHost host;
-  final PeerRpc rpc;
-  final ClusterView view;
-  final DataPlaneConfig config;
-  final Hashes hashes;
-  final CursorCodec cursors;
-  final PartitionRouter router;
-  final Directories directories;
-  final SharedBuilds builds;
-  final PageMemory pageMemory;
-  final AdmissionQueue bulkWrites;
-  final AdmissionQueue changePages;
-  final AdmissionQueue resyncPages;
-  final DeviceConfirmations devices;
-  final NodeEraser eraser;
-  final NavigableMap<Integer, PartitionReplica> replicas = new TreeMap<>();
+  public final EventLoop loop;
+  public final RaftHost host;
+  public final PeerRpc rpc;
+  public final ClusterView view;
+  public final DataPlaneConfig config;
+  public final Hashes hashes;
+  public final CursorCodec cursors;
+  public final PartitionRouter router;
+  public final Directories directories;
+  public final SharedBuilds builds;
+  public final PageMemory pageMemory;
+  public final AdmissionQueue bulkWrites;
+  public final AdmissionQueue changePages;
+  public final AdmissionQueue resyncPages;
+  public final DeviceConfirmations devices;
+  public final NodeEraser eraser;
+  public final NavigableMap<Integer, PartitionReplica> replicas = new TreeMap<>();
 
   /** The pulls on this node that wait for news. */
-  int waitingPullCount;
+  public int waitingPullCount;
 
   DataContext(EventLoop loop, RaftHost host, ClusterView view, DataPlaneConfig config) {
     this.loop = loop;
@@ -66,7 +73,7 @@ final class DataContext {
   }
 
   /** Returns the team, or fails with 404. */
-  CompletableFuture<TeamRef> requireTeam(String team) {
+  public CompletableFuture<TeamRef> requireTeam(String team) {
     return view.resolveTeam(team)
         .thenApply(
             found ->
@@ -76,19 +83,19 @@ final class DataContext {
   }
 
   /** Returns whether bulk writes or pages have recently had to wait, so that other work should. */
-  boolean isUnderBulkLoad() {
+  public boolean isUnderBulkLoad() {
     return bulkWrites.wasRecentlyBusy()
         || changePages.wasRecentlyBusy()
         || resyncPages.wasRecentlyBusy();
   }
 
   /** Returns the base URLs of the replicas of {@code partition}, leader first. */
-  List<String> getReplicaUrls(int partition) {
+  public List<String> getReplicaUrls(int partition) {
     return router.listNodes(partition).stream().map(view::getClientUrl).toList();
   }
 
   /** Returns this node's replica of {@code partition}, or throws the redirection to the others. */
-  PartitionReplica getReadableReplica(int partition) {
+  public PartitionReplica getReadableReplica(int partition) {
     PartitionReplica replica = replicas.get(partition);
     if (replica != null && replica.isServing()) {
       return replica;

@@ -22,7 +22,7 @@ public final class Futures {
 
   /** Runs one of the callbacks as soon as {@code future} completes. An exception halts the node. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot throw.
-  static <T> void onComplete(
+  public static <T> void onComplete(
       EventLoop loop,
       CompletableFuture<T> future,
       Consumer<T> onSuccess,
@@ -48,7 +48,7 @@ public final class Futures {
   }
 
   /** Starts {@code call} for each of {@code inputs}, and returns the results in order. */
-  static <T, R> CompletableFuture<List<R>> callAll(
+  public static <T, R> CompletableFuture<List<R>> callAll(
       Collection<T> inputs, Function<T, CompletableFuture<R>> call) {
     List<CompletableFuture<R>> futures = inputs.stream().map(call).toList();
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
@@ -74,7 +74,7 @@ public final class Futures {
     return result;
   }
 
-  static ApiException toApiException(Throwable failure) {
+  public static ApiException toApiException(Throwable failure) {
     if (failure instanceof ApiException refusal) {
       return refusal;
     }

@@ -1,0 +1,109 @@
+package io.epochsync.cluster.data.admin;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ReportService;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.audit.AuditLog;
+import io.epochsync.core.directory.Target;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the audit logs of all partitions, in order of time, partition and sequence number. */
+public final class AuditTrail {
+  public static final PartitionCall<Query, Answer> LIST =
+      PartitionCall.create(
+          DataPlane.FIRST_ERASURE_RPC_TYPE + 7,
+          Query.class,
+          Answer.class,
+          AuditTrail::listInPartition);
+
+  private static final Pattern POSITION =
+      Pattern.compile("([0-9]{1,18})-([0-9]{1,4})-([0-9]{1,18})");
+  private static final Comparator<Position> ORDER =
+      Comparator.comparingLong(Position::orderMillis)
+          .thenComparingInt(Position::partition)
+          .thenComparingLong(Position::sequence);
+
+  record Position(long orderMillis, int partition, long sequence) {}
+
+  record Item(Position position, AuditEvent event) {}
+
+  /** Selects the events at or after {@code start}. */
+  record Query(Position start, @Nullable Target target, int limit) {}
+
+  record Answer(List<Item> items) {}
+
+  private AuditTrail() {}
+
+  static CompletableFuture<AdminService.Listing<AuditEvent>> listEvents(
+      DataContext context, ReportService.AuditFilter filter, @Nullable String after, int limit) {
+    Position start =
+        after == null
+            ? new Position(Math.max(0, filter.sinceMillis()), 0, 0)
+            : parseSuccessor(after);
+    MergedListing listing = new MergedListing(limit, context.view.getPartitionCount());
+    return context
+        .router
+        .callAllLeaders(LIST, new Query(start, filter.target(), listing.getPartitionLimit()))
+        .thenApply(
+            answers -> {
+              AdminService.Listing<Item> page =
+                  listing.mergeAnswers(
+                      answers.stream().map(Answer::items).toList(),
+                      Comparator.comparing(Item::position, ORDER),
+                      last -> formatPosition(last.position));
+              return new AdminService.Listing<>(
+                  page.items().stream().map(Item::event).toList(), page.next());
+            });
+  }
+
+  private static String formatPosition(Position position) {
+    return position.orderMillis + "-" + position.partition + "-" + position.sequence;
+  }
+
+  private static Position parseSuccessor(String after) {
+    MatchResult match = MergedListing.parsePosition(POSITION, after);
+    return new Position(
+        Long.parseLong(match.group(1)),
+        Integer.parseInt(match.group(2)),
+        Long.parseLong(match.group(3)) + 1);
+  }
+
+  private static CompletableFuture<Answer> listInPartition(PartitionReplica replica, Query query) {
+    int partition = replica.partition;
+    Position start = query.start;
+    AuditLog.Query localQuery =
+        new AuditLog.Query(
+            partition < start.partition ? start.orderMillis + 1 : start.orderMillis,
+            partition == start.partition ? start.sequence : 0,
+            query.target,
+            query.limit);
+    return replica
+        .getGroup()
+        .confirmLeadership()
+        .thenCompose(
+            _ ->
+                replica.store.runJob(
+                    EventLoop.Priority.BULK_READ,
+                    replica.getState().getAuditLog().createSearch(localQuery)))
+        .thenApply(
+            entries ->
+                new Answer(
+                    entries.stream()
+                        .map(
+                            entry ->
+                                new Item(
+                                    new Position(entry.orderMillis(), partition, entry.sequence()),
+                                    entry.event()))
+                        .toList()));
+  }
+}

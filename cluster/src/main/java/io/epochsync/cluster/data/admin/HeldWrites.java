@@ -1,0 +1,166 @@
+package io.epochsync.cluster.data.admin;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.replica.Leadership;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.patient.HomeLedger;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.MutationResult;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The administrator's calls on held writes. Owned by the event loop. */
+public final class HeldWrites {
+  public static final PartitionCall<Query, Answer> LIST =
+      PartitionCall.createQuery(
+          DataPlane.FIRST_RPC_TYPE + 7, Query.class, Answer.class, HeldWrites::listInPartition);
+
+  /** No identifier contains this character. */
+  private static final char POSITION_SEPARATOR = '~';
+
+  private final DataContext context;
+
+  record Query(
+      @Nullable String team,
+      @Nullable String patient,
+      String afterPatient,
+      String afterKey,
+      int limit) {}
+
+  record Answer(List<AdminService.HeldSummary> writes) {}
+
+  HeldWrites(DataContext context) {
+    this.context = context;
+  }
+
+  /** Returns held writes in order of patient and key. */
+  CompletableFuture<AdminService.Listing<AdminService.HeldSummary>> list(
+      @Nullable String team, @Nullable String patient, @Nullable String after, int limit) {
+    String position = after == null ? String.valueOf(POSITION_SEPARATOR) : after;
+    int separatorIndex = position.indexOf(POSITION_SEPARATOR);
+    if (separatorIndex < 0) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "after must be the next of an earlier response");
+    }
+    Query query =
+        new Query(
+            team,
+            patient,
+            position.substring(0, separatorIndex),
+            position.substring(separatorIndex + 1),
+            limit + 1);
+    return context
+        .router
+        .callAllLeaders(LIST, query)
+        .thenApply(
+            answers -> {
+              // A patient that changes its home between two answers can appear in both.
+              List<AdminService.HeldSummary> writes =
+                  answers.stream()
+                      .flatMap(answer -> answer.writes.stream())
+                      .distinct()
+                      .sorted(
+                          Comparator.comparing(AdminService.HeldSummary::patient)
+                              .thenComparing(AdminService.HeldSummary::key))
+                      .toList();
+              return AdminService.Listing.cut(
+                  writes, limit, last -> last.patient() + POSITION_SEPARATOR + last.key());
+            });
+  }
+
+  CompletableFuture<MutationResult> resolve(
+      String actor, String patient, String key, boolean release) {
+    return context.directories.callHome(
+        patient,
+        home ->
+            context
+                .router
+                .callLeader(
+                    home.partition(),
+                    Leadership.EXECUTE,
+                    new Command.ResolveHeld(home.name(), patient, key, release, actor))
+                .thenApply(
+                    result ->
+                        switch (((CommandResult.Written) result).outcomes().getFirst()) {
+                          case WriteOutcome.Decided decided ->
+                              Optional.of(requireOutcome(decided.result(), key, release));
+                          case WriteOutcome.NotHeld _ -> throw createNotFound(patient, key);
+                          case WriteOutcome.Forward _, WriteOutcome.Reroute _ ->
+                              Optional.<MutationResult>empty();
+                        }));
+  }
+
+  static GatedResponse extract(PatientImage image, String patient, String key) {
+    HomeLedger.HeldMutation held = image.getLedger().findHeldMutation(key);
+    if (held == null) {
+      throw createNotFound(patient, key);
+    }
+    return new GatedResponse.HeldWrite(summarize(patient, held.write()), held.operations());
+  }
+
+  private static MutationResult requireOutcome(MutationResult result, String key, boolean release) {
+    MutationResult.Reason reason = result.reason();
+    if (release ? reason != null : reason != MutationResult.Reason.DISCARDED) {
+      throw new ApiException(
+          ErrorCode.CONFLICT,
+          "held write "
+              + key
+              + " cannot be "
+              + (release ? "released" : "discarded")
+              + ": its outcome is "
+              + (reason == null ? "applied" : reason.getWireName()));
+    }
+    return result;
+  }
+
+  private static Answer listInPartition(Partition state, Query query) {
+    List<AdminService.HeldSummary> writes = new ArrayList<>();
+    for (PatientCopy copy :
+        state.getHomesWithHeldWrites().tailMap(query.afterPatient, true).values()) {
+      String patient = copy.getPatient();
+      if ((query.patient == null || query.patient.equals(patient))
+          && (query.team == null || copy.getAssignment().includesTeam(query.team))) {
+        for (HeldWrite write :
+            copy.getHeldWrites()
+                .tailMap(patient.equals(query.afterPatient) ? query.afterKey : "", false)
+                .values()) {
+          writes.add(summarize(patient, write));
+          if (writes.size() == query.limit) {
+            return new Answer(writes);
+          }
+        }
+      }
+    }
+    return new Answer(writes);
+  }
+
+  private static AdminService.HeldSummary summarize(String patient, HeldWrite write) {
+    return new AdminService.HeldSummary(
+        patient,
+        write.key(),
+        write.author().user(),
+        write.author().device(),
+        write.reason(),
+        write.heldAtMillis());
+  }
+
+  private static ApiException createNotFound(String patient, String key) {
+    return new ApiException(
+        ErrorCode.NOT_FOUND, "patient " + patient + " has no held write with key " + key);
+  }
+}

@@ -1,0 +1,160 @@
+package io.epochsync.cluster.data.admin;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ReportService;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.cursor.CursorExplanation;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.Purge;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.team.Member;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers reports from the leaders of the partitions, so each includes every finished call. */
+public final class NodeReportService implements ReportService {
+  private static final PartitionCall<TeamQuery, Members> LIST_MEMBERS =
+      PartitionCall.createQuery(
+          DataPlane.FIRST_ERASURE_RPC_TYPE + 8,
+          TeamQuery.class,
+          Members.class,
+          NodeReportService::readMembers);
+  private static final PartitionCall<TeamQuery, Patients> LIST_PATIENTS =
+      PartitionCall.createQuery(
+          DataPlane.FIRST_ERASURE_RPC_TYPE + 9,
+          TeamQuery.class,
+          Patients.class,
+          NodeReportService::readPatients);
+
+  private final DataContext context;
+  private final PartitionCall<CursorQuery, CursorExplanation> explainCall;
+
+  private record TeamQuery(String team, String after, int limit) {}
+
+  private record Members(List<Member> items) {}
+
+  private record Patients(List<PatientSummary> items) {}
+
+  public NodeReportService(DataContext context) {
+    this.context = context;
+    explainCall =
+        PartitionCall.createQuery(
+            DataPlane.FIRST_ERASURE_RPC_TYPE + 10,
+            CursorQuery.class,
+            CursorExplanation.class,
+            (state, query) ->
+                CursorExplanation.create(
+                    state,
+                    query.team(),
+                    query.reader(),
+                    context.cursors.decode(query.cursor(), query.team(), query.reader().user())));
+    List.of(LIST_MEMBERS, LIST_PATIENTS, explainCall).forEach(context.router::register);
+  }
+
+  @Override
+  public CompletableFuture<AdminService.Listing<Member>> listMembers(
+      String team, @Nullable String after, int limit) {
+    return runOnLoop(
+        () ->
+            callTeam(team, LIST_MEMBERS, createQuery(team, after, limit))
+                .thenApply(
+                    members -> AdminService.Listing.cut(members.items, limit, Member::user)));
+  }
+
+  @Override
+  public CompletableFuture<AdminService.Listing<PatientSummary>> listPatients(
+      String team, @Nullable String after, int limit) {
+    return runOnLoop(
+        () ->
+            callTeam(team, LIST_PATIENTS, createQuery(team, after, limit))
+                .thenApply(
+                    patients ->
+                        AdminService.Listing.cut(patients.items, limit, PatientSummary::patient)));
+  }
+
+  @Override
+  public CompletableFuture<AdminService.Listing<Purge>> listPurges(
+      @Nullable String after, int limit) {
+    return runOnLoop(() -> PurgeListing.listPurges(context, after, limit));
+  }
+
+  @Override
+  public CompletableFuture<AdminService.Listing<AuditEvent>> listAuditEvents(
+      AuditFilter filter, @Nullable String after, int limit) {
+    return runOnLoop(() -> AuditTrail.listEvents(context, filter, after, limit));
+  }
+
+  @Override
+  public CompletableFuture<List<AdminService.PendingDevice>> listPendingDevices(String patient) {
+    return runOnLoop(
+        () ->
+            context
+                .directories
+                .readPatients(List.of(patient))
+                .thenCompose(
+                    entries -> {
+                      PatientEntry entry = entries.get(patient);
+                      if (entry == null) {
+                        throw new ApiException(
+                            ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
+                      }
+                      return context.devices.listPendingDevices(
+                          entry.getCurrentAndFormerTeams(), patient, List.of());
+                    }));
+  }
+
+  @Override
+  public CompletableFuture<CursorExplanation> explainCursor(CursorQuery query) {
+    return runOnLoop(() -> callTeam(query.team(), explainCall, query));
+  }
+
+  private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> call) {
+    return Futures.runApiCall(context.loop, call);
+  }
+
+  private <Q, R> CompletableFuture<R> callTeam(String team, PartitionCall<Q, R> call, Q request) {
+    return context
+        .requireTeam(team)
+        .thenCompose(found -> context.router.callLeader(found.partition(), call, request));
+  }
+
+  /** One item more than {@code limit} shows whether the list goes on. */
+  private static TeamQuery createQuery(String team, @Nullable String after, int limit) {
+    return new TeamQuery(team, after == null ? "" : after, limit + 1);
+  }
+
+  private static Members readMembers(Partition state, TeamQuery query) {
+    return new Members(
+        Stream.ofNullable(state.findTeam(query.team))
+            .flatMap(team -> team.getMembers().stream())
+            .filter(member -> member.user().compareTo(query.after) > 0)
+            .sorted(Comparator.comparing(Member::user))
+            .limit(query.limit)
+            .toList());
+  }
+
+  private static Patients readPatients(Partition state, TeamQuery query) {
+    return new Patients(
+        Stream.ofNullable(state.findTeam(query.team))
+            .flatMap(team -> team.getCopiesAfter(query.after).stream())
+            .limit(query.limit)
+            .map(
+                copy ->
+                    new PatientSummary(
+                        copy.getPatient(),
+                        copy.getAssignment().getTeamNames(),
+                        copy.getAssignment().epoch(),
+                        copy.getVersion()))
+            .toList());
+  }
+}

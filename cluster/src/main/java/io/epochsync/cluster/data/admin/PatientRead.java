@@ -1,0 +1,101 @@
+package io.epochsync.cluster.data.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.fence.GatedTransmission;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.cursor.PageScope;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.patient.Assignment;
+import io.epochsync.core.patient.ContentSnapshot;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.team.Team;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * An administrator's read of record data, from a replica of the patient's home through its gate.
+ */
+final class PatientRead implements GatedTransmission.Sender {
+  private final DataContext context;
+  private final String patient;
+  private final ResponseChannel channel;
+  private final BiFunction<Assignment, PatientImage, GatedResponse> extractor;
+
+  /** {@code extractor} can throw {@link ApiException}. */
+  PatientRead(
+      DataContext context,
+      String patient,
+      ResponseChannel channel,
+      BiFunction<Assignment, PatientImage, GatedResponse> extractor) {
+    this.context = context;
+    this.patient = patient;
+    this.channel = channel;
+    this.extractor = extractor;
+  }
+
+  /** Any thread may call this method. */
+  void start() {
+    context.loop.execute(
+        () ->
+            Futures.onComplete(
+                context.loop,
+                context.directories.callHome(patient, this::readAt),
+                _ -> {},
+                failure -> channel.fail(Futures.toApiException(failure))));
+  }
+
+  @Override
+  public void onWritten() {}
+
+  @Override
+  public void onWithdrawn() {
+    start();
+  }
+
+  /** Returns the response that has entered the gate, or empty if the read must be repeated. */
+  private CompletableFuture<Optional<GatedResponse>> readAt(TeamRef home) {
+    PartitionReplica replica = context.getReadableReplica(home.partition());
+    Partition state = replica.getState();
+    return replica
+        .leases
+        .acquire()
+        .thenCompose(
+            _ -> {
+              Team team = state.findTeam(home.name());
+              PatientCopy copy = team == null ? null : team.findCopy(patient);
+              if (team == null
+                  || copy == null
+                  || copy.getRole() == PatientCopy.Role.MIRROR
+                  || !replica.isServing(state)) {
+                return completedFuture(Optional.empty());
+              }
+              PageScope scope = PageScope.ofPatient(team, patient);
+              Assignment assignment = copy.getAssignment();
+              ContentSnapshot snapshot = copy.createSnapshot();
+              return replica
+                  .store
+                  .runJob(
+                      EventLoop.Priority.READ,
+                      store ->
+                          Optional.ofNullable(
+                              snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER)))
+                  .thenApply(
+                      image ->
+                          image
+                              .map(loaded -> extractor.apply(assignment, loaded))
+                              .filter(
+                                  response ->
+                                      replica.isServing(state)
+                                          && replica.gate.trySend(response, scope, channel, this)));
+            });
+  }
+}

@@ -1,0 +1,128 @@
+package io.epochsync.cluster.data.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.erasure.SweepCoordinator;
+import io.epochsync.cluster.data.erasure.SweepPreparation;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.Target;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Starts purges and reports their progress. Owned by the event loop. */
+public final class Purges {
+  public static final PartitionCall<Query, Answer> READ =
+      PartitionCall.createQuery(
+          DataPlane.FIRST_RPC_TYPE + 9,
+          Query.class,
+          Answer.class,
+          (state, query) -> new Answer(state.getDirectory().getPurges().get(query.purge)));
+
+  /** The directory's partition, and a hash of what is purged so that a repeat has the same ID. */
+  private static final Pattern ID = Pattern.compile("([0-9]{1,4})-[0-9a-f]{16}");
+
+  private final DataContext context;
+
+  record Query(String purge) {}
+
+  record Answer(@Nullable Purge purge) {}
+
+  Purges(DataContext context) {
+    this.context = context;
+  }
+
+  CompletableFuture<String> purge(String actor, AdminService.PurgeRequest request) {
+    List<String> records = request.records().stream().distinct().sorted().toList();
+    String id =
+        context.directories.getPartition(request.patient())
+            + "-"
+            + HexFormat.of()
+                .toHexDigits(
+                    context.hashes.hashText(request.patient() + " " + String.join(" ", records)));
+    return context
+        .directories
+        .runOperation(
+            Target.ofPatient(request.patient()),
+            actor,
+            new AccessOperation.PurgePatient(id, records, request.reference()))
+        .thenApply(
+            outcome -> {
+              if (outcome.purge() == null) {
+                throw new ApiException(
+                    ErrorCode.NOT_FOUND, "patient " + request.patient() + " does not exist");
+              }
+              return outcome.purge();
+            });
+  }
+
+  CompletableFuture<AdminService.PurgeStatus> getStatus(String id) {
+    return readPurge(id)
+        .thenCompose(
+            purge ->
+                listPendingNodes(purge)
+                    .thenCombine(
+                        context.devices.listPendingDevices(
+                            purge.teams(), purge.patient(), purge.records()),
+                        (nodes, devices) -> new AdminService.PurgeStatus(purge, nodes, devices)));
+  }
+
+  /** Marks the purges first, so that a coordinator that takes over resumes the sweep. */
+  CompletableFuture<Long> startSweep() {
+    return context
+        .router
+        .callAllLeaders(SweepPreparation.SELECT_PURGES, PartitionCall.EMPTY)
+        .thenCompose(
+            selections ->
+                context
+                    .router
+                    .callLeader(
+                        SweepCoordinator.PARTITION,
+                        SweepCoordinator.REQUEST_SWEEP,
+                        PartitionCall.EMPTY)
+                    .thenApply(
+                        _ ->
+                            selections.stream()
+                                .mapToLong(SweepPreparation.Selection::unerasedCount)
+                                .sum()));
+  }
+
+  private CompletableFuture<List<Integer>> listPendingNodes(Purge purge) {
+    if (purge.stage() == Purge.Stage.ERASED) {
+      return completedFuture(List.of());
+    }
+    var position =
+        new SweepCoordinator.PurgePosition(
+            context.directories.getPartition(purge.patient()), purge.sequence());
+    return context
+        .router
+        .callLeader(SweepCoordinator.PARTITION, SweepCoordinator.LIST_PENDING_NODES, position)
+        .thenApply(SweepCoordinator.PendingNodes::nodes);
+  }
+
+  private CompletableFuture<Purge> readPurge(String id) {
+    Matcher matcher = ID.matcher(id);
+    int partition = matcher.matches() ? Integer.parseInt(matcher.group(1)) : Integer.MAX_VALUE;
+    CompletableFuture<Answer> lookup =
+        partition < context.view.getPartitionCount()
+            ? context.router.callLeader(partition, READ, new Query(id))
+            : completedFuture(new Answer(null));
+    return lookup.thenApply(
+        answer -> {
+          if (answer.purge == null) {
+            throw new ApiException(ErrorCode.NOT_FOUND, "purge " + id + " does not exist");
+          }
+          return answer.purge;
+        });
+  }
+}

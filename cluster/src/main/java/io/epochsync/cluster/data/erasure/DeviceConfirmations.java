@@ -1,0 +1,158 @@
+package io.epochsync.cluster.data.erasure;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.Leadership;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.cursor.StartPosition;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.team.AccessLog;
+import io.epochsync.core.team.DeviceSync;
+import io.epochsync.core.team.Team;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Records the pulls that this node serves, and finds the devices that may still hold removed data.
+ * A pull only adds to a buffer, which is committed in batches. Owned by the event loop.
+ */
+public final class DeviceConfirmations {
+  public static final PartitionCall<Query, Answer> LIST_PENDING =
+      PartitionCall.createQuery(
+          DataPlane.FIRST_ERASURE_RPC_TYPE + 6,
+          Query.class,
+          Answer.class,
+          DeviceConfirmations::listInTeam);
+
+  private static final long FLUSH_DELAY_MILLIS = 2_000;
+
+  /** Applying a command of this size takes about a millisecond. */
+  private static final int MAX_COMMAND_SYNCS = 1_000;
+
+  private static final int MAX_BUFFERED_SYNCS = 200_000;
+
+  private final DataContext context;
+
+  /** A partition has an entry exactly while its flush is scheduled or running. */
+  private final Map<Integer, List<DeviceSync>> buffers = new HashMap<>();
+
+  private int bufferedCount;
+
+  /** Asks about {@code records}, or about the whole patient if there are none. */
+  record Query(String team, String patient, List<String> records) {}
+
+  record Answer(List<DeviceSync> devices) {}
+
+  public DeviceConfirmations(DataContext context) {
+    this.context = context;
+  }
+
+  /** Notes that {@code reader} pulls from {@code position}. The replica must be current. */
+  public void recordPull(
+      PartitionReplica replica, String teamName, Author reader, StartPosition position) {
+    Team team = replica.getState().findTeam(teamName);
+    if (team == null || bufferedCount == MAX_BUFFERED_SYNCS) {
+      return;
+    }
+    DeviceSync sync =
+        DeviceSync.ofPull(replica.getState(), team, reader, position, context.loop.getWallMillis());
+    // A removal can follow a first pull that the registry does not have yet.
+    if (sync.kind() == DeviceSync.Kind.TEAM_REMOVED
+        ? position instanceof StartPosition.At
+        : team.getDeviceRegistry().isSignificant(sync)) {
+      if (!buffers.containsKey(replica.partition)) {
+        scheduleFlush(replica.partition, FLUSH_DELAY_MILLIS);
+      }
+      buffers.computeIfAbsent(replica.partition, _ -> new ArrayList<>()).add(sync);
+      bufferedCount++;
+    }
+  }
+
+  /**
+   * Returns the devices of {@code teams} that may hold data of the patient which they have lost.
+   */
+  public CompletableFuture<List<AdminService.PendingDevice>> listPendingDevices(
+      List<TeamRef> teams, String patient, List<String> records) {
+    return Futures.callAll(
+            teams,
+            team ->
+                context.router.callLeader(
+                    team.partition(), LIST_PENDING, new Query(team.name(), patient, records)))
+        .thenApply(
+            answers ->
+                answers.stream()
+                    .flatMap(answer -> answer.devices.stream())
+                    .map(
+                        sync ->
+                            new AdminService.PendingDevice(
+                                sync.team(),
+                                sync.reader().user(),
+                                sync.reader().device(),
+                                sync.timeMillis()))
+                    .sorted(
+                        Comparator.comparing(AdminService.PendingDevice::team)
+                            .thenComparing(AdminService.PendingDevice::user)
+                            .thenComparing(AdminService.PendingDevice::device))
+                    .toList());
+  }
+
+  private void scheduleFlush(int partition, long delayMillis) {
+    context.loop.schedule(delayMillis, () -> flushBuffer(partition));
+  }
+
+  private void flushBuffer(int partition) {
+    List<DeviceSync> buffer = requireNonNull(buffers.get(partition));
+    int count = Math.min(buffer.size(), MAX_COMMAND_SYNCS);
+    Futures.onComplete(
+        context.loop,
+        context.router.callLeader(
+            partition,
+            Leadership.EXECUTE,
+            new Command.RecordSyncs(List.copyOf(buffer.subList(0, count)))),
+        _ -> {
+          buffer.subList(0, count).clear();
+          bufferedCount -= count;
+          if (buffer.isEmpty()) {
+            buffers.remove(partition);
+          } else {
+            scheduleFlush(partition, buffer.size() < MAX_COMMAND_SYNCS ? FLUSH_DELAY_MILLIS : 0);
+          }
+        },
+        _ -> scheduleFlush(partition, FLUSH_DELAY_MILLIS));
+  }
+
+  private static Answer listInTeam(Partition state, Query query) {
+    Team team = state.findTeam(query.team);
+    if (team == null) {
+      return new Answer(List.of());
+    }
+    AccessLog accessLog = team.getAccessLog();
+    long removalEpoch =
+        query.records.stream()
+            .mapToLong(record -> accessLog.findRemovalEpoch(query.patient, record))
+            .max()
+            .orElseGet(() -> accessLog.findRemovalEpoch(query.patient, null));
+    // While the team has the patient, the devices that have lost the team have lost the patient
+    // too.
+    boolean includesDenied = query.records.isEmpty() && team.findCopy(query.patient) != null;
+    return new Answer(
+        team.getDeviceRegistry().getDevices().stream()
+            .filter(
+                device ->
+                    device.accessEpoch() < removalEpoch
+                        || (includesDenied && team.findDenial(device.reader()) != null))
+            .toList());
+  }
+}

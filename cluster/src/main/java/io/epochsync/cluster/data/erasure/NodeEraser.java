@@ -1,0 +1,174 @@
+package io.epochsync.cluster.data.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.core.model.RecordCodec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out sweeps on this node, one at a time. It scrubs the affected replicas, erases the whole
+ * log, and then erases the affected stores. Each step can be repeated, so progress is kept in
+ * memory only. The coordinator's next poll restarts a sweep that failed. Owned by the event loop.
+ */
+public final class NodeEraser {
+  static final int RPC_TYPE = DataPlane.FIRST_ERASURE_RPC_TYPE + 5;
+  static final RecordCodec<Poll> POLL_CODEC = RecordCodec.of(Poll.class);
+  static final RecordCodec<Report> REPORT_CODEC = RecordCodec.of(Report.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeEraser.class);
+  private static final long WAIT_LOG_INTERVAL_MILLIS = 30_000;
+
+  private final DataContext context;
+  private final Map<Integer, ReplicaErasure> erasures = new HashMap<>();
+  private @Nullable Sweep receivedSweep;
+  private @Nullable Sweep completedSweep;
+  private long generation;
+  private long nextWaitLogMillis = Long.MIN_VALUE;
+  private boolean isRunning;
+
+  /** {@code sweep} is null if the node has reported that it has the coordinator's sweep. */
+  record Poll(@Nullable Sweep sweep) {}
+
+  /**
+   * The progress of a node.
+   *
+   * @param generation changes whenever the node may have received old data
+   * @param purgeCounts by partition, the number of purges of which the node holds no data. It is
+   *     empty until the node completes a sweep in this generation.
+   */
+  record Report(
+      long generation, long receivedSweepId, long completedSweepId, List<Long> purgeCounts) {
+    long getPurgeCount(int partition) {
+      return purgeCounts.isEmpty() ? 0 : purgeCounts.get(partition);
+    }
+  }
+
+  public NodeEraser(DataContext context) {
+    this.context = context;
+    generation = context.loop.getRandom().nextLong(Long.MAX_VALUE / 2);
+    context.rpc.registerHandler(
+        RPC_TYPE,
+        (_, request) ->
+            completedFuture(REPORT_CODEC.encode(handlePoll(POLL_CODEC.decode(request)))));
+  }
+
+  /**
+   * Discards the progress on {@code partition}, whose replica starts, closes or gets a snapshot.
+   */
+  public void invalidatePartition(int partition) {
+    erasures.remove(partition);
+    completedSweep = null;
+    generation++;
+  }
+
+  private Report handlePoll(Poll poll) {
+    Sweep sweep = poll.sweep == null ? receivedSweep : poll.sweep;
+    receivedSweep = sweep;
+    if (sweep != null && sweep.id() != getId(completedSweep) && !isRunning) {
+      runSweep(sweep);
+    }
+    return new Report(
+        generation,
+        getId(sweep),
+        getId(completedSweep),
+        completedSweep == null ? List.of() : completedSweep.getPurgeCounts());
+  }
+
+  private void runSweep(Sweep sweep) {
+    isRunning = true;
+    long startGeneration = generation;
+    List<Integer> partitions = IntStream.range(0, sweep.partitions().size()).boxed().toList();
+    List<ReplicaErasure> affected = listErasures(sweep);
+    Futures.onComplete(
+        context.loop,
+        Futures.callAll(
+                partitions,
+                partition -> awaitReplica(partition, sweep.partitions().get(partition).logIndex()))
+            .thenCompose(_ -> runInSequence(affected, ReplicaErasure::scrubRows))
+            .thenCompose(
+                _ ->
+                    Futures.callAll(
+                        partitions,
+                        partition ->
+                            context.host.eraseLog(
+                                partition, sweep.partitions().get(partition).logIndex())))
+            .thenCompose(_ -> runInSequence(affected, ReplicaErasure::eraseFiles)),
+        _ -> {
+          isRunning = false;
+          completedSweep = generation == startGeneration ? sweep : null;
+        },
+        failure -> {
+          isRunning = false;
+          logWait(sweep, failure);
+        });
+  }
+
+  private List<ReplicaErasure> listErasures(Sweep sweep) {
+    erasures
+        .entrySet()
+        .removeIf(entry -> !entry.getValue().isFor(sweep.partitions().get(entry.getKey())));
+    List<ReplicaErasure> affected = new ArrayList<>();
+    context.replicas.forEach(
+        (partition, replica) -> {
+          Sweep.Task task = sweep.partitions().get(partition);
+          if (!task.teams().isEmpty()) {
+            affected.add(
+                erasures.computeIfAbsent(
+                    partition, _ -> new ReplicaErasure(context, replica, task)));
+          }
+        });
+    return affected;
+  }
+
+  /**
+   * A deleted replica needs no check: its log outlives its store, and makes the log erasure fail.
+   */
+  private CompletableFuture<Long> awaitReplica(int partition, long logIndex) {
+    PartitionReplica replica = context.replicas.get(partition);
+    if (replica == null) {
+      return context.view.getReplicaNodes(partition).contains(context.view.getLocalNode())
+          ? Failures.createUnavailable("the replica of partition " + partition + " is not running")
+          : completedFuture(logIndex);
+    }
+    return replica.getStateMachine().isReceivingSnapshot()
+        ? Failures.createUnavailable("partition " + partition + " is receiving a snapshot")
+        : replica.appliedIndex.awaitIndex(logIndex);
+  }
+
+  private void logWait(Sweep sweep, Throwable failure) {
+    if (context.loop.getMonotonicMillis() >= nextWaitLogMillis) {
+      nextWaitLogMillis = context.loop.getMonotonicMillis() + WAIT_LOG_INTERVAL_MILLIS;
+      LOG.info(
+          "Erasure sweep {} is waiting on this node: {}",
+          sweep.id(),
+          Futures.toApiException(failure).getMessage());
+    }
+  }
+
+  private static CompletableFuture<Void> runInSequence(
+      List<ReplicaErasure> erasures, Function<ReplicaErasure, CompletableFuture<Void>> step) {
+    CompletableFuture<Void> result = completedFuture(null);
+    for (ReplicaErasure erasure : erasures) {
+      result = result.thenCompose(_ -> step.apply(erasure));
+    }
+    return result;
+  }
+
+  private static long getId(@Nullable Sweep sweep) {
+    return sweep == null ? Sweep.NO_ID : sweep.id();
+  }
+}

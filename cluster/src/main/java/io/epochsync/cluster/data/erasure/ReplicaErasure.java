@@ -1,0 +1,130 @@
+package io.epochsync.cluster.data.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.replica.PartitionStateMachine;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.team.FeedScrub;
+import io.epochsync.core.team.Team;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's part of a sweep, in short jobs with pauses between them. A step that has succeeded
+ * is not repeated. Owned by the event loop.
+ */
+final class ReplicaErasure {
+  /** The pause after a job, as a multiple of the job's duration. */
+  private static final int PAUSE_FACTOR = 1;
+
+  /** The same, while pages or bulk writes wait for their turn. */
+  private static final int OVERLOAD_PAUSE_FACTOR = 10;
+
+  private static final long MAX_PAUSE_MILLIS = 10_000;
+
+  private final DataContext context;
+  private final PartitionReplica replica;
+  private final PartitionStateMachine stateMachine;
+  private final Sweep.Task task;
+  private boolean isScrubbed;
+  private boolean isErased;
+
+  ReplicaErasure(DataContext context, PartitionReplica replica, Sweep.Task task) {
+    this.context = context;
+    this.replica = replica;
+    this.task = task;
+    stateMachine = replica.getStateMachine();
+  }
+
+  /** Returns whether this erasure covers the purges of {@code other}. */
+  boolean isFor(Sweep.Task other) {
+    return task.scrubId() == other.scrubId();
+  }
+
+  /** Deletes or overwrites every row with purged data. The task's log index must be applied. */
+  CompletableFuture<Void> scrubRows() {
+    if (isScrubbed) {
+      return completedFuture(null);
+    }
+    Partition state = replica.getState();
+    Deque<FeedScrub> scrubs = new ArrayDeque<>();
+    for (String name : task.teams()) {
+      Team team = state.findTeam(name);
+      if (team != null) {
+        scrubs.add(team.getFeed().startScrub());
+      }
+    }
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    Futures.onComplete(
+        context.loop,
+        runThrottled(stateMachine::checkpoint),
+        _ -> rewriteBlocks(state, scrubs, completion),
+        completion::completeExceptionally);
+    // A block that was truncated meanwhile is not rewritten, and only a checkpoint deletes its row.
+    return completion
+        .thenCompose(_ -> runThrottled(stateMachine::checkpoint))
+        .thenRun(
+            () -> {
+              stateMachine.cancelExports();
+              isScrubbed = true;
+            });
+  }
+
+  /** Removes what {@link #scrubRows} has deleted from the table files and from the cache. */
+  CompletableFuture<Void> eraseFiles() {
+    if (isErased) {
+      return completedFuture(null);
+    }
+    context.builds.discardPartition(replica.partition);
+    return runThrottled(() -> replica.store.runTask(Store::eraseDeletedRows))
+        .thenRun(() -> isErased = true);
+  }
+
+  private void rewriteBlocks(
+      Partition state, Deque<FeedScrub> scrubs, CompletableFuture<Void> completion) {
+    if (scrubs.isEmpty()) {
+      completion.complete(null);
+      return;
+    }
+    Futures.onComplete(
+        context.loop,
+        runThrottled(() -> stateMachine.rewriteRows(state, () -> captureBatch(scrubs))),
+        _ -> rewriteBlocks(state, scrubs, completion),
+        completion::completeExceptionally);
+  }
+
+  private static @Nullable Checkpoint captureBatch(Deque<FeedScrub> scrubs) {
+    Checkpoint batch = scrubs.getFirst().captureBatch();
+    if (batch == null) {
+      scrubs.removeFirst();
+    }
+    return batch;
+  }
+
+  private CompletableFuture<Void> runThrottled(Supplier<CompletableFuture<?>> job) {
+    long startMillis = context.loop.getMonotonicMillis();
+    return job.get()
+        .thenCompose(
+            _ -> {
+              boolean isOverloaded =
+                  context.changePages.isBusy()
+                      || context.resyncPages.isBusy()
+                      || context.bulkWrites.isBusy();
+              long pauseMillis =
+                  (context.loop.getMonotonicMillis() - startMillis)
+                      * (isOverloaded ? OVERLOAD_PAUSE_FACTOR : PAUSE_FACTOR);
+              CompletableFuture<Void> pause = new CompletableFuture<>();
+              context.loop.schedule(
+                  Math.min(pauseMillis, MAX_PAUSE_MILLIS), () -> pause.complete(null));
+              return pause;
+            });
+  }
+}

@@ -1,0 +1,259 @@
+package io.epochsync.cluster.data.erasure;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.Leadership;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.Purge;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts sweeps, polls the nodes, and marks purges as erased. It runs on the leader of {@link
+ * #PARTITION} for one term, and has no durable state: its successor finds the purges in stage
+ * {@code SWEEPING} and starts a new sweep. Owned by the event loop.
+ *
+ * <p>A node that has reported can still receive old data from one that has not, through a new
+ * replica or a snapshot. Either changes the node's generation. Reports therefore count only if the
+ * next poll finds the same nodes in the same generations: between the two polls no node had the
+ * data, so none can receive it again.
+ */
+public final class SweepCoordinator {
+  public static final int PARTITION = 0;
+
+  /** Purges within this time share one sweep. */
+  static final long SWEEP_DELAY_MILLIS = 15 * 60_000;
+
+  public static final PartitionCall<PartitionCall.Empty, PartitionCall.Empty> REQUEST_SWEEP =
+      PartitionCall.create(
+          DataPlane.FIRST_ERASURE_RPC_TYPE + 3,
+          PartitionCall.Empty.class,
+          PartitionCall.Empty.class,
+          (replica, _) -> {
+            requireNonNull(replica.getLeadership().sweeps).requestSweep();
+            return completedFuture(PartitionCall.EMPTY);
+          });
+
+  public static final PartitionCall<PurgePosition, PendingNodes> LIST_PENDING_NODES =
+      PartitionCall.create(
+          DataPlane.FIRST_ERASURE_RPC_TYPE + 4,
+          PurgePosition.class,
+          PendingNodes.class,
+          (replica, purge) ->
+              completedFuture(
+                  requireNonNull(replica.getLeadership().sweeps).listPendingNodes(purge)));
+
+  private static final Logger LOG = LoggerFactory.getLogger(SweepCoordinator.class);
+  private static final long BACKLOG_INTERVAL_MILLIS = 60_000;
+  private static final long RETRY_DELAY_MILLIS = 2_000;
+  private static final long POLL_TIMEOUT_MILLIS = 2_000;
+  private static final long MIN_POLL_INTERVAL_MILLIS = 200;
+  private static final long MAX_POLL_INTERVAL_MILLIS = 3_000;
+
+  private final DataContext context;
+  private final long[] erasedPurgeCounts;
+  private @Nullable Sweep sweep;
+  private long sweepStartMillis;
+  private long nextBacklogCheckMillis;
+  private boolean isSweepRequested;
+  private boolean isClosed;
+
+  /** The answers to the last poll, by node. */
+  private Map<Integer, NodeEraser.Report> reports = new HashMap<>();
+
+  /** Null while a step runs. */
+  private EventLoop.@Nullable Timer timer;
+
+  /** The purge with number {@code sequence} in the directory of {@code partition}. */
+  public record PurgePosition(int partition, long sequence) {}
+
+  public record PendingNodes(List<Integer> nodes) {}
+
+  public SweepCoordinator(DataContext context) {
+    this.context = context;
+    erasedPurgeCounts = new long[context.view.getPartitionCount()];
+    nextBacklogCheckMillis = context.loop.getMonotonicMillis();
+    scheduleStep(RETRY_DELAY_MILLIS);
+  }
+
+  public void close() {
+    isClosed = true;
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private void requestSweep() {
+    isSweepRequested = true;
+    if (timer != null) {
+      timer.cancel();
+      scheduleStep(0);
+    }
+  }
+
+  private PendingNodes listPendingNodes(PurgePosition purge) {
+    return new PendingNodes(
+        context.view.getNodes().stream()
+            .filter(
+                node ->
+                    !reports.containsKey(node)
+                        || reports.get(node).getPurgeCount(purge.partition) <= purge.sequence)
+            .toList());
+  }
+
+  private void scheduleStep(long delayMillis) {
+    if (!isClosed) {
+      timer = context.loop.schedule(delayMillis, this::runStep);
+    }
+  }
+
+  private void runStep() {
+    timer = null;
+    Futures.onComplete(
+        context.loop,
+        checkBacklog().thenCompose(_ -> startRequestedSweep()).thenCompose(_ -> pollNodes()),
+        _ -> scheduleStep(computeStepDelay()),
+        failure -> {
+          LOG.warn("Erasure sweeps are waiting: {}", Futures.toApiException(failure).getMessage());
+          scheduleStep(RETRY_DELAY_MILLIS);
+        });
+  }
+
+  private long computeStepDelay() {
+    if (sweep == null && !isSweepRequested) {
+      return BACKLOG_INTERVAL_MILLIS;
+    }
+    long elapsedMillis = context.loop.getMonotonicMillis() - sweepStartMillis;
+    return Math.clamp(elapsedMillis / 20, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
+  }
+
+  private CompletableFuture<Void> checkBacklog() {
+    long nowMillis = context.loop.getMonotonicMillis();
+    if (isSweepRequested || nowMillis < nextBacklogCheckMillis) {
+      return completedFuture(null);
+    }
+    return context
+        .router
+        .callAllLeaders(SweepPreparation.READ_BACKLOG, PartitionCall.EMPTY)
+        .thenAccept(
+            backlogs -> {
+              nextBacklogCheckMillis = nowMillis + BACKLOG_INTERVAL_MILLIS;
+              isSweepRequested |= backlogs.stream().anyMatch(this::isSweepDue);
+            });
+  }
+
+  /** A purge time in the future comes from a wrong clock, and must not postpone the sweep. */
+  private boolean isSweepDue(SweepPreparation.Backlog backlog) {
+    Long fencedMillis = backlog.oldestFencedMillis();
+    return (backlog.isSweeping() && sweep == null)
+        || (fencedMillis != null
+            && Math.abs(context.loop.getWallMillis() - fencedMillis) >= SWEEP_DELAY_MILLIS);
+  }
+
+  private CompletableFuture<Void> startRequestedSweep() {
+    if (!isSweepRequested) {
+      return completedFuture(null);
+    }
+    isSweepRequested = false;
+    return SweepPreparation.prepareSweep(context, sweep)
+        .whenComplete((_, failure) -> isSweepRequested |= failure != null)
+        .thenAccept(
+            prepared -> {
+              LOG.info("Erasure sweep {} has started", prepared.id());
+              sweep = prepared;
+              sweepStartMillis = context.loop.getMonotonicMillis();
+            });
+  }
+
+  private CompletableFuture<Void> pollNodes() {
+    Sweep current = sweep;
+    if (current == null) {
+      return completedFuture(null);
+    }
+    return context
+        .view
+        .synchronize()
+        .thenCompose(
+            _ -> {
+              List<Integer> nodes = context.view.getNodes();
+              Map<Integer, NodeEraser.Report> answers = new HashMap<>();
+              return Futures.callAll(
+                      nodes,
+                      node ->
+                          pollNode(node, current)
+                              .thenAccept(report -> answers.put(node, report))
+                              .handle((_, _) -> node))
+                  .thenCompose(_ -> evaluatePoll(current, nodes, answers));
+            });
+  }
+
+  private CompletableFuture<NodeEraser.Report> pollNode(int node, Sweep current) {
+    NodeEraser.Report last = reports.get(node);
+    boolean hasSweep = last != null && last.receivedSweepId() == current.id();
+    return context
+        .rpc
+        .call(
+            node,
+            NodeEraser.RPC_TYPE,
+            NodeEraser.POLL_CODEC.encode(new NodeEraser.Poll(hasSweep ? null : current)),
+            POLL_TIMEOUT_MILLIS)
+        .thenApply(NodeEraser.REPORT_CODEC::decode);
+  }
+
+  private CompletableFuture<Void> evaluatePoll(
+      Sweep current, List<Integer> nodes, Map<Integer, NodeEraser.Report> answers) {
+    Map<Integer, NodeEraser.Report> previous = reports;
+    reports = answers;
+    List<NodeEraser.Report> confirmed = new ArrayList<>();
+    for (int node : nodes) {
+      NodeEraser.Report first = previous.get(node);
+      NodeEraser.Report second = answers.get(node);
+      if (first == null || second == null || first.generation() != second.generation()) {
+        return completedFuture(null);
+      }
+      confirmed.add(first);
+    }
+    return Futures.callAll(
+            IntStream.range(0, erasedPurgeCounts.length).boxed().toList(),
+            partition -> markErased(partition, confirmed))
+        .thenRun(
+            () -> {
+              if (confirmed.stream()
+                  .allMatch(report -> report.completedSweepId() == current.id())) {
+                LOG.info(
+                    "Erasure sweep {} has finished after {} ms",
+                    current.id(),
+                    context.loop.getMonotonicMillis() - sweepStartMillis);
+                sweep = null;
+              }
+            });
+  }
+
+  private CompletableFuture<Void> markErased(int partition, List<NodeEraser.Report> confirmed) {
+    long purgeCount =
+        confirmed.stream().mapToLong(report -> report.getPurgeCount(partition)).min().orElse(0);
+    if (purgeCount <= erasedPurgeCounts[partition]) {
+      return completedFuture(null);
+    }
+    return context
+        .router
+        .callLeader(
+            partition,
+            Leadership.EXECUTE,
+            new Command.AdvancePurges(purgeCount, Purge.Stage.ERASED))
+        .thenRun(() -> erasedPurgeCounts[partition] = purgeCount);
+  }
+}

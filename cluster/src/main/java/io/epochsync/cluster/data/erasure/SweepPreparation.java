@@ -1,0 +1,152 @@
+package io.epochsync.cluster.data.erasure;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.Leadership;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.PurgeLedger;
+import io.epochsync.core.message.OutboxPosition;
+import io.epochsync.core.model.Lists;
+import io.epochsync.core.model.TeamRef;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partition leaders' part of a sweep. Each leader first fixes the purges that the sweep covers.
+ * After all have done so, each empties its outboxes, which can hold delivered messages. From the
+ * log index at that point, only feed blocks hold data of those purges.
+ */
+public final class SweepPreparation {
+  public static final PartitionCall<PartitionCall.Empty, Backlog> READ_BACKLOG =
+      PartitionCall.createQuery(
+          DataPlane.FIRST_ERASURE_RPC_TYPE,
+          PartitionCall.Empty.class,
+          Backlog.class,
+          (state, _) -> readBacklog(state.getDirectory().getPurgeLedger()));
+
+  public static final PartitionCall<PartitionCall.Empty, Selection> SELECT_PURGES =
+      PartitionCall.create(
+          DataPlane.FIRST_ERASURE_RPC_TYPE + 1,
+          PartitionCall.Empty.class,
+          Selection.class,
+          (replica, _) -> selectPurges(replica));
+
+  public static final PartitionCall<PartitionCall.Empty, Long> DRAIN_OUTBOXES =
+      PartitionCall.create(
+          DataPlane.FIRST_ERASURE_RPC_TYPE + 2,
+          PartitionCall.Empty.class,
+          Long.class,
+          (replica, _) -> drainOutboxes(replica));
+
+  /**
+   * The unerased purges of one directory.
+   *
+   * @param oldestFencedMillis the time of the oldest purge that no sweep covers, or null
+   */
+  record Backlog(boolean isSweeping, @Nullable Long oldestFencedMillis) {}
+
+  /** The first {@code purgeCount} purges of one directory, and the teams of the unerased ones. */
+  public record Selection(long purgeCount, long unerasedCount, List<AffectedTeam> teams) {}
+
+  /** A team, and the sequence number of the last purge that affects it. */
+  record AffectedTeam(TeamRef team, long lastSequence) {}
+
+  private SweepPreparation() {}
+
+  /** Returns a new sweep, which lets nodes keep the work that they did for {@code previous}. */
+  static CompletableFuture<Sweep> prepareSweep(DataContext context, @Nullable Sweep previous) {
+    long id = context.loop.getRandom().nextLong(1, Long.MAX_VALUE);
+    return context
+        .router
+        .callAllLeaders(SELECT_PURGES, PartitionCall.EMPTY)
+        .thenCompose(
+            selections ->
+                context
+                    .router
+                    .callAllLeaders(DRAIN_OUTBOXES, PartitionCall.EMPTY)
+                    .thenApply(logIndexes -> assembleSweep(id, selections, logIndexes, previous)));
+  }
+
+  private static Sweep assembleSweep(
+      long id, List<Selection> selections, List<Long> logIndexes, @Nullable Sweep previous) {
+    List<Set<String>> teams =
+        Stream.<Set<String>>generate(TreeSet::new).limit(selections.size()).toList();
+    BitSet hasNewPurge = new BitSet();
+    for (int directory = 0; directory < selections.size(); directory++) {
+      for (AffectedTeam affected : selections.get(directory).teams) {
+        teams.get(affected.team.partition()).add(affected.team.name());
+        if (previous != null
+            && affected.lastSequence >= previous.partitions().get(directory).purgeCount()) {
+          hasNewPurge.set(affected.team.partition());
+        }
+      }
+    }
+    List<Sweep.Task> tasks = new ArrayList<>();
+    for (int partition = 0; partition < selections.size(); partition++) {
+      tasks.add(
+          new Sweep.Task(
+              selections.get(partition).purgeCount,
+              logIndexes.get(partition),
+              List.copyOf(teams.get(partition)),
+              previous == null || hasNewPurge.get(partition)
+                  ? id
+                  : previous.partitions().get(partition).scrubId()));
+    }
+    return new Sweep(id, tasks);
+  }
+
+  private static Backlog readBacklog(PurgeLedger ledger) {
+    Collection<Purge> purges = ledger.getUnerasedPurges();
+    return new Backlog(
+        purges.stream().anyMatch(purge -> purge.stage() == Purge.Stage.SWEEPING),
+        purges.stream()
+            .filter(purge -> purge.stage() == Purge.Stage.FENCED)
+            .map(Purge::fencedAtMillis)
+            .min(Long::compare)
+            .orElse(null));
+  }
+
+  private static CompletableFuture<Selection> selectPurges(PartitionReplica replica) {
+    PurgeLedger ledger = replica.getState().getDirectory().getPurgeLedger();
+    Map<TeamRef, AffectedTeam> teams = new LinkedHashMap<>();
+    // The reserved team stands for the directory's own store, through which imported records pass.
+    List<TeamRef> directory = List.of(TeamRef.getUnassigned(replica.partition));
+    for (Purge purge : ledger.getUnerasedPurges()) {
+      Lists.union(purge.teams(), directory)
+          .forEach(team -> teams.put(team, new AffectedTeam(team, purge.sequence())));
+    }
+    Selection selection =
+        new Selection(
+            ledger.getPurgeCount(), ledger.getUnerasedPurges().size(), List.copyOf(teams.values()));
+    return replica
+        .getLeadership()
+        .commands
+        .commit(new Command.AdvancePurges(selection.purgeCount, Purge.Stage.SWEEPING))
+        .thenApply(_ -> selection);
+  }
+
+  private static CompletableFuture<Long> drainOutboxes(PartitionReplica replica) {
+    Leadership leadership = replica.getLeadership();
+    List<OutboxPosition> positions =
+        replica.getState().getOutboxes().stream()
+            .filter(outbox -> outbox.getLastSequence() > outbox.getTrimmedSequence())
+            .map(outbox -> new OutboxPosition(outbox.getDestination(), outbox.getLastSequence()))
+            .toList();
+    return Futures.callAll(positions, leadership.shipper::awaitDelivery)
+        .thenCompose(_ -> leadership.commands.commit(new Command.Trim(positions)))
+        .thenApply(_ -> replica.getState().getAppliedIndex());
+  }
+}

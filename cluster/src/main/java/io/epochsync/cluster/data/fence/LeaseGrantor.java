@@ -1,0 +1,161 @@
+package io.epochsync.cluster.data.fence;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.command.LogEntry;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A leader's side of the fence. It grants serving leases and remembers who may hold one.
+ *
+ * <p>A grant that is recorded after a fence has started carries an index that includes the removal.
+ * Every earlier grant is in {@code expiries}, and the fence waits for its holder. Owned by the
+ * event loop.
+ */
+public final class LeaseGrantor {
+  public static final PartitionCall<Request, Grant> REQUEST_LEASE =
+      PartitionCall.create(
+          DataPlane.FIRST_RPC_TYPE + 2,
+          Request.class,
+          Grant.class,
+          (replica, request) -> replica.getLeadership().leases.grantLease(request.node));
+
+  /** Completes when no replica can send data that was removed before the call. */
+  public static final PartitionCall<PartitionCall.Empty, PartitionCall.Empty> AWAIT_FENCE =
+      PartitionCall.create(
+          DataPlane.FIRST_RPC_TYPE + 3,
+          PartitionCall.Empty.class,
+          PartitionCall.Empty.class,
+          (replica, _) -> replica.getLeadership().leases.awaitFence());
+
+  /** A leader waits this much longer than a lease lasts, for a holder whose clock runs slower. */
+  private static final int DRIFT_MARGIN_PERCENT = 15;
+
+  private static final long RETRY_DELAY_MILLIS = 100;
+
+  private final DataContext context;
+  private final EventLoop loop;
+  private final int partition;
+  private final RaftGroup group;
+  private final long holdMillis;
+  private final Map<Integer, Long> expiries = new TreeMap<>();
+
+  /** The latest expiry of a lease of a node that left the group before this term. */
+  private final long formerMemberExpiry;
+
+  private List<Integer> committedMembers;
+  private long committedConfigurationMillis;
+  private boolean isClosed;
+
+  record Request(int node) {}
+
+  /** The holder must apply {@code index} before it uses the lease. */
+  record Grant(long index) {}
+
+  public LeaseGrantor(DataContext context, PartitionReplica replica) {
+    this.context = context;
+    loop = context.loop;
+    partition = replica.partition;
+    group = replica.getGroup();
+    holdMillis = context.config.leaseMillis() * (100 + DRIFT_MARGIN_PERCENT) / 100;
+    committedMembers = group.getMemberNodes();
+    committedConfigurationMillis = group.getConfigurationChangeMillis();
+    formerMemberExpiry = committedConfigurationMillis + holdMillis;
+    for (int node : committedMembers) {
+      expiries.put(node, loop.getMonotonicMillis() + holdMillis);
+    }
+  }
+
+  public void close() {
+    isClosed = true;
+  }
+
+  private CompletableFuture<Grant> grantLease(int node) {
+    return commitConfiguration()
+        .thenCompose(_ -> group.confirmLeadership())
+        .thenApply(_ -> recordGrant(node));
+  }
+
+  /** The next leader must know every holder, so a new member's admission has to be committed. */
+  private CompletableFuture<?> commitConfiguration() {
+    long configurationMillis = group.getConfigurationChangeMillis();
+    if (configurationMillis == committedConfigurationMillis) {
+      return completedFuture(PartitionCall.EMPTY);
+    }
+    List<Integer> members = group.getMemberNodes();
+    return group
+        .propose(LogEntry.encode(loop.getWallMillis(), List.of()))
+        .thenRun(
+            () -> {
+              committedMembers = members;
+              committedConfigurationMillis = configurationMillis;
+            });
+  }
+
+  private Grant recordGrant(int node) {
+    if (!committedMembers.contains(node) || !group.getMemberNodes().contains(node)) {
+      throw new UnavailableException(
+          "node " + node + " is not a replica of partition " + partition);
+    }
+    expiries.put(node, loop.getMonotonicMillis() + holdMillis);
+    return new Grant(getAppliedIndex());
+  }
+
+  private CompletableFuture<PartitionCall.Empty> awaitFence() {
+    return group
+        .confirmLeadership()
+        .thenCompose(
+            _ -> {
+              GateRequest request = new GateRequest(partition, getAppliedIndex());
+              expiries.values().removeIf(expiry -> expiry <= loop.getMonotonicMillis());
+              return Futures.callAll(
+                  new TreeMap<>(expiries).entrySet(),
+                  lease -> {
+                    CompletableFuture<PartitionCall.Empty> clearance = completeAt(lease.getValue());
+                    requestClearance(lease.getKey(), request, clearance);
+                    return clearance;
+                  });
+            })
+        .thenCompose(_ -> completeAt(formerMemberExpiry));
+  }
+
+  private void requestClearance(
+      int node, GateRequest request, CompletableFuture<PartitionCall.Empty> clearance) {
+    if (!clearance.isDone()) {
+      Futures.onComplete(
+          loop,
+          request.send(context, node, holdMillis),
+          _ -> clearance.complete(PartitionCall.EMPTY),
+          _ -> loop.schedule(RETRY_DELAY_MILLIS, () -> requestClearance(node, request, clearance)));
+    }
+  }
+
+  private CompletableFuture<PartitionCall.Empty> completeAt(long timeMillis) {
+    long delayMillis = timeMillis - loop.getMonotonicMillis();
+    if (delayMillis <= 0) {
+      return completedFuture(PartitionCall.EMPTY);
+    }
+    CompletableFuture<PartitionCall.Empty> future = new CompletableFuture<>();
+    loop.schedule(delayMillis, () -> future.complete(PartitionCall.EMPTY));
+    return future;
+  }
+
+  private long getAppliedIndex() {
+    PartitionReplica replica = context.replicas.get(partition);
+    if (isClosed || replica == null) {
+      throw new UnavailableException("the leader of partition " + partition + " has changed");
+    }
+    return replica.getState().getAppliedIndex();
+  }
+}

@@ -1,0 +1,89 @@
+package io.epochsync.cluster.data.fence;
+
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.IndexWaiters;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's serving lease. One request is in flight at a time, and callers that arrive meanwhile
+ * share the next one. Owned by the event loop.
+ */
+public final class LeaseHolder {
+  private final DataContext context;
+  private final int partition;
+  private final IndexWaiters appliedIndex;
+  private volatile Lease lease = Lease.NONE;
+  private @Nullable CompletableFuture<Lease> nextRequest;
+  private boolean isRequesting;
+
+  public LeaseHolder(DataContext context, int partition, IndexWaiters appliedIndex) {
+    this.context = context;
+    this.partition = partition;
+    this.appliedIndex = appliedIndex;
+  }
+
+  /** Any thread may call this method. */
+  Lease getLease() {
+    return lease;
+  }
+
+  /**
+   * Completes with a new lease when the replica has applied all that was committed before the call.
+   */
+  public CompletableFuture<Lease> acquire() {
+    CompletableFuture<Lease> request = nextRequest;
+    if (request == null) {
+      request = new CompletableFuture<>();
+      nextRequest = request;
+      if (!isRequesting) {
+        isRequesting = true;
+        context.loop.executeAfterBatch(this::sendNextRequest);
+      }
+    }
+    return request;
+  }
+
+  /** Requests a new lease unless a request is in flight. */
+  void renew() {
+    if (!isRequesting) {
+      Futures.onComplete(context.loop, acquire(), _ -> {}, _ -> {});
+    }
+  }
+
+  private void sendNextRequest() {
+    CompletableFuture<Lease> request = nextRequest;
+    nextRequest = null;
+    isRequesting = request != null;
+    if (request == null) {
+      return;
+    }
+    // The lease counts from before the request, so it ends before the leader's record of it does.
+    Lease requested = Lease.startNow(context.loop, context.config.leaseMillis());
+    Futures.onComplete(
+        context.loop,
+        context
+            .router
+            .callLeader(
+                partition,
+                LeaseGrantor.REQUEST_LEASE,
+                new LeaseGrantor.Request(context.view.getLocalNode()))
+            .thenCompose(grant -> appliedIndex.awaitIndex(grant.index())),
+        _ -> {
+          lease = requested;
+          sendNextRequest();
+          request.complete(requested);
+        },
+        failure -> {
+          // The next request's callers have waited through the same outage.
+          CompletableFuture<Lease> next = nextRequest;
+          nextRequest = null;
+          isRequesting = false;
+          request.completeExceptionally(failure);
+          if (next != null) {
+            next.completeExceptionally(failure);
+          }
+        });
+  }
+}

@@ -1,0 +1,64 @@
+package io.epochsync.cluster.data.maintenance;
+
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.replica.PartitionStateMachine;
+
+/**
+ * Keeps the buffered changes of all partitions within their budget by checkpointing the largest
+ * buffers, and pauses bulk writes while checkpoints fall behind. Half of the budget is kept free
+ * for bursts, which then need no checkpoint. Owned by the event loop.
+ */
+public final class CheckpointScheduler {
+  private static final long INTERVAL_MILLIS = 200;
+  private static final int MAX_RUNNING_CHECKPOINTS = 4;
+
+  private final DataContext context;
+  private int runningCount;
+
+  public CheckpointScheduler(DataContext context) {
+    this.context = context;
+  }
+
+  public void schedule() {
+    context.loop.schedule(
+        INTERVAL_MILLIS,
+        () -> {
+          startCheckpoints();
+          schedule();
+        });
+  }
+
+  private void startCheckpoints() {
+    long budgetBytes = context.config.checkpointBytes();
+    long bufferedBytes = 0;
+    long checkpointingBytes = 0;
+    PartitionStateMachine largest = null;
+    for (PartitionReplica replica : context.replicas.values()) {
+      PartitionStateMachine machine = replica.getStateMachine();
+      long byteCount = machine.getState().getBufferedBytes();
+      bufferedBytes += byteCount;
+      checkpointingBytes += machine.getCheckpointingBytes();
+      if (machine.isIdle()
+          && byteCount > (largest == null ? 0 : largest.getState().getBufferedBytes())) {
+        largest = machine;
+      }
+    }
+    context.bulkWrites.setPaused(bufferedBytes + checkpointingBytes > budgetBytes * 3 / 2);
+    if (largest != null
+        && bufferedBytes > (context.isUnderBulkLoad() ? budgetBytes : budgetBytes / 2)
+        && runningCount < MAX_RUNNING_CHECKPOINTS) {
+      runningCount++;
+      Futures.onComplete(
+          context.loop,
+          largest.checkpoint(),
+          _ -> {
+            runningCount--;
+            startCheckpoints();
+          },
+          _ -> runningCount--);
+      startCheckpoints();
+    }
+  }
+}

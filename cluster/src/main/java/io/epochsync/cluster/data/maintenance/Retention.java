@@ -1,0 +1,76 @@
+package io.epochsync.cluster.data.maintenance;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.CommandQueue;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.store.Store;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+
+/** Moves tombstone horizons, on request and as changes outlive the retention period. */
+public final class Retention {
+  public static final PartitionCall<Request, PartitionCall.Empty> TRUNCATE =
+      PartitionCall.create(
+          DataPlane.FIRST_RPC_TYPE + 8,
+          Request.class,
+          PartitionCall.Empty.class,
+          (replica, request) -> truncateFeeds(replica, request.beforeMillis));
+
+  private static final long INTERVAL_MILLIS = 600_000;
+
+  public record Request(long beforeMillis) {}
+
+  private Retention() {}
+
+  /** Truncates the partitions that this node leads at every interval. */
+  public static void schedule(DataContext context) {
+    context.loop.schedule(
+        INTERVAL_MILLIS,
+        () -> {
+          long beforeMillis = context.loop.getWallMillis() - context.config.retentionMillis();
+          List<PartitionReplica> leaders =
+              context.replicas.values().stream().filter(PartitionReplica::isLeader).toList();
+          Futures.onComplete(
+              context.loop,
+              Futures.callAll(leaders, replica -> truncateFeeds(replica, beforeMillis)),
+              _ -> schedule(context),
+              _ -> schedule(context));
+        });
+  }
+
+  /** The leader turns the time into offsets, so that applying the commands reads no block. */
+  private static CompletableFuture<PartitionCall.Empty> truncateFeeds(
+      PartitionReplica replica, long beforeMillis) {
+    CommandQueue commands = replica.getLeadership().commands;
+    return replica
+        .getGroup()
+        .confirmLeadership()
+        .thenCompose(
+            _ ->
+                Futures.callAll(
+                    replica.getState().getTeams(),
+                    team -> {
+                      ToLongFunction<Store> search =
+                          team.getFeed().createHorizonSearch(beforeMillis);
+                      return replica
+                          .store
+                          .runJob(EventLoop.Priority.BULK_READ, search::applyAsLong)
+                          .thenCompose(
+                              offset ->
+                                  offset > team.getFeed().getHorizon()
+                                      ? commands.commit(
+                                          new Command.Truncate(team.getName(), offset))
+                                      : completedFuture(new CommandResult.Done()));
+                    }))
+        .thenApply(_ -> PartitionCall.EMPTY);
+  }
+}

@@ -1,0 +1,111 @@
+package io.epochsync.cluster.data.replica;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.fence.LeaseGrantor;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.AccessOutcome;
+import io.epochsync.core.directory.Directory;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * A directory leader's part in access operations: it awaits their fences, commits their completion
+ * and answers their callers. Owned by the event loop.
+ */
+public final class AccessDriver {
+  public static final PartitionCall<Command.Submit, AccessOutcome> RUN_OPERATION =
+      PartitionCall.create(
+          DataPlane.FIRST_RPC_TYPE + 1,
+          Command.Submit.class,
+          AccessOutcome.class,
+          (replica, submit) -> replica.getLeadership().access.runOperation(submit));
+
+  private static final long RETRY_DELAY_MILLIS = 50;
+
+  private final DataContext context;
+  private final Directory directory;
+  private final CommandQueue commands;
+  private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
+  private boolean isClosed;
+
+  private record Waiter(CompletableFuture<AccessOutcome> outcome, EventLoop.Timer timeout) {}
+
+  AccessDriver(DataContext context, Directory directory, CommandQueue commands) {
+    this.context = context;
+    this.directory = directory;
+    this.commands = commands;
+  }
+
+  void scheduleFence(Directory.PendingFence fence) {
+    context.loop.execute(() -> completeFence(fence));
+  }
+
+  void finishRequest(long requestId, AccessOutcome outcome) {
+    settle(requestId, future -> future.complete(outcome));
+  }
+
+  void close(UnavailableException failure) {
+    isClosed = true;
+    List.copyOf(waiters.keySet()).forEach(requestId -> failRequest(requestId, failure));
+  }
+
+  private CompletableFuture<AccessOutcome> runOperation(Command.Submit submit) {
+    long requestId = submit.request().id();
+    Waiter waiter = waiters.get(requestId);
+    if (waiter == null) {
+      String target = submit.target().id();
+      waiter =
+          new Waiter(
+              new CompletableFuture<>(),
+              context.loop.schedule(
+                  context.config.requestTimeoutMillis(),
+                  () ->
+                      failRequest(
+                          requestId,
+                          new UnavailableException(
+                              "the access change of " + target + " has not finished yet"))));
+      waiters.put(requestId, waiter);
+      Futures.onComplete(
+          context.loop,
+          commands.commit(submit),
+          _ -> {},
+          failure -> failRequest(requestId, failure));
+    }
+    return waiter.outcome;
+  }
+
+  private void completeFence(Directory.PendingFence fence) {
+    if (!isClosed && directory.isPending(fence)) {
+      Futures.onComplete(
+          context.loop,
+          Futures.callAll(
+                  fence.partitions(),
+                  partition ->
+                      context.router.callLeader(
+                          partition, LeaseGrantor.AWAIT_FENCE, PartitionCall.EMPTY))
+              .thenCompose(_ -> commands.commit(new Command.CompleteFence(fence))),
+          _ -> {},
+          _ -> context.loop.schedule(RETRY_DELAY_MILLIS, () -> completeFence(fence)));
+    }
+  }
+
+  private void failRequest(long requestId, Throwable failure) {
+    settle(requestId, future -> future.completeExceptionally(failure));
+  }
+
+  private void settle(long requestId, Consumer<CompletableFuture<AccessOutcome>> completion) {
+    Waiter waiter = waiters.remove(requestId);
+    if (waiter != null) {
+      waiter.timeout.cancel();
+      context.loop.execute(() -> completion.accept(waiter.outcome));
+    }
+  }
+}

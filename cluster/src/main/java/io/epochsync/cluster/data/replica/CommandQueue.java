@@ -1,0 +1,141 @@
+package io.epochsync.cluster.data.replica;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.partition.CommandRedaction;
+import io.epochsync.protocol.Mutation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches a leader's commands into log entries. Bulk commands first pass the node's admission
+ * queue, so that live writes overtake them. Owned by the event loop.
+ */
+public final class CommandQueue {
+  private static final int MAX_ENTRY_BYTES = 256 << 10;
+  private static final int MAX_UNCOMMITTED_ENTRIES = 2;
+  private static final int MAX_LIVE_MUTATIONS = 8;
+
+  /** The typical size of the IDs and the key that accompany record data. */
+  private static final int IDENTIFIER_BYTES = 50;
+
+  private final DataContext context;
+  private final PartitionReplica replica;
+  private final Deque<Pending> queue = new ArrayDeque<>();
+  private int uncommittedEntries;
+  private boolean isFlushScheduled;
+  private @Nullable UnavailableException closure;
+
+  @SuppressWarnings("ArrayRecordComponent") // Commands are not compared.
+  private record Pending(byte[] command, CompletableFuture<CommandResult> result) {}
+
+  CommandQueue(DataContext context, PartitionReplica replica) {
+    this.context = context;
+    this.replica = replica;
+  }
+
+  /** Returns whether a push of {@code mutationCount} mutations yields to smaller ones. */
+  public static boolean isBulkPush(int mutationCount) {
+    return mutationCount > MAX_LIVE_MUTATIONS;
+  }
+
+  public CompletableFuture<CommandResult> commit(Command command) {
+    int bulkBytes = estimateBulkBytes(command);
+    return bulkBytes > 0
+        ? context.bulkWrites.submit(bulkBytes, () -> enqueue(command))
+        : enqueue(command);
+  }
+
+  void close(UnavailableException failure) {
+    closure = failure;
+    while (!queue.isEmpty()) {
+      queue.remove().result.completeExceptionally(failure);
+    }
+  }
+
+  /** Returns about the encoded size of a bulk command, and 0 for any other. */
+  private static int estimateBulkBytes(Command command) {
+    int byteCount = 0;
+    if (command instanceof Command.Push push && isBulkPush(push.mutations().size())) {
+      for (Mutation mutation : push.mutations()) {
+        byteCount += IDENTIFIER_BYTES + mutation.operations().getByteCount();
+      }
+    } else if (command instanceof Command.Submit submit
+        && submit.request().operation() instanceof AccessOperation.CreatePatient creation) {
+      byteCount = IDENTIFIER_BYTES + creation.image().length;
+    }
+    return byteCount;
+  }
+
+  /** Redaction happens here, because a purge can overtake a command that awaits admission. */
+  private CompletableFuture<CommandResult> enqueue(Command command) {
+    if (closure != null) {
+      return failedFuture(closure);
+    }
+    byte[] encoded =
+        Command.CODEC.encode(CommandRedaction.redactCommand(replica.getState(), command));
+    replica.addLoad(1 + encoded.length / 1024);
+    Pending pending = new Pending(encoded, new CompletableFuture<>());
+    queue.add(pending);
+    scheduleFlush();
+    return pending.result;
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled && canPropose()) {
+      isFlushScheduled = true;
+      context.loop.executeAfterBatch(
+          () -> {
+            isFlushScheduled = false;
+            while (canPropose()) {
+              proposeEntry();
+            }
+          });
+    }
+  }
+
+  private boolean canPropose() {
+    return !queue.isEmpty() && uncommittedEntries < MAX_UNCOMMITTED_ENTRIES;
+  }
+
+  private void proposeEntry() {
+    List<byte[]> commands = new ArrayList<>();
+    List<CompletableFuture<CommandResult>> futures = new ArrayList<>();
+    for (int byteCount = 0; byteCount < MAX_ENTRY_BYTES && !queue.isEmpty(); ) {
+      Pending pending = queue.remove();
+      commands.add(pending.command);
+      futures.add(pending.result);
+      byteCount += pending.command.length;
+    }
+    uncommittedEntries++;
+    Futures.onComplete(
+        context.loop,
+        replica.getGroup().propose(LogEntry.encode(context.loop.getWallMillis(), commands)),
+        results -> {
+          finishEntry();
+          for (int index = 0; index < futures.size(); index++) {
+            futures.get(index).complete((CommandResult) ((List<?>) results).get(index));
+          }
+        },
+        failure -> {
+          finishEntry();
+          futures.forEach(future -> future.completeExceptionally(failure));
+        });
+  }
+
+  private void finishEntry() {
+    uncommittedEntries--;
+    scheduleFlush();
+  }
+}

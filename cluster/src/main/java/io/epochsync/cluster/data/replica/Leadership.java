@@ -1,0 +1,65 @@
+package io.epochsync.cluster.data.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.erasure.SweepCoordinator;
+import io.epochsync.cluster.data.fence.LeaseGrantor;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The work of a partition's leader during one term. Owned by the event loop. */
+public final class Leadership {
+  /** Commits a command. The result of a write waits until every mirror has committed it. */
+  public static final PartitionCall<Command, CommandResult> EXECUTE =
+      PartitionCall.create(
+          DataPlane.FIRST_RPC_TYPE,
+          Command.class,
+          CommandResult.class,
+          (replica, command) -> replica.getLeadership().execute(command));
+
+  public final CommandQueue commands;
+  public final OutboxShipper shipper;
+  public final LeaseGrantor leases;
+  final AccessDriver access;
+  public final @Nullable SweepCoordinator sweeps;
+
+  Leadership(DataContext context, PartitionReplica replica) {
+    commands = new CommandQueue(context, replica);
+    shipper = new OutboxShipper(context, replica.partition, commands);
+    leases = new LeaseGrantor(context, replica);
+    sweeps = replica.partition == SweepCoordinator.PARTITION ? new SweepCoordinator(context) : null;
+    access = new AccessDriver(context, replica.getState().getDirectory(), commands);
+    replica.getState().getOutboxes().forEach(shipper::scheduleDelivery);
+    replica.getState().getDirectory().listPendingFences().forEach(access::scheduleFence);
+  }
+
+  /** Fails everything that waits for this term. */
+  void close() {
+    UnavailableException failure = new UnavailableException("the partition's leader has changed");
+    commands.close(failure);
+    shipper.close(failure);
+    leases.close();
+    access.close(failure);
+    if (sweeps != null) {
+      sweeps.close();
+    }
+  }
+
+  private CompletableFuture<CommandResult> execute(Command command) {
+    return commands
+        .commit(command)
+        .thenCompose(
+            result ->
+                result instanceof CommandResult.Written written && !written.dependencies().isEmpty()
+                    ? Futures.callAll(written.dependencies(), shipper::awaitDelivery)
+                        .thenApply(_ -> result)
+                    : completedFuture(result));
+  }
+}

@@ -1,0 +1,142 @@
+package io.epochsync.cluster.data.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.message.Outbox;
+import io.epochsync.core.message.OutboxPosition;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers a leader's outboxes, with one batch in flight for each destination, and trims them in
+ * bulk. Owned by the event loop.
+ */
+public final class OutboxShipper {
+  private static final int MAX_BATCH_BYTES = 512 << 10;
+  private static final long TRIM_DELAY_MILLIS = 1_000;
+  private static final long RETRY_DELAY_MILLIS = 50;
+
+  private final DataContext context;
+  private final int source;
+  private final CommandQueue commands;
+  private final Map<Integer, Link> links = new HashMap<>();
+  private boolean isTrimScheduled;
+  private @Nullable UnavailableException closure;
+
+  private record Waiter(long sequence, CompletableFuture<Long> future) {}
+
+  /** The progress toward one destination. */
+  private static final class Link {
+    final Outbox outbox;
+    final Deque<Waiter> waiters = new ArrayDeque<>();
+    long deliveredSequence;
+    boolean isBusy;
+
+    Link(Outbox outbox) {
+      this.outbox = outbox;
+      deliveredSequence = outbox.getTrimmedSequence();
+    }
+  }
+
+  OutboxShipper(DataContext context, int source, CommandQueue commands) {
+    this.context = context;
+    this.source = source;
+    this.commands = commands;
+  }
+
+  void scheduleDelivery(Outbox outbox) {
+    Link link = links.computeIfAbsent(outbox.getDestination(), _ -> new Link(outbox));
+    if (!link.isBusy && link.deliveredSequence < outbox.getLastSequence()) {
+      link.isBusy = true;
+      context.loop.executeAfterBatch(() -> deliverBatch(link));
+    }
+  }
+
+  /** Completes when the destination has committed everything up to {@code position}. */
+  public CompletableFuture<Long> awaitDelivery(OutboxPosition position) {
+    if (closure != null) {
+      return failedFuture(closure);
+    }
+    // An outbox without a link has never held a message.
+    Link link = links.get(position.destination());
+    if (link == null || link.deliveredSequence >= position.sequence()) {
+      return completedFuture(position.sequence());
+    }
+    Waiter waiter = new Waiter(position.sequence(), new CompletableFuture<>());
+    link.waiters.add(waiter);
+    return waiter.future;
+  }
+
+  void close(UnavailableException failure) {
+    closure = failure;
+    links.values().forEach(link -> failWaiters(link, failure));
+  }
+
+  private void deliverBatch(Link link) {
+    if (closure != null) {
+      return;
+    }
+    Command batch =
+        new Command.Deliver(
+            source,
+            link.deliveredSequence + 1,
+            link.outbox.getFragmentsAfter(link.deliveredSequence, MAX_BATCH_BYTES));
+    Futures.onComplete(
+        context.loop,
+        context.router.callLeader(link.outbox.getDestination(), Leadership.EXECUTE, batch),
+        result -> finishBatch(link, ((CommandResult.Delivered) result).sequence()),
+        failure -> {
+          failWaiters(link, failure);
+          context.loop.schedule(RETRY_DELAY_MILLIS, () -> deliverBatch(link));
+        });
+  }
+
+  private void finishBatch(Link link, long sequence) {
+    // A newer leader may have delivered messages that this replica has not applied.
+    link.deliveredSequence =
+        Math.clamp(sequence, link.deliveredSequence, link.outbox.getLastSequence());
+    link.isBusy = false;
+    scheduleDelivery(link.outbox);
+    while (!link.waiters.isEmpty() && link.waiters.getFirst().sequence <= sequence) {
+      link.waiters.remove().future.complete(sequence);
+    }
+    scheduleTrim();
+  }
+
+  private void scheduleTrim() {
+    if (!isTrimScheduled && closure == null) {
+      isTrimScheduled = true;
+      context.loop.schedule(TRIM_DELAY_MILLIS, this::trimOutboxes);
+    }
+  }
+
+  private void trimOutboxes() {
+    isTrimScheduled = false;
+    List<OutboxPosition> positions =
+        links.values().stream()
+            .filter(link -> link.deliveredSequence > link.outbox.getTrimmedSequence())
+            .map(link -> new OutboxPosition(link.outbox.getDestination(), link.deliveredSequence))
+            .toList();
+    if (!positions.isEmpty()) {
+      Futures.onComplete(
+          context.loop, commands.commit(new Command.Trim(positions)), _ -> {}, _ -> scheduleTrim());
+    }
+  }
+
+  private static void failWaiters(Link link, Throwable failure) {
+    while (!link.waiters.isEmpty()) {
+      link.waiters.remove().future.completeExceptionally(failure);
+    }
+  }
+}

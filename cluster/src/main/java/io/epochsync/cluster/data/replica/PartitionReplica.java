@@ -1,0 +1,169 @@
+package io.epochsync.cluster.data.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.fence.LeaseHolder;
+import io.epochsync.cluster.data.fence.SendGate;
+import io.epochsync.cluster.data.sync.TeamWatchers;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.core.cursor.PageScope;
+import io.epochsync.core.directory.AccessOutcome;
+import io.epochsync.core.directory.Directory;
+import io.epochsync.core.message.Outbox;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.partition.PartitionListener;
+import io.epochsync.core.team.Removal;
+import io.epochsync.core.team.Team;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's replica of one partition. It passes the state machine's events to the send gate, to
+ * waiting pulls and, while it leads, to its {@link Leadership}. Owned by the event loop.
+ */
+public final class PartitionReplica implements DataPlane.Replica, PartitionListener {
+  public final int partition;
+  public final StoreJobs store;
+  public final IndexWaiters appliedIndex;
+  public final LeaseHolder leases;
+  public final SendGate gate;
+  public final TeamWatchers watchers;
+
+  private final DataContext context;
+  private final PartitionStateMachine stateMachine;
+  private @Nullable RaftGroup group;
+  private @Nullable Leadership leadership;
+  private long loadCounter;
+  private boolean isClosed;
+
+  public PartitionReplica(DataContext context, int partition, StoreJobs store) {
+    this.context = context;
+    this.partition = partition;
+    this.store = store;
+    appliedIndex = new IndexWaiters(context.loop);
+    leases = new LeaseHolder(context, partition, appliedIndex);
+    gate = new SendGate(context, leases, appliedIndex);
+    watchers = new TeamWatchers(context);
+    stateMachine = new PartitionStateMachine(context, this, store);
+  }
+
+  @Override
+  public PartitionStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  @Override
+  public void start(RaftGroup raftGroup) {
+    group = raftGroup;
+    context.replicas.put(partition, this);
+    context.eraser.invalidatePartition(partition);
+    setLeader(raftGroup.isLeader());
+  }
+
+  @Override
+  public long getLoadCounter() {
+    return loadCounter;
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    isClosed = true;
+    context.eraser.invalidatePartition(partition);
+    setLeader(false);
+    // The replica answers fences until its gate is empty.
+    return CompletableFuture.allOf(store.close(), interruptReads())
+        .thenRun(() -> context.replicas.remove(partition, this));
+  }
+
+  @Override
+  public void onTeamChanged(Team team) {
+    watchers.notifyChange(team.getName(), false);
+  }
+
+  @Override
+  public void onRemoval(Team team, Removal removal) {
+    gate.abortAffected(team, scope -> scope.isAffectedBy(removal));
+    watchers.notifyChange(team.getName(), true);
+  }
+
+  @Override
+  public void onAccessRevoked(Team team, String user) {
+    gate.abortAffected(team, PageScope::isReaderDenied);
+    watchers.notifyChange(team.getName(), true);
+  }
+
+  @Override
+  public void onMessageQueued(Outbox outbox) {
+    if (leadership != null) {
+      leadership.shipper.scheduleDelivery(outbox);
+    }
+  }
+
+  @Override
+  public void onFenceRequired(Directory.PendingFence fence) {
+    if (leadership != null) {
+      leadership.access.scheduleFence(fence);
+    }
+  }
+
+  @Override
+  public void onRequestFinished(long requestId, AccessOutcome outcome) {
+    if (leadership != null) {
+      leadership.access.finishRequest(requestId, outcome);
+    }
+  }
+
+  public Partition getState() {
+    return stateMachine.getState();
+  }
+
+  public RaftGroup getGroup() {
+    return requireNonNull(group, "the replica has not started");
+  }
+
+  /** Requires {@link #isLeader}. */
+  public Leadership getLeadership() {
+    return requireNonNull(leadership, "the replica does not lead");
+  }
+
+  public boolean isLeader() {
+    return leadership != null;
+  }
+
+  public int getLeaderNode() {
+    return isClosed ? RaftGroup.NO_LEADER : getGroup().getLeaderNode();
+  }
+
+  public boolean isServing() {
+    return !isClosed && !stateMachine.isInstalling() && getGroup().isServing();
+  }
+
+  /** Returns whether what was read from {@code state} can still be built and sent. */
+  public boolean isServing(Partition state) {
+    return isServing() && getState().equals(state);
+  }
+
+  public void addLoad(long units) {
+    loadCounter += units;
+  }
+
+  void setLeader(boolean isLeader) {
+    Leadership previous = leadership;
+    leadership = null;
+    if (previous != null) {
+      previous.close();
+    }
+    if (isLeader && group != null && !isClosed) {
+      leadership = new Leadership(context, this);
+    }
+  }
+
+  /** Ends every read of the current state. The replica must have stopped serving. */
+  CompletableFuture<Void> interruptReads() {
+    watchers.wakeAll();
+    return CompletableFuture.allOf(gate.abortAll(), store.awaitRunningJobs())
+        .thenRun(() -> context.builds.discardPartition(partition));
+  }
+}

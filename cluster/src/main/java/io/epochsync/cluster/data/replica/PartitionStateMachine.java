@@ -1,0 +1,279 @@
+package io.epochsync.cluster.data.replica;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.consensus.ReplicatedStateMachine;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.partition.PartitionConfig;
+import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.team.BuildCache;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects a {@link Partition} to Raft and to its store. Checkpoints, the start of an export and
+ * the installation of a snapshot run one at a time. Owned by the event loop.
+ */
+public final class PartitionStateMachine implements ReplicatedStateMachine {
+  private final DataContext context;
+  private final PartitionReplica replica;
+  private final StoreJobs store;
+  private @Nullable Partition state;
+  private CompletableFuture<?> lastOperation = completedFuture(true);
+  private long durableIndex;
+  private long checkpointingBytes;
+  private boolean isInstalling;
+  private int openSinkCount;
+  private int exportGeneration;
+
+  PartitionStateMachine(DataContext context, PartitionReplica replica, StoreJobs store) {
+    this.context = context;
+    this.replica = replica;
+    this.store = store;
+  }
+
+  public Partition getState() {
+    return requireNonNull(state, "the partition is not loaded");
+  }
+
+  /** Returns whether the store is being replaced, so that the state must not be read. */
+  boolean isInstalling() {
+    return isInstalling;
+  }
+
+  /** Returns the buffered bytes of the checkpoint that is being written. */
+  public long getCheckpointingBytes() {
+    return checkpointingBytes;
+  }
+
+  public boolean isIdle() {
+    return lastOperation.isDone();
+  }
+
+  /** Replaces the state with the content of the store. */
+  public CompletableFuture<Void> loadState() {
+    PartitionConfig config =
+        new PartitionConfig(replica.partition, context.view.getPartitionCount(), context.hashes);
+    BuildCache cache = context.builds.createView(replica);
+    return store
+        .runJob(
+            EventLoop.Priority.MAINTENANCE, rows -> Partition.load(config, rows, cache, replica))
+        .thenAccept(
+            loaded -> {
+              state = loaded;
+              durableIndex = loaded.getAppliedIndex();
+              replica.appliedIndex.advance(durableIndex);
+            });
+  }
+
+  /** Writes the changes up to now to the store, without syncing it, and returns their log index. */
+  public CompletableFuture<Long> checkpoint() {
+    return runExclusively(this::writeCheckpoint);
+  }
+
+  /**
+   * Writes the rows that {@code capture} returns, if any, between two checkpoints. Fails if a
+   * snapshot has replaced {@code expectedState}.
+   */
+  public CompletableFuture<Void> rewriteRows(
+      Partition expectedState, Supplier<@Nullable Checkpoint> capture) {
+    return runExclusively(
+        () -> {
+          if (!getState().equals(expectedState)) {
+            return Failures.createUnavailable("a snapshot has replaced the replica's state");
+          }
+          Checkpoint rows = capture.get();
+          return rows == null
+              ? completedFuture(null)
+              : store.runTask(rows::write).thenRun(rows::finish);
+        });
+  }
+
+  /** Returns whether the store may hold rows of a snapshot that is not installed yet. */
+  public boolean isReceivingSnapshot() {
+    return openSinkCount > 0;
+  }
+
+  /** Makes the open snapshots fail, because they can hold rows that have been deleted since. */
+  public void cancelExports() {
+    exportGeneration++;
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return getState().getAppliedIndex();
+  }
+
+  @Override
+  public long getDurableIndex() {
+    return durableIndex;
+  }
+
+  @Override
+  public Object applyEntry(long index, byte[] payload) {
+    List<CommandResult> results = getState().applyEntry(index, payload);
+    replica.appliedIndex.advance(index);
+    return results;
+  }
+
+  @Override
+  public byte[] createLeaderEntry() {
+    Command start = new Command.StartTerm(context.loop.getRandom().nextLong(Long.MAX_VALUE));
+    return LogEntry.encode(context.loop.getWallMillis(), List.of(Command.CODEC.encode(start)));
+  }
+
+  @Override
+  public void onLeadershipChanged(boolean isLeader) {
+    replica.setLeader(isLeader);
+  }
+
+  @Override
+  public CompletableFuture<Void> makeDurable() {
+    return checkpoint()
+        .thenCompose(
+            index ->
+                store
+                    .runTask(Store::sync)
+                    .thenRun(() -> durableIndex = Math.max(durableIndex, index)));
+  }
+
+  @Override
+  public CompletableFuture<SnapshotSource> openSnapshot() {
+    return runExclusively(
+        () ->
+            writeCheckpoint()
+                .thenCompose(
+                    index ->
+                        store
+                            .runJob(EventLoop.Priority.MAINTENANCE, Store::openExport)
+                            .<SnapshotSource>thenApply(export -> new Source(index, export))));
+  }
+
+  @Override
+  public SnapshotSink receiveSnapshot() {
+    openSinkCount++;
+    context.eraser.invalidatePartition(replica.partition);
+    return new Sink();
+  }
+
+  private <T> CompletableFuture<T> runExclusively(Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> result =
+        lastOperation.handle((_, _) -> true).thenCompose(_ -> operation.get());
+    lastOperation = result;
+    Futures.onComplete(
+        context.loop,
+        result,
+        _ -> {},
+        failure -> {
+          if (!(failure instanceof UnavailableException)) {
+            context.loop.halt(failure);
+          }
+        });
+    return result;
+  }
+
+  private CompletableFuture<Long> writeCheckpoint() {
+    long index = getAppliedIndex();
+    checkpointingBytes = getState().getBufferedBytes();
+    Checkpoint checkpoint = getState().captureCheckpoint();
+    return store
+        .runTask(checkpoint::write)
+        .thenApply(
+            _ -> {
+              checkpoint.finish();
+              checkpointingBytes = 0;
+              return index;
+            });
+  }
+
+  private CompletableFuture<Void> installSnapshot(Store.Import rows) {
+    isInstalling = true;
+    return replica
+        .interruptReads()
+        .thenCompose(_ -> store.runTask(_ -> rows.commit()))
+        .thenCompose(_ -> loadState())
+        .thenRun(() -> isInstalling = false);
+  }
+
+  private final class Source implements SnapshotSource {
+    private final long index;
+    private final Store.Export export;
+    private final int generation = exportGeneration;
+    private CompletableFuture<byte[]> lastRead = completedFuture(new byte[0]);
+
+    Source(long index, Store.Export export) {
+      this.index = index;
+      this.export = export;
+    }
+
+    @Override
+    public long getIndex() {
+      return index;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readChunk() {
+      if (generation != exportGeneration) {
+        return Failures.createUnavailable("an erasure sweep has cancelled the snapshot");
+      }
+      lastRead =
+          store
+              .runJob(EventLoop.Priority.MAINTENANCE, _ -> readExport())
+              .thenCompose(chunk -> chunk);
+      return lastRead;
+    }
+
+    private CompletableFuture<byte[]> readExport() {
+      try {
+        return completedFuture(export.readChunk());
+      } catch (IllegalStateException e) {
+        return Failures.createUnavailable(String.valueOf(e.getMessage()));
+      }
+    }
+
+    @Override
+    public void close() {
+      Futures.onComplete(context.loop, lastRead, _ -> export.close(), _ -> export.close());
+    }
+  }
+
+  private final class Sink implements SnapshotSink {
+    private CompletableFuture<Store.Import> rows =
+        store.runJob(EventLoop.Priority.MAINTENANCE, Store::beginImport);
+
+    @Override
+    public CompletableFuture<Void> writeChunk(byte[] chunk) {
+      rows =
+          rows.thenCompose(
+              target -> store.runTask(_ -> target.writeChunk(chunk)).thenApply(_ -> target));
+      return rows.thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Void> install() {
+      return rows.thenCompose(target -> runExclusively(() -> installSnapshot(target)))
+          .thenRun(() -> openSinkCount--);
+    }
+
+    @Override
+    public void abort() {
+      Futures.onComplete(
+          context.loop,
+          rows.thenCompose(target -> store.runTask(_ -> target.abort())),
+          _ -> openSinkCount--,
+          _ -> {});
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.epochsync.cluster.data.replica;
+
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.core.store.CorruptStoreException;
+import io.epochsync.core.store.Store;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Runs the background jobs that use one replica's store. Owned by the event loop. */
+public final class StoreJobs {
+  private final EventLoop loop;
+  private final Store store;
+  private final Consumer<RuntimeException> corruptionHandler;
+  private final Map<Long, CompletableFuture<?>> running = new HashMap<>();
+  private long lastJobId;
+  private boolean isClosed;
+
+  public StoreJobs(EventLoop loop, Store store, Consumer<RuntimeException> corruptionHandler) {
+    this.loop = loop;
+    this.store = store;
+    this.corruptionHandler = corruptionHandler;
+  }
+
+  /** Returns the result of {@code job}. Fails with {@link UnavailableException} once closed. */
+  public <T> CompletableFuture<T> runJob(EventLoop.Priority priority, Function<Store, T> job) {
+    if (isClosed) {
+      return Failures.createUnavailable("the replica has stopped");
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    long jobId = ++lastJobId;
+    running.put(jobId, result);
+    loop.<Runnable>runInBackground(
+        priority,
+        () -> {
+          try {
+            T value = job.apply(store);
+            return () -> result.complete(value);
+          } catch (CorruptStoreException e) {
+            return () -> reportCorruption(e, result);
+          }
+        },
+        completion -> {
+          running.remove(jobId);
+          completion.run();
+        });
+    return result;
+  }
+
+  /** Runs a maintenance {@code task} that has no result. */
+  public CompletableFuture<Void> runTask(Consumer<Store> task) {
+    return runJob(
+            EventLoop.Priority.MAINTENANCE,
+            target -> {
+              task.accept(target);
+              return true;
+            })
+        .thenAccept(_ -> {});
+  }
+
+  /** Completes when the jobs that are running now have ended. */
+  CompletableFuture<Void> awaitRunningJobs() {
+    return Futures.callAll(running.values(), job -> job.handle((_, _) -> true)).thenAccept(_ -> {});
+  }
+
+  /** Refuses further jobs, and completes when none is running. */
+  CompletableFuture<Void> close() {
+    isClosed = true;
+    return awaitRunningJobs();
+  }
+
+  private void reportCorruption(CorruptStoreException corruption, CompletableFuture<?> result) {
+    if (!isClosed) {
+      isClosed = true;
+      corruptionHandler.accept(corruption);
+    }
+    result.completeExceptionally(new UnavailableException("the replica's store is damaged"));
+  }
+}

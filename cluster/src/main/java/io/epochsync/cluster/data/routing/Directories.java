@@ -1,0 +1,161 @@
+package io.epochsync.cluster.data.routing;
+
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.AccessDriver;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.AccessOutcome;
+import io.epochsync.core.directory.AccessRequest;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and changes the patient and user directories, on whichever partition holds an entry. */
+public final class Directories {
+  public static final PartitionCall<PatientQuery, PatientAnswer> READ_PATIENTS =
+      PartitionCall.createQuery(
+          DataPlane.FIRST_RPC_TYPE + 5,
+          PatientQuery.class,
+          PatientAnswer.class,
+          (state, query) ->
+              new PatientAnswer(
+                  query.patients.stream()
+                      .map(
+                          patient -> new Lookup(patient, state.getDirectory().findPatient(patient)))
+                      .toList()));
+  public static final PartitionCall<Target, UserEntry> READ_USER =
+      PartitionCall.createQuery(
+          DataPlane.FIRST_RPC_TYPE + 6,
+          Target.class,
+          UserEntry.class,
+          (state, user) -> state.getDirectory().getUser(user.id()));
+
+  private static final long RETRY_DELAY_MILLIS = 20;
+
+  private final EventLoop loop;
+  private final PartitionRouter router;
+  private final Hashes hashes;
+  private final int partitionCount;
+  private final long timeoutMillis;
+
+  record PatientQuery(List<String> patients) {}
+
+  record Lookup(String patient, @Nullable PatientEntry entry) {}
+
+  record PatientAnswer(List<Lookup> lookups) {}
+
+  public Directories(
+      EventLoop loop,
+      PartitionRouter router,
+      Hashes hashes,
+      int partitionCount,
+      long timeoutMillis) {
+    this.timeoutMillis = timeoutMillis;
+    this.loop = loop;
+    this.router = router;
+    this.hashes = hashes;
+    this.partitionCount = partitionCount;
+  }
+
+  /** Returns the partition whose directory holds the patient or user {@code id}. */
+  public int getPartition(String id) {
+    return hashes.getDirectoryPartition(id, partitionCount);
+  }
+
+  /** Returns the entries of those of {@code patients} that exist or were purged. */
+  public CompletableFuture<Map<String, PatientEntry>> readPatients(List<String> patients) {
+    Map<Integer, List<String>> byPartition =
+        patients.stream().collect(Collectors.groupingBy(this::getPartition));
+    return Futures.callAll(
+            byPartition.entrySet(),
+            group ->
+                router.callLeader(
+                    group.getKey(), READ_PATIENTS, new PatientQuery(group.getValue())))
+        .thenApply(
+            answers -> {
+              Map<String, PatientEntry> entries = new HashMap<>();
+              for (PatientAnswer answer : answers) {
+                for (Lookup lookup : answer.lookups) {
+                  if (lookup.entry != null) {
+                    entries.put(lookup.patient, lookup.entry);
+                  }
+                }
+              }
+              return entries;
+            });
+  }
+
+  /**
+   * Runs {@code call} at the home of {@code patient}, and again while it returns empty because the
+   * home is moving. Fails with 404 if the patient is unknown or was purged.
+   */
+  public <T> CompletableFuture<T> callHome(
+      String patient, Function<TeamRef, CompletableFuture<Optional<T>>> call) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    attemptAtHome(patient, call, loop.getMonotonicMillis() + timeoutMillis, result);
+    return result;
+  }
+
+  private <T> void attemptAtHome(
+      String patient,
+      Function<TeamRef, CompletableFuture<Optional<T>>> call,
+      long deadlineMillis,
+      CompletableFuture<T> result) {
+    Futures.onComplete(
+        loop,
+        readHome(patient).thenCompose(call),
+        answer -> {
+          if (answer.isPresent()) {
+            result.complete(answer.get());
+          } else if (loop.getMonotonicMillis() < deadlineMillis) {
+            loop.schedule(
+                RETRY_DELAY_MILLIS, () -> attemptAtHome(patient, call, deadlineMillis, result));
+          } else {
+            result.completeExceptionally(
+                new UnavailableException("patient " + patient + " is moving between teams"));
+          }
+        },
+        result::completeExceptionally);
+  }
+
+  private CompletableFuture<TeamRef> readHome(String patient) {
+    return readPatients(List.of(patient))
+        .thenApply(
+            entries -> {
+              PatientEntry entry = entries.get(patient);
+              if (entry == null || entry.isPurged()) {
+                throw new ApiException(
+                    ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
+              }
+              return entry.assignment().home();
+            });
+  }
+
+  public CompletableFuture<UserEntry> readUser(String user) {
+    return router.callLeader(getPartition(user), READ_USER, Target.ofUser(user));
+  }
+
+  /** Completes when {@code operation} has finished, including its fences. */
+  public CompletableFuture<AccessOutcome> runOperation(
+      Target target, String actor, AccessOperation operation) {
+    AccessRequest request =
+        new AccessRequest(loop.getRandom().nextLong(Long.MAX_VALUE), actor, operation);
+    return router.callLeader(
+        getPartition(target.id()), AccessDriver.RUN_OPERATION, new Command.Submit(target, request));
+  }
+}

@@ -1,0 +1,181 @@
+package io.epochsync.cluster.data.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.core.model.Lists;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Sends requests to the leader of a partition, wherever it is, and retries until the request
+ * timeout. A request to a local leader is not serialized. Owned by the event loop.
+ */
+public final class PartitionRouter {
+  private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 1_500;
+  private static final long MAX_RETRY_DELAY_MILLIS = 80;
+  private static final Status[] STATUSES = Status.values();
+
+  private final EventLoop loop;
+  private final PeerRpc rpc;
+  private final ClusterView view;
+  private final DataPlaneConfig config;
+  private final Map<Integer, PartitionReplica> replicas;
+  private final int[] leaderHints;
+
+  /** The order of the constants is part of the peer protocol. */
+  private enum Status {
+    OK,
+    NOT_LEADER
+  }
+
+  public PartitionRouter(
+      EventLoop loop,
+      PeerRpc rpc,
+      ClusterView view,
+      DataPlaneConfig config,
+      Map<Integer, PartitionReplica> replicas) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.view = view;
+    this.config = config;
+    this.replicas = replicas;
+    leaderHints = new int[view.getPartitionCount()];
+    Arrays.fill(leaderHints, RaftGroup.NO_LEADER);
+  }
+
+  /** Serves {@code call} for other nodes. */
+  public <Q, R> void register(PartitionCall<Q, R> call) {
+    rpc.registerHandler(
+        call.type(),
+        (_, bytes) -> {
+          ByteReader reader = new ByteReader(bytes);
+          PartitionReplica replica = replicas.get(reader.readVarintAsInt());
+          if (replica == null || !replica.isLeader()) {
+            int leader = replica == null ? RaftGroup.NO_LEADER : replica.getLeaderNode();
+            return completedFuture(
+                new ByteWriter(8)
+                    .writeEnum(Status.NOT_LEADER)
+                    .writeSignedVarint(leader)
+                    .toByteArray());
+          }
+          return call.handler()
+              .apply(replica, call.requestCodec().read(reader))
+              .handle(
+                  (response, failure) -> {
+                    if (failure != null) {
+                      throw new UnavailableException(
+                          String.valueOf(
+                              Futures.toApiException(Failures.unwrap(failure)).getMessage()));
+                    }
+                    ByteWriter writer = new ByteWriter(64).writeEnum(Status.OK);
+                    call.responseCodec().write(response, writer);
+                    return writer.toByteArray();
+                  });
+        });
+  }
+
+  public <Q, R> CompletableFuture<R> callLeader(
+      int partition, PartitionCall<Q, R> call, Q request) {
+    Exchange<Q, R> exchange = new Exchange<>(partition, call, request);
+    exchange.attempt();
+    return exchange.result;
+  }
+
+  /** Sends {@code request} to the leader of every partition. */
+  public <Q, R> CompletableFuture<List<R>> callAllLeaders(PartitionCall<Q, R> call, Q request) {
+    return Futures.callAll(
+        IntStream.range(0, leaderHints.length).boxed().toList(),
+        partition -> callLeader(partition, call, request));
+  }
+
+  /** Returns the nodes that hold {@code partition}, starting with its most likely leader. */
+  public List<Integer> listNodes(int partition) {
+    int leader = guessLeader(partition);
+    List<Integer> nodes = view.getReplicaNodes(partition);
+    return nodes.contains(leader) ? Lists.union(List.of(leader), nodes) : nodes;
+  }
+
+  private int guessLeader(int partition) {
+    PartitionReplica replica = replicas.get(partition);
+    int leader = replica == null ? RaftGroup.NO_LEADER : replica.getLeaderNode();
+    return leader == RaftGroup.NO_LEADER ? leaderHints[partition] : leader;
+  }
+
+  /** One request and its attempts. */
+  private final class Exchange<Q, R> {
+    private final int partition;
+    private final PartitionCall<Q, R> call;
+    private final Q request;
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private final long startMillis = loop.getMonotonicMillis();
+    private int attemptCount;
+
+    Exchange(int partition, PartitionCall<Q, R> call, Q request) {
+      this.partition = partition;
+      this.call = call;
+      this.request = request;
+    }
+
+    void attempt() {
+      PartitionReplica replica = replicas.get(partition);
+      if (replica != null && replica.isLeader()) {
+        Futures.onComplete(
+            loop, call.handler().apply(replica, request), result::complete, this::retry);
+        return;
+      }
+      int leader = guessLeader(partition);
+      List<Integer> nodes =
+          leader == RaftGroup.NO_LEADER ? view.getReplicaNodes(partition) : List.of(leader);
+      sendTo(nodes.get(attemptCount % nodes.size()));
+    }
+
+    private void sendTo(int node) {
+      ByteWriter writer = new ByteWriter(256).writeVarint(partition);
+      call.requestCodec().write(request, writer);
+      long timeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS + loop.getMonotonicMillis() - startMillis;
+      Futures.onComplete(
+          loop,
+          rpc.call(node, call.type(), writer.toByteArray(), timeoutMillis),
+          bytes -> receiveResponse(node, new ByteReader(bytes)),
+          failure -> {
+            if (leaderHints[partition] == node) {
+              leaderHints[partition] = RaftGroup.NO_LEADER;
+            }
+            retry(failure);
+          });
+    }
+
+    private void receiveResponse(int node, ByteReader reader) {
+      if (reader.readEnum(STATUSES) == Status.OK) {
+        leaderHints[partition] = node;
+        result.complete(call.responseCodec().read(reader));
+      } else {
+        leaderHints[partition] = (int) reader.readSignedVarint();
+        retry(new UnavailableException("partition " + partition + " has no reachable leader"));
+      }
+    }
+
+    private void retry(Throwable failure) {
+      if (!(failure instanceof UnavailableException)
+          || loop.getMonotonicMillis() - startMillis >= config.requestTimeoutMillis()) {
+        result.completeExceptionally(failure);
+      } else {
+        loop.schedule(Math.min(MAX_RETRY_DELAY_MILLIS, 10L * attemptCount++), this::attempt);
+      }
+    }
+  }
+}

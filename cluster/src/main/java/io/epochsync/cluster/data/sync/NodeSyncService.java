@@ -1,0 +1,86 @@
+package io.epochsync.cluster.data.sync;
+
+import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.CommandQueue;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.PullRequest;
+import io.epochsync.protocol.TeamRoute;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Moves the calls of tablets onto the event loop, and bounds the memory of unanswered pushes. */
+public final class NodeSyncService implements SyncService {
+  private static final int MUTATION_OVERHEAD_BYTES = 300;
+
+  private final DataContext context;
+  private long pendingPushBytes;
+
+  public NodeSyncService(DataContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public CompletableFuture<List<TeamRoute>> listTeams(Caller caller) {
+    return Futures.runApiCall(
+        context.loop,
+        () ->
+            context
+                .directories
+                .readUser(caller.user())
+                .thenApply(
+                    user ->
+                        user.revokedDevices().contains(caller.device())
+                            ? List.of()
+                            : user.teams().stream()
+                                .sorted(Comparator.comparing(TeamRef::name))
+                                .map(
+                                    team ->
+                                        new TeamRoute(
+                                            team.name(), context.getReplicaUrls(team.partition())))
+                                .toList()));
+  }
+
+  @Override
+  public CompletableFuture<List<MutationResult>> push(Caller caller, List<Mutation> mutations) {
+    long byteCount = estimateBytes(mutations);
+    // Live writes are still accepted when bulk pushes have used their budget.
+    long budgetBytes =
+        context.config.pushBytes() * (CommandQueue.isBulkPush(mutations.size()) ? 4 : 5) / 5;
+    return Futures.runApiCall(
+        context.loop,
+        () -> {
+          if (pendingPushBytes > budgetBytes) {
+            throw new ApiException(
+                ErrorCode.OVERLOADED,
+                "the node has " + pendingPushBytes + " bytes of unanswered pushes");
+          }
+          pendingPushBytes += byteCount;
+          return new PushJob(context, caller, mutations)
+              .run()
+              .whenComplete((_, _) -> pendingPushBytes -= byteCount);
+        });
+  }
+
+  @Override
+  public void pull(
+      Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel) {
+    context.loop.execute(() -> new Pull(caller, request, encoding, channel).start(context));
+  }
+
+  private static long estimateBytes(List<Mutation> mutations) {
+    long byteCount = 0;
+    for (Mutation mutation : mutations) {
+      byteCount += MUTATION_OVERHEAD_BYTES + mutation.operations().getByteCount();
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,114 @@
+package io.epochsync.cluster.data.sync;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.cursor.Cursor;
+import io.epochsync.core.cursor.PagePlan;
+import io.epochsync.core.model.Lists;
+import io.epochsync.core.team.SharedBuild;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a {@link PagePlan} into frames, from the cache or through background jobs. */
+final class PageBuilder {
+  private final DataContext context;
+  private final PartitionReplica replica;
+  private final PagePlan plan;
+
+  /** A page without its last frame. */
+  record BuiltPage(PagePlan plan, List<Frame> frames, Cursor cursor) {}
+
+  PageBuilder(DataContext context, PartitionReplica replica, PagePlan plan) {
+    this.context = context;
+    this.replica = replica;
+    this.plan = plan;
+  }
+
+  /** Returns the page if it needs no background job, or null. */
+  @Nullable BuiltPage buildFromCache() {
+    List<Frame> frames = new ArrayList<>(plan.parts().size() + 1);
+    for (PagePlan.Part part : plan.parts()) {
+      Frame frame = findFrame(part);
+      if (frame == null) {
+        return null;
+      }
+      frames.add(frame);
+    }
+    return plan.chunk() == null ? new BuiltPage(plan, frames, plan.cursor()) : null;
+  }
+
+  /** Returns the page, or empty if some of its data was deleted meanwhile. */
+  CompletableFuture<Optional<BuiltPage>> build() {
+    EventLoop.Priority priority =
+        plan.isResync() ? EventLoop.Priority.BULK_READ : EventLoop.Priority.READ;
+    CompletableFuture<Optional<BuiltPage>> page =
+        Futures.callAll(plan.parts(), part -> loadFrame(part, priority))
+            .thenApply(
+                frames ->
+                    frames.stream().allMatch(Optional::isPresent)
+                        ? Optional.of(
+                            new BuiltPage(
+                                plan,
+                                frames.stream().map(Optional::orElseThrow).toList(),
+                                plan.cursor()))
+                        : Optional.empty());
+    PagePlan.StateChunk chunk = plan.chunk();
+    return chunk == null
+        ? page
+        : page.thenCombine(
+            cutChunk(chunk, priority),
+            (start, end) ->
+                start.flatMap(
+                    built ->
+                        end.map(
+                            cut ->
+                                new BuiltPage(
+                                    plan,
+                                    Lists.append(built.frames, cut.frame()),
+                                    Objects.requireNonNullElse(
+                                        cut.unfinishedCursor(), plan.cursor())))));
+  }
+
+  private @Nullable Frame findFrame(PagePlan.Part part) {
+    return switch (part) {
+      case PagePlan.Notices notices -> FrameCodec.encodeNotices(notices.events());
+      case PagePlan.SharedFrame shared -> {
+        SharedBuild.Stamped<byte[]> payload = context.builds.findCurrent(shared.payload());
+        yield payload == null ? null : createFrame(shared, payload);
+      }
+    };
+  }
+
+  private CompletableFuture<Optional<Frame>> loadFrame(
+      PagePlan.Part part, EventLoop.Priority priority) {
+    return part instanceof PagePlan.SharedFrame shared
+        ? context
+            .builds
+            .load(replica, shared.payload(), priority)
+            .thenApply(payload -> payload.map(value -> createFrame(shared, value)))
+        : completedFuture(Optional.ofNullable(findFrame(part)));
+  }
+
+  private CompletableFuture<Optional<PagePlan.StateChunk.Result>> cutChunk(
+      PagePlan.StateChunk chunk, EventLoop.Priority priority) {
+    return context
+        .builds
+        .load(replica, chunk.image(), priority)
+        .thenCompose(image -> replica.store.runJob(priority, _ -> image.map(chunk::cut)));
+  }
+
+  private static Frame createFrame(
+      PagePlan.SharedFrame shared, SharedBuild.Stamped<byte[]> payload) {
+    return new Frame(shared.type(), shared.fromOffset(), payload.value());
+  }
+}

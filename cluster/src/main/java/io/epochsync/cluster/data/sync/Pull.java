@@ -1,0 +1,112 @@
+package io.epochsync.cluster.data.sync;
+
+import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.fence.GatedTransmission;
+import io.epochsync.core.cursor.Cursor;
+import io.epochsync.core.cursor.CursorCodec;
+import io.epochsync.core.cursor.StartPosition;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameCodec;
+import io.epochsync.protocol.PullRequest;
+import java.util.List;
+
+/** The parameters of one pull, and the answers that need no replica. */
+record Pull(
+    Caller caller,
+    PullRequest request,
+    SyncService.PageEncoding encoding,
+    ResponseChannel channel) {
+  private static final GatedTransmission.Sender NO_CONTINUATION =
+      new GatedTransmission.Sender() {
+        @Override
+        public void onWritten() {}
+
+        @Override
+        public void onWithdrawn() {}
+      };
+
+  /** Finds the team's replica and starts a session on it. */
+  void start(DataContext context) {
+    StartPosition position = decodePosition(context.cursors);
+    String text = request.cursor();
+    if (position instanceof StartPosition.Invalid
+        && text != null
+        && !hasExpired(context)
+        && context.cursors.namesNewerKey(text)) {
+      Futures.onComplete(
+          context.loop,
+          context.view.synchronize(),
+          _ -> startAt(context, decodePosition(context.cursors)),
+          failure -> channel.fail(Futures.toApiException(failure)));
+    } else {
+      startAt(context, position);
+    }
+  }
+
+  private void startAt(DataContext context, StartPosition position) {
+    if (hasExpired(context) && !(position instanceof StartPosition.At)) {
+      refuseExpiredToken();
+      return;
+    }
+    Futures.onComplete(
+        context.loop,
+        context
+            .view
+            .resolveTeam(request.team())
+            .thenApply(team -> team.map(found -> context.getReadableReplica(found.partition()))),
+        replica ->
+            replica.ifPresentOrElse(
+                found -> new PullSession(context, found, this, position).start(),
+                () -> deny(context, Event.RemoveReason.MEMBERSHIP_REVOKED, position)),
+        failure -> channel.fail(Futures.toApiException(failure)));
+  }
+
+  boolean isStream() {
+    return encoding == SyncService.PageEncoding.BINARY;
+  }
+
+  boolean hasExpired(DataContext context) {
+    return context.loop.getWallMillis() >= caller.expiresAtMillis();
+  }
+
+  void refuseExpiredToken() {
+    channel.fail(new ApiException(ErrorCode.UNAUTHENTICATED, "the token's exp has passed"));
+  }
+
+  /** Removes the team from a tablet that has a cursor, and refuses any other. */
+  void deny(DataContext context, Event.RemoveReason reason, StartPosition position) {
+    if (position.hasCursor()) {
+      List<Frame> frames =
+          List.of(
+              FrameCodec.encodeNotices(List.of(new Event.RemoveTeam(reason))),
+              FrameCodec.encodePageEnd(null, false));
+      new GatedTransmission(
+              context, new GatedResponse.Frames(frames, true), null, channel, NO_CONTINUATION)
+          .start();
+    } else {
+      channel.fail(
+          new ApiException(
+              ErrorCode.FORBIDDEN,
+              reason == Event.RemoveReason.DEVICE_REVOKED
+                  ? "device " + caller.device() + " of user " + caller.user() + " is revoked"
+                  : "user " + caller.user() + " is not a member of team " + request.team()));
+    }
+  }
+
+  private StartPosition decodePosition(CursorCodec cursors) {
+    String text = request.cursor();
+    if (text == null) {
+      return request.fromHead() ? new StartPosition.Head() : new StartPosition.Beginning();
+    }
+    Cursor cursor = cursors.decode(text, request.team(), caller.user());
+    return cursor == null ? new StartPosition.Invalid() : new StartPosition.At(cursor);
+  }
+}

@@ -1,0 +1,227 @@
+package io.epochsync.cluster.data.sync;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.fence.GatedTransmission;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.cursor.Cursor;
+import io.epochsync.core.cursor.PagePlan;
+import io.epochsync.core.cursor.PagePlanner;
+import io.epochsync.core.cursor.StartPosition;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.team.SizeEstimator;
+import io.epochsync.core.team.Team;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the pages of one pull, one at a time.
+ *
+ * <p>A session synchronizes with the leader and then repeats {@link #advance}: it checks access,
+ * plans a page from the current state, builds it, and offers it to the send gate. Whatever
+ * interrupts these steps leads back to {@code advance} at the same position. The position moves
+ * only when a page has been written. Owned by the event loop.
+ */
+final class PullSession implements GatedTransmission.Sender {
+  /** An idle stream gets an empty page this often, which proves that its replica is current. */
+  private static final long HEARTBEAT_MILLIS = 15_000;
+
+  private final DataContext context;
+  private final PartitionReplica replica;
+  private final Partition state;
+  private final Pull pull;
+  private final Author reader;
+  private final String teamName;
+  private final boolean isFollowing;
+  private final Runnable waiter = this::advance;
+  private StartPosition position;
+  private @Nullable SentPage sentPage;
+
+  /** Until this time, a page without events is not worth sending. */
+  private long quietUntilMillis;
+
+  private EventLoop.@Nullable Timer quietTimer;
+
+  private record SentPage(Cursor cursor, boolean hasMore, boolean isLast) {}
+
+  PullSession(DataContext context, PartitionReplica replica, Pull pull, StartPosition position) {
+    this.context = context;
+    this.replica = replica;
+    this.pull = pull;
+    this.position = position;
+    state = replica.getState();
+    reader = new Author(pull.caller().user(), pull.caller().device());
+    teamName = pull.request().team();
+    isFollowing = pull.request().follow() && pull.isStream();
+    quietUntilMillis = context.loop.getMonotonicMillis() + pull.request().waitSeconds() * 1000L;
+  }
+
+  /** Records the pull and sends its first page, once the replica is current. */
+  void start() {
+    Futures.onComplete(
+        context.loop,
+        replica.leases.acquire(),
+        _ -> {
+          context.devices.recordPull(replica, teamName, reader, position);
+          advance();
+        },
+        this::fail);
+  }
+
+  /** Continues when the replica has everything that is committed now, and a lease. */
+  private void synchronize() {
+    Futures.onComplete(context.loop, replica.leases.acquire(), _ -> advance(), this::fail);
+  }
+
+  @Override
+  public void onWritten() {
+    SentPage page = requireNonNull(sentPage);
+    position = new StartPosition.At(page.cursor);
+    quietUntilMillis = context.loop.getMonotonicMillis() + (page.hasMore ? 0 : HEARTBEAT_MILLIS);
+    if (!page.isLast) {
+      advance();
+    } else if (quietTimer != null) {
+      quietTimer.cancel();
+    }
+  }
+
+  @Override
+  public void onWithdrawn() {
+    advance();
+  }
+
+  private void advance() {
+    Team team = checkAccess();
+    if (team == null) {
+      return;
+    }
+    PagePlan plan = createPlanner(team).planPage(position);
+    if (plan.isEmpty() && context.loop.getMonotonicMillis() < quietUntilMillis) {
+      position = new StartPosition.At(plan.cursor());
+      waitForNews();
+      return;
+    }
+    AdmissionQueue queue = plan.isResync() ? context.resyncPages : context.changePages;
+    if (plan.scope().hasRecordData() && (pull.isStream() || queue.isBusy())) {
+      // A tablet applies only whole pages, so removals get a page that waits for no data.
+      plan = Objects.requireNonNullElse(createPlanner(team).planRemovalsOnly(position), plan);
+    }
+    PageBuilder.BuiltPage cached = new PageBuilder(context, replica, plan).buildFromCache();
+    if (cached != null) {
+      sendPage(cached);
+    } else {
+      Futures.onComplete(
+          context.loop,
+          queue.submit(1, () -> buildPage(team)),
+          page -> page.ifPresentOrElse(this::sendPage, this::advance),
+          this::fail);
+    }
+  }
+
+  /** Returns the team if the pull can continue, and otherwise ends the pull. */
+  private @Nullable Team checkAccess() {
+    if (!pull.channel().isOpen()) {
+      return null;
+    }
+    if (!replica.isServing(state)) {
+      fail(
+          new UnavailableException(
+              "this replica of partition " + replica.partition + " has stopped serving"));
+      return null;
+    }
+    Team team = state.findTeam(teamName);
+    Event.RemoveReason denial =
+        team == null ? Event.RemoveReason.MEMBERSHIP_REVOKED : team.findDenial(reader);
+    if (denial != null) {
+      pull.deny(context, denial, position);
+      return null;
+    }
+    if (pull.hasExpired(context)) {
+      pull.refuseExpiredToken();
+      return null;
+    }
+    return team;
+  }
+
+  /** Plans again, because the team can change while the page waits for its turn. */
+  private CompletableFuture<Optional<PageBuilder.BuiltPage>> buildPage(Team team) {
+    if (!pull.channel().isOpen() || !replica.isServing(state) || team.findDenial(reader) != null) {
+      return completedFuture(Optional.empty());
+    }
+    return new PageBuilder(context, replica, createPlanner(team).planPage(position)).build();
+  }
+
+  private PagePlanner createPlanner(Team team) {
+    int maxBytes = pull.request().maxBytes();
+    return new PagePlanner(
+        state,
+        team,
+        reader,
+        pull.isStream()
+            ? new PagePlanner.Budget(
+                Math.min(maxBytes, context.pageMemory.getTargetPageBytes()),
+                maxBytes,
+                SizeEstimator.BINARY)
+            : new PagePlanner.Budget(maxBytes, maxBytes, SizeEstimator.JSON));
+  }
+
+  private void sendPage(PageBuilder.BuiltPage page) {
+    PagePlan plan = page.plan();
+    boolean isLast = !pull.isStream() || !(plan.hasMore() || isFollowing);
+    List<Frame> frames = new ArrayList<>(page.frames().size() + 1);
+    frames.addAll(page.frames());
+    frames.add(
+        FrameCodec.encodePageEnd(
+            context.cursors.encode(page.cursor(), teamName, reader.user()), plan.hasMore()));
+    GatedResponse response = new GatedResponse.Frames(frames, isLast);
+    sentPage = new SentPage(page.cursor(), plan.hasMore(), isLast);
+    replica.addLoad(frames.size());
+    if (!plan.scope().hasRecordData()) {
+      new GatedTransmission(context, response, null, pull.channel(), this).start();
+    } else if (!replica.isServing(state)) {
+      advance();
+    } else if (!replica.gate.isOpen()) {
+      synchronize();
+    } else if (!replica.gate.trySend(response, plan.scope(), pull.channel(), this)) {
+      advance();
+    }
+  }
+
+  private void waitForNews() {
+    replica.watchers.add(teamName, waiter);
+    if (quietTimer == null) {
+      long delayMillis =
+          Math.min(
+              quietUntilMillis - context.loop.getMonotonicMillis(),
+              pull.caller().expiresAtMillis() - context.loop.getWallMillis());
+      quietTimer =
+          context.loop.schedule(
+              Math.clamp(delayMillis, 0, HEARTBEAT_MILLIS),
+              () -> {
+                quietTimer = null;
+                if (replica.watchers.remove(teamName, waiter) && pull.channel().isOpen()) {
+                  synchronize();
+                }
+              });
+    }
+  }
+
+  private void fail(Throwable failure) {
+    pull.channel().fail(Futures.toApiException(failure));
+  }
+}

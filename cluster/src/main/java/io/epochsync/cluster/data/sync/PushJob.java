@@ -1,0 +1,290 @@
+package io.epochsync.cluster.data.sync;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.Futures;
+import io.epochsync.cluster.data.replica.Leadership;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.core.command.Authority;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the mutations of one push to their patients' homes.
+ *
+ * <p>The mutations of each patient form a queue, of which at most one command is in flight, so they
+ * are applied in order. A queue first goes to a guessed team, which usually decides at once. A
+ * mirror forwards it to the home; any other team sends it back to be routed by the directories.
+ * Owned by the event loop.
+ */
+final class PushJob {
+  private static final int MAX_COMMAND_MUTATIONS = 512;
+  private static final int MAX_COMMAND_BYTES = 256 << 10;
+  private static final long MAX_REROUTE_DELAY_MILLIS = 100;
+  private static final byte[] EMPTY_PATIENT = PatientImage.encodeNewPatient(Operations.EMPTY);
+
+  private final DataContext context;
+  private final Caller caller;
+  private final List<Mutation> mutations;
+  private final MutationResult[] results;
+
+  /** For each mutation, the index of its patient's next one, or -1. */
+  private final int[] nextIndexes;
+
+  private final long deadlineMillis;
+  private final CompletableFuture<List<MutationResult>> completion = new CompletableFuture<>();
+  private int undecidedCount;
+
+  /** The undecided mutations of one patient. */
+  private static final class PatientQueue {
+    final String patient;
+    int headIndex = -1;
+    int sentCount;
+    int rerouteCount;
+    WriteRoute.@Nullable ToTeam route;
+
+    PatientQueue(String patient) {
+      this.patient = patient;
+    }
+  }
+
+  PushJob(DataContext context, Caller caller, List<Mutation> mutations) {
+    this.context = context;
+    this.caller = caller;
+    this.mutations = mutations;
+    results = new MutationResult[mutations.size()];
+    nextIndexes = new int[mutations.size()];
+    undecidedCount = mutations.size();
+    deadlineMillis = context.loop.getMonotonicMillis() + context.config.requestTimeoutMillis();
+  }
+
+  CompletableFuture<List<MutationResult>> run() {
+    SequencedMap<String, PatientQueue> queues = LinkedHashMap.newLinkedHashMap(mutations.size());
+    for (int index = mutations.size() - 1; index >= 0; index--) {
+      PatientQueue queue =
+          queues.computeIfAbsent(mutations.get(index).patient(), PatientQueue::new);
+      nextIndexes[index] = queue.headIndex;
+      queue.headIndex = index;
+    }
+    for (PatientQueue queue : queues.values()) {
+      TeamRef team = guessTeam(mutations.get(queue.headIndex));
+      queue.route = team == null ? null : WriteRoute.enter(caller, team);
+    }
+    dispatch(queues.reversed().values());
+    return completion;
+  }
+
+  /** Returns the hinted team, or the home according to a local replica of the directory. */
+  private @Nullable TeamRef guessTeam(Mutation mutation) {
+    String hint = mutation.team();
+    if (hint != null) {
+      return context.view.findCachedTeam(hint);
+    }
+    PartitionReplica replica =
+        context.replicas.get(context.directories.getPartition(mutation.patient()));
+    PatientEntry entry =
+        replica == null ? null : replica.getState().getDirectory().findPatient(mutation.patient());
+    return entry == null || entry.isPurged() ? null : entry.assignment().home();
+  }
+
+  private void dispatch(Collection<PatientQueue> queues) {
+    if (undecidedCount == 0) {
+      completion.complete(Arrays.asList(results));
+      return;
+    }
+    Map<WriteRoute.ToTeam, List<PatientQueue>> byRoute = new LinkedHashMap<>();
+    List<PatientQueue> unrouted = new ArrayList<>();
+    for (PatientQueue queue : queues) {
+      if (queue.headIndex >= 0) {
+        (queue.route == null
+                ? unrouted
+                : byRoute.computeIfAbsent(queue.route, _ -> new ArrayList<>()))
+            .add(queue);
+      }
+    }
+    byRoute.forEach(
+        (route, group) -> {
+          for (int start = 0; start < group.size(); ) {
+            start = sendCommand(route, group, start);
+          }
+        });
+    if (!unrouted.isEmpty()) {
+      reroute(unrouted);
+    }
+  }
+
+  /** Sends one command from the queues at {@code start}, and returns the index after them. */
+  private int sendCommand(WriteRoute.ToTeam route, List<PatientQueue> queues, int start) {
+    List<Mutation> batch = new ArrayList<>();
+    int byteCount = 0;
+    int end = start;
+    for (boolean isFull = false; end < queues.size() && !isFull; end++) {
+      PatientQueue queue = queues.get(end);
+      queue.sentCount = 0;
+      for (int index = queue.headIndex; index >= 0 && !isFull; index = nextIndexes[index]) {
+        batch.add(mutations.get(index));
+        queue.sentCount++;
+        byteCount += mutations.get(index).operations().getByteCount();
+        isFull = batch.size() == MAX_COMMAND_MUTATIONS || byteCount >= MAX_COMMAND_BYTES;
+      }
+    }
+    List<PatientQueue> sent = queues.subList(start, end);
+    Command push =
+        new Command.Push(
+            route.team().name(),
+            new Author(caller.user(), caller.device()),
+            route.authority(),
+            batch);
+    continueWith(
+        sent,
+        context.router.callLeader(route.team().partition(), Leadership.EXECUTE, push),
+        result -> {
+          Iterator<WriteOutcome> outcomes = ((CommandResult.Written) result).outcomes().iterator();
+          sent.forEach(queue -> receiveOutcomes(queue, outcomes));
+          dispatch(sent);
+        });
+    return end;
+  }
+
+  private void receiveOutcomes(PatientQueue queue, Iterator<WriteOutcome> outcomes) {
+    for (int count = 0; count < queue.sentCount; count++) {
+      switch (outcomes.next()) {
+        case WriteOutcome.Decided decided -> decideHead(queue, decided.result());
+        case WriteOutcome.Forward forward ->
+            queue.route =
+                new WriteRoute.ToTeam(forward.home(), new Authority.ViaMirror(forward.mirror()));
+        case WriteOutcome.Reroute _, WriteOutcome.NotHeld _ -> queue.route = null;
+      }
+    }
+  }
+
+  private void reroute(List<PatientQueue> queues) {
+    if (context.loop.getMonotonicMillis() >= deadlineMillis) {
+      answerWithRetry(queues);
+      return;
+    }
+    long delayMillis = Math.min(MAX_REROUTE_DELAY_MILLIS, 4L * queues.getFirst().rerouteCount);
+    queues.forEach(queue -> queue.rerouteCount++);
+    // The user is read second: the home holds a write only while the patient's assignment is the
+    // one that was read first, so there was an instant at which the user had none of its teams.
+    context.loop.schedule(
+        delayMillis,
+        () ->
+            continueWith(
+                queues,
+                context.directories.readPatients(
+                    queues.stream().map(queue -> queue.patient).toList()),
+                patients ->
+                    continueWith(
+                        queues,
+                        caller.isAdministrator()
+                            ? completedFuture(UserEntry.EMPTY)
+                            : context.directories.readUser(caller.user()),
+                        user ->
+                            dispatch(
+                                queues.stream()
+                                    .filter(
+                                        queue ->
+                                            selectRoute(queue, patients.get(queue.patient), user))
+                                    .toList()))));
+  }
+
+  /** Returns false if the queue continues by itself, after creating its patient. */
+  private boolean selectRoute(PatientQueue queue, @Nullable PatientEntry patient, UserEntry user) {
+    switch (WriteRoute.select(caller, patient, user)) {
+      case WriteRoute.ToTeam route -> queue.route = route;
+      case WriteRoute.Rejected rejected -> {
+        while (queue.headIndex >= 0) {
+          Mutation head = mutations.get(queue.headIndex);
+          String team = head.team();
+          if (patient == null && head.createPatient() && team != null) {
+            continueWith(
+                List.of(queue),
+                context.view.resolveTeam(team),
+                found ->
+                    createPatient(
+                        queue, found.filter(ref -> WriteRoute.mayUseTeam(caller, user, ref))));
+            return false;
+          }
+          decideHead(queue, MutationResult.refused(rejected.reason()));
+        }
+      }
+    }
+    return true;
+  }
+
+  private void createPatient(PatientQueue queue, Optional<TeamRef> permittedTeam) {
+    if (permittedTeam.isEmpty()) {
+      decideHead(queue, MutationResult.refused(MutationResult.Reason.FORBIDDEN));
+      dispatch(List.of(queue));
+      return;
+    }
+    queue.route = WriteRoute.enter(caller, permittedTeam.get());
+    AccessOperation creation =
+        new AccessOperation.CreatePatient(List.of(permittedTeam.get()), EMPTY_PATIENT);
+    continueWith(
+        List.of(queue),
+        context.directories.runOperation(Target.ofPatient(queue.patient), caller.user(), creation),
+        _ -> dispatch(List.of(queue)));
+  }
+
+  /**
+   * Runs {@code continuation} after {@code step}. If the step fails, the queues get {@code retry}.
+   */
+  private <T> void continueWith(
+      List<PatientQueue> queues, CompletableFuture<T> step, Consumer<T> continuation) {
+    Futures.onComplete(
+        context.loop,
+        step,
+        continuation,
+        failure -> {
+          ApiException refusal = Futures.toApiException(failure);
+          if (refusal.getCode() == ErrorCode.OVERLOADED) {
+            completion.completeExceptionally(refusal);
+          }
+          answerWithRetry(queues);
+        });
+  }
+
+  private void answerWithRetry(List<PatientQueue> queues) {
+    for (PatientQueue queue : queues) {
+      while (queue.headIndex >= 0) {
+        decideHead(queue, MutationResult.refused(MutationResult.Reason.UNAVAILABLE));
+      }
+    }
+    dispatch(queues);
+  }
+
+  private void decideHead(PatientQueue queue, MutationResult result) {
+    results[queue.headIndex] = result;
+    queue.headIndex = nextIndexes[queue.headIndex];
+    undecidedCount--;
+  }
+}

@@ -1,0 +1,75 @@
+package io.epochsync.cluster.data.sync;
+
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.consensus.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pulls that wait for news of a partition's teams. Changes are coalesced, for longer as more
+ * pulls wait on the node; removals are not. Owned by the event loop.
+ */
+public final class TeamWatchers {
+  private static final long MIN_INTERVAL_MILLIS = 20;
+
+  /** The rate of wake-ups that leaves the node capacity for writes. */
+  private static final int WAKEUPS_PER_MILLISECOND = 40;
+
+  private final DataContext context;
+  private final Map<String, Watch> watches = new LinkedHashMap<>();
+
+  private static final class Watch {
+    Set<Runnable> waiters = new LinkedHashSet<>();
+    long lastWakeMillis = Long.MIN_VALUE / 2;
+    EventLoop.@Nullable Timer timer;
+  }
+
+  public TeamWatchers(DataContext context) {
+    this.context = context;
+  }
+
+  /** Runs {@code waiter} once, after the next change of {@code team}. */
+  void add(String team, Runnable waiter) {
+    watches.computeIfAbsent(team, _ -> new Watch()).waiters.add(waiter);
+    context.waitingPullCount++;
+  }
+
+  /** Returns whether {@code waiter} was still waiting. */
+  boolean remove(String team, Runnable waiter) {
+    Watch watch = watches.get(team);
+    boolean wasWaiting = watch != null && watch.waiters.remove(waiter);
+    context.waitingPullCount -= wasWaiting ? 1 : 0;
+    return wasWaiting;
+  }
+
+  public void notifyChange(String team, boolean isUrgent) {
+    Watch watch = watches.get(team);
+    if (watch == null || watch.waiters.isEmpty() || (watch.timer != null && !isUrgent)) {
+      return;
+    }
+    if (watch.timer != null) {
+      watch.timer.cancel();
+    }
+    long intervalMillis =
+        Math.max(MIN_INTERVAL_MILLIS, context.waitingPullCount / WAKEUPS_PER_MILLISECOND);
+    long delayMillis =
+        isUrgent ? 0 : watch.lastWakeMillis + intervalMillis - context.loop.getMonotonicMillis();
+    watch.timer = context.loop.schedule(Math.max(0, delayMillis), () -> wake(watch));
+  }
+
+  public void wakeAll() {
+    watches.keySet().forEach(team -> notifyChange(team, true));
+  }
+
+  private void wake(Watch watch) {
+    Set<Runnable> waiters = watch.waiters;
+    watch.waiters = new LinkedHashSet<>();
+    watch.timer = null;
+    watch.lastWakeMillis = context.loop.getMonotonicMillis();
+    context.waitingPullCount -= waiters.size();
+    waiters.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,58 @@
+package io.epochsync.cluster.data.sync;
+
+import io.epochsync.cluster.api.Caller;
+import io.epochsync.core.command.Authority;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.Assignment;
+import io.epochsync.protocol.MutationResult;
+import org.jspecify.annotations.Nullable;
+
+/** Where the next mutations of one patient go. */
+sealed interface WriteRoute {
+  /** They are offered to {@code team} under {@code authority}. */
+  record ToTeam(TeamRef team, Authority authority) implements WriteRoute {}
+
+  /** They are rejected without reaching a team. */
+  record Rejected(MutationResult.Reason reason) implements WriteRoute {}
+
+  /** Returns the route according to the directory entries of the patient and of the caller. */
+  static WriteRoute select(Caller caller, @Nullable PatientEntry patient, UserEntry user) {
+    if (patient == null
+        || !(caller.isAdministrator()
+            || user.teams().stream().anyMatch(patient::hasEverHadTeam)
+            || user.formerTeams().stream().anyMatch(patient::hasEverHadTeam))) {
+      return new Rejected(MutationResult.Reason.FORBIDDEN);
+    }
+    if (patient.isPurged()) {
+      return new Rejected(MutationResult.Reason.PURGED);
+    }
+    Assignment assignment = patient.assignment();
+    if (mayUseTeam(caller, user, assignment.home())) {
+      return enter(caller, assignment.home());
+    }
+    for (TeamRef mirror : assignment.getMirrors()) {
+      if (mayUseTeam(caller, user, mirror)) {
+        return enter(caller, mirror);
+      }
+    }
+    MutationResult.Reason reason =
+        user.revokedDevices().contains(caller.device())
+            ? MutationResult.Reason.DEVICE_REVOKED
+            : MutationResult.Reason.ACCESS_REVOKED;
+    return new ToTeam(assignment.home(), new Authority.Denied(reason, assignment.epoch()));
+  }
+
+  /** Returns the route on which {@code team} checks everything itself, so it can be a guess. */
+  static ToTeam enter(Caller caller, TeamRef team) {
+    return new ToTeam(
+        team,
+        caller.isAdministrator() ? new Authority.AsAdministrator() : new Authority.AsMember());
+  }
+
+  static boolean mayUseTeam(Caller caller, UserEntry user, TeamRef team) {
+    return caller.isAdministrator()
+        || (user.teams().contains(team) && !user.revokedDevices().contains(caller.device()));
+  }
+}

@@ -1,0 +1,49 @@
+package io.epochsync.cluster.data.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.cluster.api.AdminService;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class MergedListingTest {
+  private static final int PARTITION_COUNT = 8;
+
+  @Test
+  void pagesListEveryItemOnceHoweverTheItemsAreSpread() {
+    List<Integer> expected = IntStream.range(0, 3_000).boxed().toList();
+    for (int runLength : List.of(1, 7, 300, 3_000)) {
+      for (int limit : List.of(1, 17, 100, 10_000)) {
+        List<Integer> actual = new ArrayList<>();
+        for (String after = "-1"; after != null; ) {
+          var page =
+              readPage(
+                  expected.subList(Integer.parseInt(after) + 1, expected.size()), runLength, limit);
+          assertThat(page.items()).hasSizeBetween(1, limit);
+          actual.addAll(page.items());
+          after = page.next();
+        }
+        assertThat(actual).isEqualTo(expected);
+      }
+    }
+  }
+
+  /** Consecutive runs of {@code runLength} items lie in the same partition. */
+  private static AdminService.Listing<Integer> readPage(
+      List<Integer> items, int runLength, int limit) {
+    MergedListing listing = new MergedListing(limit, PARTITION_COUNT);
+    List<List<Integer>> answers =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(
+                partition ->
+                    items.stream()
+                        .filter(item -> item / runLength % PARTITION_COUNT == partition)
+                        .limit(listing.getPartitionLimit())
+                        .toList())
+            .toList();
+    return listing.mergeAnswers(answers, Comparator.naturalOrder(), String::valueOf);
+  }
+}
