@@ -21,6 +21,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -127,8 +128,12 @@ public final class Node implements AutoCloseable {
   }
 
   private NodeRuntime createRuntime(@Nullable TlsContexts tls) throws IOException {
+    Path storeDirectory = config.dataDirectory().resolve("store");
     RocksStoreProvider stores =
-        addResource(RocksStoreProvider.open(config.dataDirectory().resolve("store")));
+        addResource(
+            config.cluster().replicas() > 1
+                ? RocksStoreProvider.openOrReplace(storeDirectory)
+                : RocksStoreProvider.open(storeDirectory));
     NettyEventLoop loop = new NettyEventLoop(config.threads().getWorkerCount(), this::haltProcess);
     addResource(loop);
     NettyNetwork network =

@@ -56,8 +56,10 @@ final class Database implements AutoCloseable {
 
   private static final Logger logger = LoggerFactory.getLogger(Database.class);
   private static final long RETRY_INTERVAL_MILLIS = 100;
+  private static final String CORRUPTION_MARKER_FILE = "CORRUPT";
 
   private final Path directory;
+  private final Quarantine quarantine;
   private final Tuning tuning;
   private final RocksDB rocks;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -72,6 +74,7 @@ final class Database implements AutoCloseable {
     this.directory = directory;
     this.tuning = tuning;
     this.rocks = rocks;
+    quarantine = new Quarantine(directory);
   }
 
   static Database open(Path directory) {
@@ -91,6 +94,18 @@ final class Database implements AutoCloseable {
     } catch (RocksDBException e) {
       tuning.close();
       throw translateError(directory, e);
+    }
+  }
+
+  /**
+   * Reads every block if a call has found corruption since the last verification. RocksDB opens a
+   * database with a damaged block, and then fails all writes as soon as a compaction reaches it.
+   */
+  void verifyIfMarkedCorrupt() {
+    Path marker = directory.resolve(CORRUPTION_MARKER_FILE);
+    if (Files.exists(marker)) {
+      runUntilSpaceIsAvailable(rocks::verifyChecksum);
+      marker.toFile().delete();
     }
   }
 
@@ -182,6 +197,7 @@ final class Database implements AutoCloseable {
 
   /** Removes from all files the deleted and overwritten values of the keys with {@code prefix}. */
   void erasePrefix(byte[] prefix) {
+    quarantine.deleteFiles();
     flush(batchCount.get());
     try (CompactRangeOptions options = new CompactRangeOptions()) {
       options.setBottommostLevelCompaction(
@@ -323,6 +339,11 @@ final class Database implements AutoCloseable {
   private static RuntimeException translateError(Path directory, RocksDBException error) {
     Status status = error.getStatus();
     if (status != null && status.getCode() == Status.Code.Corruption) {
+      try {
+        Files.write(directory.resolve(CORRUPTION_MARKER_FILE), new byte[0]);
+      } catch (IOException e) {
+        error.addSuppressed(e);
+      }
       return new CorruptStoreException(
           "the store in " + directory + " is corrupt: " + error.getMessage(), error);
     }

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The stores of one node, in one RocksDB. Thread-safe.
@@ -18,6 +20,8 @@ import java.util.Map;
  * batches just as a power loss does.
  */
 public final class RocksStoreProvider implements StoreProvider {
+  private static final Logger logger = LoggerFactory.getLogger(RocksStoreProvider.class);
+
   private final Database database;
   private final Map<Integer, RocksStore> stores = new HashMap<>();
 
@@ -36,6 +40,7 @@ public final class RocksStoreProvider implements StoreProvider {
   public static RocksStoreProvider open(Path directory) {
     RocksStoreProvider provider = new RocksStoreProvider(Database.open(directory));
     try {
+      provider.database.verifyIfMarkedCorrupt();
       provider.deleteUnusedGenerations();
       provider.finishInterruptedDestroys();
     } catch (RuntimeException e) {
@@ -43,6 +48,20 @@ public final class RocksStoreProvider implements StoreProvider {
       throw e;
     }
     return provider;
+  }
+
+  /** Like {@link #open}, but replaces a corrupt database with an empty one for peers to refill. */
+  public static RocksStoreProvider openOrReplace(Path directory) {
+    try {
+      return open(directory);
+    } catch (CorruptStoreException e) {
+      Path quarantineDirectory = new Quarantine(directory).moveDatabase();
+      logger.error(
+          "The store was moved to {}, and its replicas are rebuilt from their peers: {}",
+          quarantineDirectory,
+          e.getMessage());
+      return open(directory);
+    }
   }
 
   @Override

@@ -113,7 +113,7 @@ class RocksStoreTest extends StoreContract {
   }
 
   @Test
-  void reportsAFlippedBit() throws IOException {
+  void reportsAFlippedBitAndReplacesTheDatabaseAtTheNextStart() throws IOException {
     writeRows(store, "a", "x".repeat(100_000), "b", "damaged-value");
     store.sync();
     provider.close();
@@ -125,6 +125,16 @@ class RocksStoreTest extends StoreContract {
     assertThatThrownBy(() -> store.get(encode("b"))).isInstanceOf(CorruptStoreException.class);
     assertThatThrownBy(() -> readRows(store)).isInstanceOf(CorruptStoreException.class);
     assertThatThrownBy(store.openExport()::readChunk).isInstanceOf(CorruptStoreException.class);
+
+    provider.close();
+    assertThatThrownBy(this::openProvider).isInstanceOf(CorruptStoreException.class);
+    try (RocksStoreProvider replacement = RocksStoreProvider.openOrReplace(file.getParent())) {
+      Path quarantine = Path.of(file.getParent() + "-corrupt");
+      assertThat(listFiles(".sst")).isEmpty();
+      assertThat(quarantine.resolve(file.getFileName())).hasBinaryContent(content);
+      replacement.openStore(0).eraseDeletedRows();
+      assertThat(quarantine).doesNotExist();
+    }
   }
 
   @Test

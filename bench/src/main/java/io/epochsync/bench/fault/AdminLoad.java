@@ -4,6 +4,7 @@ import static io.epochsync.bench.fault.ClusterCaller.drawElement;
 import static io.epochsync.bench.fault.ClusterCaller.drawInt;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.epochsync.bench.fault.HistoryEntry.Assignment;
 import io.epochsync.bench.fault.HistoryEntry.Device;
 import io.epochsync.bench.fault.HistoryEntry.DeviceRevocation;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -82,8 +84,7 @@ final class AdminLoad {
             HttpMethod.PUT,
             "patients/" + patient + "/teams",
             Map.of("teams", teams, "sourceVersion", sourceVersion.incrementAndGet()));
-    Answer answer = sendCall(request, 409);
-    caller.recordEntry(new Assignment(answer.start, answer.end, patient, teams));
+    recordCall(request, answer -> new Assignment(answer.start, answer.end, patient, teams), 409);
     repeatSupersededCall(request);
   }
 
@@ -93,8 +94,7 @@ final class AdminLoad {
             isMember ? HttpMethod.PUT : HttpMethod.DELETE,
             "teams/" + team + "/members/" + user,
             Map.of("sourceVersion", sourceVersion.incrementAndGet()));
-    Answer answer = sendCall(request);
-    caller.recordEntry(new Membership(answer.start, answer.end, user, team, isMember));
+    recordCall(request, answer -> new Membership(answer.start, answer.end, user, team, isMember));
     repeatSupersededCall(request);
   }
 
@@ -102,11 +102,10 @@ final class AdminLoad {
   void revokeDevice() {
     int tablet = drawInt(population.getTabletCount());
     Device device = population.getDevice(tablet);
-    Answer answer =
-        sendCall(
-            createRequest(
-                HttpMethod.DELETE, "users/" + device.user() + "/devices/" + device.id(), Map.of()));
-    caller.recordEntry(new DeviceRevocation(answer.start, answer.end, device));
+    recordCall(
+        createRequest(
+            HttpMethod.DELETE, "users/" + device.user() + "/devices/" + device.id(), Map.of()),
+        answer -> new DeviceRevocation(answer.start, answer.end, device));
     caller.sleepMillis(DEVICE_REPLACEMENT_DELAY_MILLIS);
     population.replaceDevice(tablet);
   }
@@ -132,9 +131,13 @@ final class AdminLoad {
 
   void truncateFeeds() {
     Instant before = Instant.ofEpochMilli(caller.getMicros() / 1000).minus(RETENTION);
-    Answer answer =
-        sendCall(createRequest(HttpMethod.POST, "truncate", Map.of("before", before.toString())));
-    caller.recordEntry(new Truncation(answer.start, answer.end));
+    // Each attempt is recorded: a delayed one drops newer changes if the leader's clock is behind.
+    caller.sendCall(
+        createRequest(HttpMethod.POST, "truncate", Map.of("before", before.toString())),
+        (_, start, response) -> {
+          caller.recordEntry(new Truncation(start, response.receivedMicros()));
+          return response.problem() == null;
+        });
   }
 
   /** A sweep truncates the Raft logs, so that returning replicas need snapshots. */
@@ -149,16 +152,29 @@ final class AdminLoad {
             + "/held/"
             + mutation.key()
             + (isRelease ? "/release" : "/discard");
-    Answer answer = sendCall(createRequest(HttpMethod.POST, path, Map.of()), 404, 409);
-    Outcome outcome =
-        answer.isRefusal()
-            ? new Outcome(MutationResult.Reason.PURGED, 0, false)
-            : Outcome.of(
-                ResponseDecoder.decodePushResults(
-                        ClusterCaller.formatJson(Map.of("results", List.of(answer.body))), 1)
-                    .getFirst());
-    caller.recordEntry(
-        new HeldDecision(answer.start, caller.getMicros(), mutation.key(), isRelease, outcome));
+    recordCall(
+        createRequest(HttpMethod.POST, path, Map.of()),
+        answer ->
+            new HeldDecision(
+                answer.start,
+                caller.getMicros(),
+                mutation.key(),
+                isRelease,
+                decodeDecision(answer)),
+        404,
+        409);
+  }
+
+  private static Outcome decodeDecision(Answer answer) {
+    if (answer.body.isMissingNode()) {
+      return Outcome.UNKNOWN;
+    }
+    return answer.isRefusal()
+        ? new Outcome(MutationResult.Reason.PURGED, 0, false)
+        : Outcome.of(
+            ResponseDecoder.decodePushResults(
+                    ClusterCaller.formatJson(Map.of("results", List.of(answer.body))), 1)
+                .getFirst());
   }
 
   void readPatient(String patient) {
@@ -185,8 +201,9 @@ final class AdminLoad {
   }
 
   private void sendPurge(String patient, String record, Map<String, ?> body) {
-    Answer answer = sendCall(createRequest(HttpMethod.POST, "purges", body));
-    caller.recordEntry(new Purge(answer.start, answer.end, patient, record));
+    recordCall(
+        createRequest(HttpMethod.POST, "purges", body),
+        answer -> new Purge(answer.start, answer.end, patient, record));
   }
 
   /**
@@ -205,6 +222,17 @@ final class AdminLoad {
         "/v1/admin/" + path,
         token,
         body.isEmpty() ? new byte[0] : ClusterCaller.formatJson(body));
+  }
+
+  /** Records a call also if it gets no final answer, because it can still take effect. */
+  private void recordCall(
+      Request request, Function<Answer, HistoryEntry> entryFactory, int... refusalStatuses) {
+    Answer answer = new Answer(caller.getMicros(), HistoryEntry.NEVER, MissingNode.getInstance());
+    try {
+      answer = sendCall(request, refusalStatuses);
+    } finally {
+      caller.recordEntry(entryFactory.apply(answer));
+    }
   }
 
   private Answer sendCall(Request request, int... refusalStatuses) {

@@ -85,6 +85,9 @@ sealed interface HistoryEntry {
     }
   }
 
+  /** A time in which one of the recorder's event loops was too busy to run a task. */
+  record RecorderStall(long start, long end) implements HistoryEntry {}
+
   /** Status 403 for a pull without a cursor. */
   record RefusedPull(long start, long end, Device device, String team) implements HistoryEntry {}
 

@@ -36,6 +36,8 @@ public final class HistoryRecorder {
   private static final int TRUNCATION_INTERVAL_MILLIS = 5000;
   private static final int SWEEP_INTERVAL_MILLIS = 30_000;
   private static final int STOP_POLL_MILLIS = 500;
+  private static final int STALL_PROBE_INTERVAL_MILLIS = 25;
+  private static final int MIN_STALL_MICROS = 100_000;
 
   private final Connector connector;
   private final ClusterCaller caller;
@@ -111,6 +113,7 @@ public final class HistoryRecorder {
     populateCluster();
     long loadStart = caller.getMicros();
     long loadEnd;
+    startLoop(STALL_PROBE_INTERVAL_MILLIS, () -> connector.measureLag(this::recordStall));
     IntStream.range(0, population.getTabletCount()).forEach(this::startTablet);
     Population.TEAMS.forEach(this::startProbes);
     startAdministrators();
@@ -130,6 +133,13 @@ public final class HistoryRecorder {
               caller.recordEntry(new Completion(loadStart, loadEnd, admin.listHeldKeys()));
             }));
     tasks.forEach(CompletableFuture::join);
+  }
+
+  private void recordStall(long lagMicros) {
+    if (lagMicros >= MIN_STALL_MICROS) {
+      long end = caller.getMicros();
+      caller.recordEntry(new HistoryEntry.RecorderStall(end - lagMicros, end));
+    }
   }
 
   private void populateCluster() throws IOException {

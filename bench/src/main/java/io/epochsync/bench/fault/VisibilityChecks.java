@@ -7,6 +7,9 @@ import io.epochsync.bench.fault.HistoryEntry.RefusedPull;
 import io.epochsync.bench.fault.WriteModel.WriteTrace;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Checks that no response contains data that was revoked or purged, and that no member is refused.
@@ -14,12 +17,21 @@ import java.util.List;
 record VisibilityChecks(
     AccessModel access, WriteModel writes, Findings findings, Duration deliveryBound) {
   void checkHistory(History history) {
+    NavigableMap<Long, Long> stallStartsByEnd = new TreeMap<>();
+    history
+        .streamEntries(HistoryEntry.RecorderStall.class)
+        .forEach(stall -> stallStartsByEnd.merge(stall.end(), stall.start(), Math::min));
+    long earliestStart = HistoryEntry.NEVER;
+    for (Map.Entry<Long, Long> stall : stallStartsByEnd.descendingMap().entrySet()) {
+      earliestStart = Math.min(earliestStart, stall.getValue());
+      stall.setValue(earliestStart);
+    }
     history
         .streamEntries(ReceivedPage.class)
         .forEach(
             page -> {
               checkNoLeaks(page);
-              checkFence(page);
+              checkFence(page, stallStartsByEnd);
             });
     history.streamEntries(PatientRead.class).forEach(this::checkNoLeaksInRead);
     history.streamEntries(RefusedPull.class).forEach(this::checkRefusal);
@@ -37,10 +49,15 @@ record VisibilityChecks(
     checkVisibleSince(Promise.NO_LEAKS, page, earliestBuildTime);
   }
 
-  private void checkFence(ReceivedPage page) {
-    if (!page.isThrottled()) {
-      checkVisibleSince(Promise.FENCE, page, page.end() - deliveryBound.toMillis() * 1000);
+  /** A page that was read during a stall of the recorder may have arrived when the stall began. */
+  private void checkFence(ReceivedPage page, NavigableMap<Long, Long> stallStartsByEnd) {
+    if (page.isThrottled()) {
+      return;
     }
+    long boundMicros = deliveryBound.toMillis() * 1000;
+    Map.Entry<Long, Long> stall = stallStartsByEnd.ceilingEntry(page.end() - boundMicros);
+    long arrivalTime = stall == null ? page.end() : Math.min(page.end(), stall.getValue());
+    checkVisibleSince(Promise.FENCE, page, arrivalTime - boundMicros);
   }
 
   private void checkNoLeaksInRead(PatientRead read) {

@@ -128,7 +128,11 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
   private boolean isJustified(WriteTrace trace, Reply reply) {
     MutationResult.Reason reason = reply.outcome().reason();
     if (reason == null) {
-      return !isPurged(trace.write, reply.start());
+      // A release applies the operations that record purges have left in the held write.
+      boolean isDecision = trace.decision != null && trace.decision.start() == reply.start();
+      return isDecision
+          ? !access.isPurged(trace.write.patient(), "", reply.start())
+          : !isPurged(trace.write, reply.start());
     }
     return switch (reason) {
       case UNAVAILABLE -> true;

@@ -222,6 +222,38 @@ final class PromiseCheckerTest {
   }
 
   @Test
+  void requiresOnlyTheWritesThatPrecedeAPendingLoss() {
+    long lossStart = script.advanceMillis(1);
+    script.addAppliedPush(SECOND, 2);
+    script.addPull();
+    script.addCall((_, end) -> new Assignment(lossStart, end, PATIENT, List.of("south")));
+    assertViolations();
+  }
+
+  @Test
+  void findsAStalePullDuringAPendingLoss() {
+    script.addAppliedPush(SECOND, 2);
+    long lossStart = script.advanceMillis(1);
+    script.addPull();
+    script.addCall((_, end) -> new Assignment(lossStart, end, PATIENT, List.of("south")));
+    assertViolations(Promise.COMPLETE_CATCH_UP);
+  }
+
+  @Test
+  void acceptsALatePageOnlyIfTheRecorderWasStalledMeanwhile() {
+    script.addAppliedPush(SECOND, 2);
+    long streamStart = script.advanceMillis(1);
+    addRemoval(Removal.MEMBERSHIP);
+    script.addCall(HistoryEntry.RecorderStall::new);
+    script.advanceMillis(1000);
+    script.addStreamPage(streamStart, false, createChange(2, SECOND));
+    script.addCall(HistoryEntry.RecorderStall::new);
+    assertViolations(Promise.FENCE);
+    script.addCall((_, end) -> new HistoryEntry.RecorderStall(streamStart, end));
+    assertViolations();
+  }
+
+  @Test
   void findsAMissingGainedPatient() {
     script.addCall((start, end) -> new Assignment(start, end, "p2", List.of(TEAM)));
     script.addPull();

@@ -2,6 +2,7 @@ package io.epochsync.cli.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.bench.fault.HistoryRecorder;
 import io.epochsync.cli.LocalCluster;
 import io.epochsync.cli.LocalClusterOptions;
@@ -29,6 +30,9 @@ final class FaultHistoryIT {
 
   /** Longer than an election plus a serving lease. */
   private static final Duration FAULT_DURATION = Duration.ofSeconds(4);
+
+  private static final Duration HEALTHY_DURATION = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   @TempDir private Path directory;
   private final List<String> faultLines = new ArrayList<>();
@@ -84,7 +88,7 @@ final class FaultHistoryIT {
             "event remove purged",
             "event resync access_gained")
         .doesNotContain(" 0 writes applied");
-    assertThat(report.lines().filter(line -> line.startsWith("fault "))).hasSize(4);
+    assertThat(report.lines().filter(line -> line.startsWith("fault "))).hasSize(5);
   }
 
   private void injectFaults(LocalCluster cluster) throws IOException, InterruptedException {
@@ -113,6 +117,11 @@ final class FaultHistoryIT {
     Files.move(cluster.getDataDirectory(0), directory.resolve("replaced-disk"));
     Files.move(oldDisk, cluster.getDataDirectory(0));
     cluster.startNode(0);
+
+    startFault(cluster, "corruption");
+    cluster.killNode(1);
+    Files.writeString(cluster.getDataDirectory(1).resolve("store/CURRENT"), "corrupt");
+    cluster.startNode(1);
     waitUntilRecovered(cluster);
   }
 
@@ -129,9 +138,10 @@ final class FaultHistoryIT {
       cluster.waitUntilReady(node);
     }
     AdminRunner admin = new AdminRunner("--data-dir", cluster.getOptions().directory().toString());
-    do {
-      Thread.sleep(FAULT_DURATION);
-    } while (!admin.readJson("status").path("isSettled").asBoolean());
+    while (!admin.readJson("status").findValues("waitingFor").stream().allMatch(JsonNode::isNull)) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    Thread.sleep(HEALTHY_DURATION);
   }
 
   private static String runCommand(int expectedExitCode, String... arguments) {
