@@ -15,7 +15,8 @@ import java.util.concurrent.TimeUnit;
  * which Raft and live writes share. Owned by the I/O thread.
  *
  * <p>The bytes of a distant reader are mostly on the wire and not in a queue, so they count less in
- * proportion to its round-trip time. A reader whose receive window is closed does not count.
+ * proportion to its round-trip time. Bytes beyond a reader's receive window do not count, so
+ * stalled readers do not delay others.
  */
 final class EgressWindow {
   private static final long WINDOW_BYTES = 1 << 20;
@@ -86,7 +87,9 @@ final class EgressWindow {
                 return true;
               }
               queuedBytes +=
-                  (sender.socket.getWrittenBytes() - flight.acknowledgedBytes())
+                  Math.min(
+                          sender.socket.getWrittenBytes() - flight.acknowledgedBytes(),
+                          flight.receiveWindowBytes())
                       * NEARBY_ROUND_TRIP_MICROS
                       / Math.max(NEARBY_ROUND_TRIP_MICROS, flight.minRoundTripMicros());
               return false;

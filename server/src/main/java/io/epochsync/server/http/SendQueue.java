@@ -16,11 +16,12 @@ final class SendQueue {
   private static final long SIOCOUTQ = 0x5411;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
-  private static final int TCP_INFO_BYTES = 152;
+  private static final int TCP_INFO_BYTES = 232;
   private static final int UNACKED_OFFSET = 24;
   private static final int BYTES_ACKED_OFFSET = 120;
   private static final int NOTSENT_BYTES_OFFSET = 144;
   private static final int MIN_RTT_OFFSET = 148;
+  private static final int SND_WND_OFFSET = 228;
 
   @SuppressWarnings("restricted")
   private static final MethodHandle IOCTL =
@@ -49,7 +50,11 @@ final class SendQueue {
 
   /** Fields of Linux's {@code tcp_info}; {@code segmentCount} segments are in flight. */
   record Flight(
-      int segmentCount, long acknowledgedBytes, boolean hasUnsentBytes, int minRoundTripMicros) {}
+      int segmentCount,
+      long acknowledgedBytes,
+      boolean hasUnsentBytes,
+      int minRoundTripMicros,
+      int receiveWindowBytes) {}
 
   private SendQueue() {}
 
@@ -60,6 +65,8 @@ final class SendQueue {
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment info = arena.allocate(TCP_INFO_BYTES, Long.BYTES);
+      // Linux before 5.4 does not write this field.
+      info.set(ValueLayout.JAVA_INT, SND_WND_OFFSET, Integer.MAX_VALUE);
       MemorySegment length = arena.allocateFrom(ValueLayout.JAVA_INT, TCP_INFO_BYTES);
       return (int)
                   GETSOCKOPT.invokeExact(
@@ -70,7 +77,8 @@ final class SendQueue {
               info.get(ValueLayout.JAVA_INT, UNACKED_OFFSET),
               info.get(ValueLayout.JAVA_LONG, BYTES_ACKED_OFFSET),
               info.get(ValueLayout.JAVA_INT, NOTSENT_BYTES_OFFSET) != 0,
-              info.get(ValueLayout.JAVA_INT, MIN_RTT_OFFSET));
+              info.get(ValueLayout.JAVA_INT, MIN_RTT_OFFSET),
+              info.get(ValueLayout.JAVA_INT, SND_WND_OFFSET));
     } catch (Throwable error) {
       throw new IllegalStateException("cannot call getsockopt(TCP_INFO)", error);
     }
