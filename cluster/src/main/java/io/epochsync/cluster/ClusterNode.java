@@ -13,7 +13,7 @@ import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.NodeDataPlane;
 import io.epochsync.consensus.raft.MicroRaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
@@ -68,13 +68,12 @@ public final class ClusterNode {
       boolean createCluster,
       DataPlane.Factory dataPlaneFactory) {
     ClusterNode node = new ClusterNode(config, runtime, dataPlaneFactory);
-    node.loop.execute(
-        () ->
-            StateCache.load(
-                node.loop,
-                runtime.disk(),
-                config.nodeId(),
-                cache -> node.joinCluster(cache, createCluster)));
+    node.loop.execute(() ->
+        StateCache.load(
+            node.loop,
+            runtime.disk(),
+            config.nodeId(),
+            cache -> node.joinCluster(cache, createCluster)));
     return node;
   }
 
@@ -109,11 +108,10 @@ public final class ClusterNode {
    * clients until the future completes.
    */
   public CompletableFuture<Void> stop() {
-    loop.execute(
-        () -> {
-          readiness.reportWaiting("the node is stopping");
-          stopRequest.complete(null);
-        });
+    loop.execute(() -> {
+      readiness.reportWaiting("the node is stopping");
+      stopRequest.complete(null);
+    });
     return stopCompletion;
   }
 
@@ -131,7 +129,7 @@ public final class ClusterNode {
         new ClusterFormation(config, loop, discovery, cache, readiness::reportWaiting)
             .joinCluster(createCluster);
     stopRequest.thenRun(() -> joining.cancel(false));
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         loop,
         joining,
         _ -> openHost(new JoinedNode.Context(config, runtime, cache, discovery, readiness)),
@@ -141,7 +139,7 @@ public final class ClusterNode {
   private void openHost(JoinedNode.Context context) {
     readiness.reportWaiting("the node is reading its write-ahead log");
     long clusterId = context.cache().getState().getSettings().clusterId();
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         loop,
         MicroRaftHost.open(
             loop,
@@ -154,7 +152,7 @@ public final class ClusterNode {
           JoinedNode node = new JoinedNode(context, host, dataPlaneFactory);
           joinedNode = node;
           node.start();
-          Failures.continueOnLoop(
+          Futures.continueOnLoop(
               loop,
               stopRequest.thenCompose(_ -> node.stop()),
               stopCompletion::complete,

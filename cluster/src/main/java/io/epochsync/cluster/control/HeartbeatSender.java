@@ -10,7 +10,7 @@ import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +64,7 @@ final class HeartbeatSender {
             isStopping,
             node.cache().getDurableVersion(),
             node.replicas().createReports());
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         loop,
         node.controller().sendHeartbeat(report, leaderTableChecksum),
         response -> handleResponse(report, response),

@@ -3,6 +3,7 @@ package io.epochsync.cluster.control;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
@@ -12,7 +13,6 @@ import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.RpcTypes;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.StateCache;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.TeamRef;
@@ -37,17 +37,16 @@ record NodeClusterService(
 
   @Override
   public CompletableFuture<ClusterStatus> getStatus() {
-    return Futures.runApiCall(
+    return ApiCalls.runOnLoop(
         loop,
         () ->
             controller
                 .getStatus()
-                .handle(
-                    (status, failure) ->
-                        failure == null
-                            ? new StatusBuilder(cache.getState(), status.observation())
-                                .buildStatus(cache.getLocalNode(), true, status.isSettled())
-                            : buildLocalStatus()));
+                .handle((status, failure) ->
+                    failure == null
+                        ? new StatusBuilder(cache.getState(), status.observation())
+                            .buildStatus(cache.getLocalNode(), true, status.isSettled())
+                        : buildLocalStatus()));
   }
 
   @Override
@@ -57,20 +56,19 @@ record NodeClusterService(
       return failedFuture(
           new ApiException(ErrorCode.INVALID_REQUEST, "limit must be at least 1, but is " + limit));
     }
-    return Futures.runApiCall(
+    return ApiCalls.runOnLoop(
         loop,
         () ->
             controller
                 .synchronizeCache()
-                .thenApply(
-                    _ -> {
-                      List<TeamRef> teams =
-                          cache.getState().listTeams(after == null ? "" : after, limit + 1L);
-                      return teams.size() > limit
-                          ? new AdminService.Listing<>(
-                              teams.subList(0, limit), teams.get(limit - 1).name())
-                          : new AdminService.Listing<>(teams, null);
-                    }));
+                .thenApply(_ -> {
+                  List<TeamRef> teams =
+                      cache.getState().listTeams(after == null ? "" : after, limit + 1L);
+                  return teams.size() > limit
+                      ? new AdminService.Listing<>(
+                          teams.subList(0, limit), teams.get(limit - 1).name())
+                      : new AdminService.Listing<>(teams, null);
+                }));
   }
 
   @Override
@@ -99,7 +97,7 @@ record NodeClusterService(
 
   @Override
   public CompletableFuture<Integer> confirmDisk(int node) {
-    return Futures.runApiCall(
+    return ApiCalls.runOnLoop(
         loop,
         () -> {
           NodePlanner.getKnownNode(cache.getState(), node);
@@ -110,7 +108,7 @@ record NodeClusterService(
 
   @Override
   public CompletableFuture<Integer> rotateCursorKey() {
-    return Futures.runApiCall(loop, controller::rotateCursorKey);
+    return ApiCalls.runOnLoop(loop, controller::rotateCursorKey);
   }
 
   private CompletableFuture<Void> changeModes(Map<Integer, NodeMode> modes) {
@@ -120,7 +118,7 @@ record NodeClusterService(
           new ApiException(
               ErrorCode.INVALID_REQUEST, "node must not be negative, but is " + lowestNode));
     }
-    return Futures.runApiCall(loop, () -> controller.changeModes(modes));
+    return ApiCalls.runOnLoop(loop, () -> controller.changeModes(modes));
   }
 
   private ClusterStatus buildLocalStatus() {

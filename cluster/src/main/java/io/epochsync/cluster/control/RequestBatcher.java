@@ -2,6 +2,7 @@ package io.epochsync.cluster.control;
 
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +47,7 @@ final class RequestBatcher {
       waitingTeams = new ArrayList<>();
       nextResult = new CompletableFuture<>();
       result.whenComplete((_, _) -> loop.execute(this::sendBatch));
-      Failures.continueOnLoop(
+      Futures.continueOnLoop(
           loop, sender.apply(teams), result::complete, result::completeExceptionally);
     }
   }

@@ -3,6 +3,7 @@ package io.epochsync.cluster.data;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.ArrayDeque;
@@ -63,11 +64,10 @@ public final class AdmissionQueue {
     CompletableFuture<T> result = new CompletableFuture<>();
     queuedWeight += weight;
     lastBusyMillis = loop.getMonotonicMillis();
-    queue.add(
-        () -> {
-          queuedWeight -= weight;
-          Futures.forwardResult(loop, start(weight, task), result);
-        });
+    queue.add(() -> {
+      queuedWeight -= weight;
+      Futures.forwardResult(loop, start(weight, task), result);
+    });
     return result;
   }
 
@@ -82,23 +82,21 @@ public final class AdmissionQueue {
     runningWeight += weight;
     EventLoop.Timer timer = loop.schedule(MAX_HOLD_MILLIS, release);
     return task.get()
-        .whenComplete(
-            (_, _) -> {
-              timer.cancel();
-              release.run();
-            });
+        .whenComplete((_, _) -> {
+          timer.cancel();
+          release.run();
+        });
   }
 
   private void scheduleDrain() {
     if (!isDrainScheduled && !queue.isEmpty()) {
       isDrainScheduled = true;
-      loop.execute(
-          () -> {
-            isDrainScheduled = false;
-            while (!isPaused && runningWeight < window && !queue.isEmpty()) {
-              queue.remove().run();
-            }
-          });
+      loop.execute(() -> {
+        isDrainScheduled = false;
+        while (!isPaused && runningWeight < window && !queue.isEmpty()) {
+          queue.remove().run();
+        }
+      });
     }
   }
 }

@@ -29,6 +29,7 @@ import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.sync.NodeSyncService;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.store.Store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -113,10 +114,9 @@ public final class NodeDataPlane implements DataPlane {
   @Override
   public long getOldestUnerasedPurgeAgeMillis() {
     return context.replicas.values().stream()
-        .flatMap(
-            replica ->
-                replica.getState().getDirectory().getPurgeLedger().getUnerasedPurges().stream()
-                    .limit(1))
+        .flatMap(replica ->
+            replica.getState().getDirectory().getPurgeLedger().getUnerasedPurges().stream()
+                .limit(1))
         .mapToLong(purge -> context.loop.getWallMillis() - purge.fencedAtMillis())
         .max()
         .orElse(0);

@@ -6,6 +6,7 @@ import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.log.Encoding;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Network;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -40,14 +41,13 @@ final class Discovery {
             result.completeExceptionally(
                 new UnavailableException("the request to " + address + " failed: " + reason));
     loop.schedule(timeoutMillis, () -> fail.accept("no response within " + timeoutMillis + " ms"));
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         loop,
         sockets.connect(address),
         connection -> {
-          connection.addCloseListener(
-              failure ->
-                  fail.accept(
-                      failure.map(Throwable::getMessage).orElse("the peer closed the connection")));
+          connection.addCloseListener(failure ->
+              fail.accept(
+                  failure.map(Throwable::getMessage).orElse("the peer closed the connection")));
           connection.setFrameHandler(
               Network.MAX_FRAME_BYTES + 1,
               frame -> {
@@ -73,7 +73,7 @@ final class Discovery {
         Network.MAX_FRAME_BYTES,
         request -> {
           connection.setFrameHandler(0, _ -> connection.close());
-          Failures.continueOnLoop(
+          Futures.continueOnLoop(
               loop,
               completedFuture(request).thenCompose(handler::handleRequest),
               response -> sendResponse(connection, true, response),

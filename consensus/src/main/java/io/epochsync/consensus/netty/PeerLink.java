@@ -1,7 +1,7 @@
 package io.epochsync.consensus.netty;
 
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
@@ -100,7 +100,7 @@ final class PeerLink {
     isDialing = needsConnection();
     if (isDialing) {
       nextDialMillis = loop.getMonotonicMillis() + REDIAL_MILLIS;
-      Failures.continueOnLoop(loop, owner.dial(), _ -> isDialing = false, this::onDialFailure);
+      Futures.continueOnLoop(loop, owner.dial(), _ -> isDialing = false, this::onDialFailure);
     }
   }
 
@@ -123,11 +123,10 @@ final class PeerLink {
   private void scheduleFailureReport() {
     if (!isFailureScheduled) {
       isFailureScheduled = true;
-      loop.execute(
-          () -> {
-            isFailureScheduled = false;
-            owner.reportFailure(false);
-          });
+      loop.execute(() -> {
+        isFailureScheduled = false;
+        owner.reportFailure(false);
+      });
     }
   }
 }

@@ -4,7 +4,7 @@ import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.consensus.log.Entry;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -113,7 +113,7 @@ final class EntryApplier {
   }
 
   private void readEntries(long firstIndex, long lastIndex) {
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         loop,
         log.readEntries(firstIndex, lastIndex),
         entries -> {

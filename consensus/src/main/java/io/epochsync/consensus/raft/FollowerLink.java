@@ -6,7 +6,7 @@ import io.epochsync.consensus.log.Entry;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.log.LogPosition;
 import io.epochsync.consensus.peer.RaftMessage;
-import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -273,7 +273,7 @@ final class FollowerLink {
   private void readEntries(long lastIndex) {
     long firstIndex = nextIndex;
     isReading = true;
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         context.loop(),
         log.readEntries(firstIndex, lastIndex),
         entries -> {

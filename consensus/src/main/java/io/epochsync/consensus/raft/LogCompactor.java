@@ -4,7 +4,7 @@ import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.log.LogPosition;
 import io.epochsync.consensus.log.WriteAheadLog;
-import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -191,7 +191,7 @@ final class LogCompactor {
   private <T> void awaitOperation(
       GroupLog log, CompletableFuture<T> operation, Consumer<T> onSuccess) {
     busyGroups.add(log.getGroup());
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         context.loop(),
         operation,
         result -> {

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.consensus.ReplicatedStateMachine.SnapshotSink;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.raft.SnapshotRequest.Outcome;
-import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -135,7 +135,7 @@ final class SnapshotReceiver {
   private CompletableFuture<Outcome> finishStep(
       CompletableFuture<Void> operation, Function<Boolean, Outcome> toOutcome) {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         context.loop(),
         operation,
         _ -> outcome.complete(toOutcome.apply(true)),

@@ -7,7 +7,7 @@ import io.epochsync.consensus.Member;
 import io.epochsync.consensus.ReplicatedStateMachine.SnapshotSource;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -52,7 +52,7 @@ final class SnapshotSender {
   }
 
   void start() {
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         loop, replica.getStateMachine().openSnapshot(), this::sendOffer, this::onSourceFailure);
   }
 
@@ -95,7 +95,7 @@ final class SnapshotSender {
       return;
     }
     long timeoutMillis = timeoutFactor * context.config().electionTimeoutMillis();
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         loop,
         context
             .messenger()
@@ -120,7 +120,7 @@ final class SnapshotSender {
     }
     CompletableFuture<byte[]> read = requireNonNull(source).readChunk();
     lastRead = read;
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         loop,
         read,
         chunk ->

@@ -3,9 +3,8 @@ package io.epochsync.consensus.runtime;
 import io.epochsync.consensus.UnavailableException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 
-/** Error handling for futures that complete on the event loop. */
+/** Creates and unwraps the exceptions with which futures fail. */
 public final class Failures {
   private Failures() {}
 
@@ -17,26 +16,5 @@ public final class Failures {
 
   public static <T> CompletableFuture<T> createUnavailable(String message) {
     return CompletableFuture.failedFuture(new UnavailableException(message));
-  }
-
-  /**
-   * Runs one of the callbacks as a new task when {@code future} completes, so that an exception in
-   * it halts the node and is not swallowed by a dependent stage.
-   */
-  public static <T> void continueOnLoop(
-      EventLoop loop,
-      CompletableFuture<T> future,
-      Consumer<T> onSuccess,
-      Consumer<Throwable> onFailure) {
-    future.whenComplete(
-        (result, failure) ->
-            loop.execute(
-                () -> {
-                  if (failure == null) {
-                    onSuccess.accept(result);
-                  } else {
-                    onFailure.accept(unwrap(failure));
-                  }
-                }));
   }
 }

@@ -1,16 +1,13 @@
 package io.epochsync.server.http;
 
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.protocol.ApiException;
-import io.epochsync.protocol.ErrorCode;
 import io.epochsync.server.json.Documents;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A complete response without record data.
@@ -20,8 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 public record Response(int status, String contentType, String headers, Supplier<byte[]> body) {
   static final String JSON = "application/json";
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(Response.class);
 
   /** Returns status 200 with the JSON text that {@code encoder} supplies. */
   public static Response createJson(Supplier<byte[]> encoder) {
@@ -36,12 +31,11 @@ public record Response(int status, String contentType, String headers, Supplier<
   /** Returns one part of a paged list, as the members {@code name} and {@code next}. */
   public static <T> Response createListing(
       String name, AdminService.Listing<T> listing, Function<T, ?> describeItem) {
-    return createJson(
-        () ->
-            Documents.encode(
-                Documents.createObject()
-                    .putPOJO(name, listing.items().stream().map(describeItem).toList())
-                    .put("next", listing.next())));
+    return createJson(() ->
+        Documents.encode(
+            Documents.createObject()
+                .putPOJO(name, listing.items().stream().map(describeItem).toList())
+                .put("next", listing.next())));
   }
 
   /** Returns status 200 with an empty object when {@code call} completes. */
@@ -51,7 +45,7 @@ public record Response(int status, String contentType, String headers, Supplier<
 
   /** Returns the problem response for {@code failure}, and logs it unless it is a refusal. */
   public static Response createProblem(Throwable failure) {
-    ApiException error = convertFailure(failure);
+    ApiException error = ApiCalls.toApiException(failure);
     int status = error.getCode().getHttpStatus();
     String headers =
         switch (status) {
@@ -61,14 +55,5 @@ public record Response(int status, String contentType, String headers, Supplier<
         };
     return new Response(
         status, "application/problem+json", headers, () -> Documents.encodeProblem(error));
-  }
-
-  private static ApiException convertFailure(Throwable failure) {
-    if ((failure instanceof CompletionException ? failure.getCause() : failure)
-        instanceof ApiException error) {
-      return error;
-    }
-    LOGGER.error("a request failed with an internal error", failure);
-    return new ApiException(ErrorCode.UNAVAILABLE, "internal error; the node's log has the cause");
   }
 }

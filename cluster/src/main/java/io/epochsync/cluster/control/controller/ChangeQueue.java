@@ -7,6 +7,7 @@ import io.epochsync.cluster.control.state.StateRecord;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ApiException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -52,7 +53,7 @@ final class ChangeQueue {
   }
 
   private void startChange(Change change) {
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         loop,
         proposeChange(change),
         _ -> finishChange().complete(null),
@@ -71,11 +72,10 @@ final class ChangeQueue {
     }
     return group
         .propose(stateMachine.encodeEntry(records))
-        .thenCompose(
-            isApplied ->
-                (Boolean) isApplied
-                    ? completedFuture(null)
-                    : Failures.createUnavailable("the cluster state changed during the proposal"));
+        .thenCompose(isApplied ->
+            (Boolean) isApplied
+                ? completedFuture(null)
+                : Failures.createUnavailable("the cluster state changed during the proposal"));
   }
 
   /** Starts the next change, and returns the result future of the finished one. */

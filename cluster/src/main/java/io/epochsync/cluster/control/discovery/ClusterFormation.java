@@ -8,6 +8,7 @@ import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -92,16 +93,14 @@ public final class ClusterFormation {
     List<CompletableFuture<Probe>> futures = addresses.stream().map(this::probeSeed).toList();
     CompletableFuture<Void> round =
         CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
-    futures.forEach(
-        future ->
-            future.thenAccept(
-                probe -> {
-                  if (probe.answer() != null && probe.answer().isMember()) {
-                    preferredSeed = probe.address();
-                    round.complete(null);
-                  }
-                }));
-    Failures.continueOnLoop(
+    futures.forEach(future ->
+        future.thenAccept(probe -> {
+          if (probe.answer() != null && probe.answer().isMember()) {
+            preferredSeed = probe.address();
+            round.complete(null);
+          }
+        }));
+    Futures.continueOnLoop(
         loop,
         round,
         _ -> {
@@ -123,18 +122,16 @@ public final class ClusterFormation {
   private CompletableFuture<Probe> probeSeed(String address) {
     return discovery
         .exchangeAnnouncements(address)
-        .handle(
-            (answer, failure) -> {
-              if (failure != null) {
-                return new Probe(
-                    address, null, String.valueOf(Failures.unwrap(failure).getMessage()));
-              }
-              if (answer.descriptor().id() < lowestSeedId) {
-                lowestSeedId = answer.descriptor().id();
-                preferredSeed = address;
-              }
-              return new Probe(address, answer, "");
-            });
+        .handle((answer, failure) -> {
+          if (failure != null) {
+            return new Probe(address, null, String.valueOf(Failures.unwrap(failure).getMessage()));
+          }
+          if (answer.descriptor().id() < lowestSeedId) {
+            lowestSeedId = answer.descriptor().id();
+            preferredSeed = address;
+          }
+          return new Probe(address, answer, "");
+        });
   }
 
   private void adoptState(Announcement member) {

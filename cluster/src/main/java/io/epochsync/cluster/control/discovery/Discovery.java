@@ -10,7 +10,7 @@ import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Network;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,12 +48,11 @@ public final class Discovery {
     this.cache = cache;
     state = cache.getState();
     seedIndex = config.nodeId();
-    network.setDiscoveryHandler(
-        request ->
-            completedFuture(request)
-                .thenApply(Announcement::decode)
-                .thenCompose(this::handleRequest)
-                .thenApply(Announcement::encode));
+    network.setDiscoveryHandler(request ->
+        completedFuture(request)
+            .thenApply(Announcement::decode)
+            .thenCompose(this::handleRequest)
+            .thenApply(Announcement::encode));
   }
 
   /** Starts to keep the network's addresses current, and to register new nodes. */
@@ -84,7 +83,7 @@ public final class Discovery {
   }
 
   private void refreshFromPeer(String address) {
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         loop,
         exchangeAnnouncements(address),
         peer -> {

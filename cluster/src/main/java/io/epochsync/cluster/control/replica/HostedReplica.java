@@ -14,7 +14,7 @@ import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicaListener;
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.store.CorruptStoreException;
 import io.epochsync.protocol.ByteWriter;
 import java.util.concurrent.CompletableFuture;
@@ -104,7 +104,7 @@ final class HostedReplica implements ReplicaListener {
   void open() {
     CompletableFuture<CompletableFuture<Void>> opening = new CompletableFuture<>();
     storageRelease = opening.thenCompose(release -> release);
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         loop,
         storage.openReplica(this::handleCorruption),
         data -> opening.complete(startReplica(data)),
@@ -134,27 +134,25 @@ final class HostedReplica implements ReplicaListener {
     waitReason = "deleting its data";
     storageRelease =
         close().thenCompose(_ -> storage.deleteState()).thenCompose(_ -> host.deleteGroup(group));
-    Failures.continueOnLoop(loop, storageRelease, _ -> phase = Phase.CLOSED, loop::halt);
+    Futures.continueOnLoop(loop, storageRelease, _ -> phase = Phase.CLOSED, loop::halt);
   }
 
   @Override
   public void onRebuildRequired(String reason) {
     // The caller can be inside the replica that this closes.
-    loop.execute(
-        () -> {
-          if (phase == Phase.OPENING || phase == Phase.RUNNING) {
-            LOGGER.error(
-                "The replica of {} on node {} is damaged, and is rebuilt once its peers have a leader: {}",
-                Placement.describeGroup(group),
-                member.node(),
-                reason);
-            phase = Phase.DAMAGED;
-            waitReason =
-                "damaged, and waiting for a leader on another node to rebuild it: " + reason;
-            stopRunning();
-            requestRebuild();
-          }
-        });
+    loop.execute(() -> {
+      if (phase == Phase.OPENING || phase == Phase.RUNNING) {
+        LOGGER.error(
+            "The replica of {} on node {} is damaged, and is rebuilt once its peers have a leader: {}",
+            Placement.describeGroup(group),
+            member.node(),
+            reason);
+        phase = Phase.DAMAGED;
+        waitReason = "damaged, and waiting for a leader on another node to rebuild it: " + reason;
+        stopRunning();
+        requestRebuild();
+      }
+    });
   }
 
   @Override
@@ -214,7 +212,7 @@ final class HostedReplica implements ReplicaListener {
     }
     byte[] request = new ByteWriter().writeVarint(group).toByteArray();
     for (int node : getPlacement().getHostedNodes()) {
-      Failures.continueOnLoop(
+      Futures.continueOnLoop(
           loop,
           host.getRpc().call(node, RpcTypes.CONFIRM_LEADER, request, CONFIRMATION_INTERVAL_MILLIS),
           _ -> {

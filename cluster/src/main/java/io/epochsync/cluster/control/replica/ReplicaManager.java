@@ -16,6 +16,7 @@ import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicaStatus;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.Iterator;
@@ -249,10 +250,9 @@ public final class ReplicaManager {
     List<Integer> groups = List.copyOf(unerasedGroups);
     unerasedGroups.clear();
     if (!isClosed) {
-      groups.forEach(
-          group ->
-              Failures.continueOnLoop(
-                  loop, host.eraseLog(group, 0), _ -> {}, _ -> scheduleLogErasure(group)));
+      groups.forEach(group ->
+          Futures.continueOnLoop(
+              loop, host.eraseLog(group, 0), _ -> {}, _ -> scheduleLogErasure(group)));
     }
   }
 }

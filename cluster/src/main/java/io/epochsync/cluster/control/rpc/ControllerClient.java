@@ -10,7 +10,7 @@ import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
@@ -119,7 +119,7 @@ public final class ControllerClient {
     int node = chooseNode();
     byte[] request =
         new ControllerRequest(call.type(), cache.getState().getVersion(), call.body()).encode();
-    Failures.continueOnLoop(
+    Futures.continueOnLoop(
         loop,
         rpc.call(node, RpcTypes.CONTROLLER, request, ATTEMPT_TIMEOUT_MILLIS)
             .thenApply(ControllerResponse::decode),

@@ -2,9 +2,9 @@ package io.epochsync.cluster.data.admin;
 
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.cursor.CursorExplanation;
@@ -64,22 +64,18 @@ public final class NodeReportService implements ReportService {
   @Override
   public CompletableFuture<AdminService.Listing<Member>> listMembers(
       String team, @Nullable String after, int limit) {
-    return runOnLoop(
-        () ->
-            callTeam(team, LIST_MEMBERS, createQuery(team, after, limit))
-                .thenApply(
-                    members -> AdminService.Listing.cut(members.items, limit, Member::user)));
+    return runOnLoop(() ->
+        callTeam(team, LIST_MEMBERS, createQuery(team, after, limit))
+            .thenApply(members -> AdminService.Listing.cut(members.items, limit, Member::user)));
   }
 
   @Override
   public CompletableFuture<AdminService.Listing<PatientSummary>> listPatients(
       String team, @Nullable String after, int limit) {
-    return runOnLoop(
-        () ->
-            callTeam(team, LIST_PATIENTS, createQuery(team, after, limit))
-                .thenApply(
-                    patients ->
-                        AdminService.Listing.cut(patients.items, limit, PatientSummary::patient)));
+    return runOnLoop(() ->
+        callTeam(team, LIST_PATIENTS, createQuery(team, after, limit))
+            .thenApply(patients ->
+                AdminService.Listing.cut(patients.items, limit, PatientSummary::patient)));
   }
 
   @Override
@@ -96,21 +92,19 @@ public final class NodeReportService implements ReportService {
 
   @Override
   public CompletableFuture<List<AdminService.PendingDevice>> listPendingDevices(String patient) {
-    return runOnLoop(
-        () ->
-            context
-                .directories
-                .readPatients(List.of(patient))
-                .thenCompose(
-                    entries -> {
-                      PatientEntry entry = entries.get(patient);
-                      if (entry == null) {
-                        throw new ApiException(
-                            ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
-                      }
-                      return context.devices.listPendingDevices(
-                          entry.getCurrentAndFormerTeams(), patient, List.of());
-                    }));
+    return runOnLoop(() ->
+        context
+            .directories
+            .readPatients(List.of(patient))
+            .thenCompose(entries -> {
+              PatientEntry entry = entries.get(patient);
+              if (entry == null) {
+                throw new ApiException(
+                    ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
+              }
+              return context.devices.listPendingDevices(
+                  entry.getCurrentAndFormerTeams(), patient, List.of());
+            }));
   }
 
   @Override
@@ -119,7 +113,7 @@ public final class NodeReportService implements ReportService {
   }
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> call) {
-    return Futures.runApiCall(context.loop, call);
+    return ApiCalls.runOnLoop(context.loop, call);
   }
 
   private <Q, R> CompletableFuture<R> callTeam(String team, PartitionCall<Q, R> call, Q request) {
@@ -148,13 +142,12 @@ public final class NodeReportService implements ReportService {
         Stream.ofNullable(state.findTeam(query.team))
             .flatMap(team -> team.getCopiesAfter(query.after).stream())
             .limit(query.limit)
-            .map(
-                copy ->
-                    new PatientSummary(
-                        copy.getPatient(),
-                        copy.getAssignment().getTeamNames(),
-                        copy.getAssignment().epoch(),
-                        copy.getVersion()))
+            .map(copy ->
+                new PatientSummary(
+                    copy.getPatient(),
+                    copy.getAssignment().getTeamNames(),
+                    copy.getAssignment().epoch(),
+                    copy.getVersion()))
             .toList());
   }
 }

@@ -2,13 +2,14 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.PageScope;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
@@ -44,13 +45,12 @@ final class PatientRead implements GatedTransmission.Sender {
 
   /** Any thread may call this method. */
   void start() {
-    context.loop.execute(
-        () ->
-            Futures.onComplete(
-                context.loop,
-                context.directories.callHome(patient, this::readAt),
-                _ -> {},
-                failure -> channel.fail(Futures.toApiException(failure))));
+    context.loop.execute(() ->
+        Futures.onComplete(
+            context.loop,
+            context.directories.callHome(patient, this::readAt),
+            _ -> {},
+            failure -> channel.fail(ApiCalls.toApiException(failure))));
   }
 
   @Override
@@ -68,34 +68,31 @@ final class PatientRead implements GatedTransmission.Sender {
     return replica
         .leases
         .acquire()
-        .thenCompose(
-            _ -> {
-              Team team = state.findTeam(home.name());
-              PatientCopy copy = team == null ? null : team.findCopy(patient);
-              if (team == null
-                  || copy == null
-                  || copy.getRole() == PatientCopy.Role.MIRROR
-                  || !replica.isServing(state)) {
-                return completedFuture(Optional.empty());
-              }
-              PageScope scope = PageScope.ofPatient(team, patient);
-              Assignment assignment = copy.getAssignment();
-              ContentSnapshot snapshot = copy.createSnapshot();
-              return replica
-                  .store
-                  .runJob(
-                      EventLoop.Priority.READ,
-                      store ->
-                          Optional.ofNullable(
-                              snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER)))
-                  .thenApply(
-                      image ->
-                          image
-                              .map(loaded -> extractor.apply(assignment, loaded))
-                              .filter(
-                                  response ->
-                                      replica.isServing(state)
-                                          && replica.gate.trySend(response, scope, channel, this)));
-            });
+        .thenCompose(_ -> {
+          Team team = state.findTeam(home.name());
+          PatientCopy copy = team == null ? null : team.findCopy(patient);
+          if (team == null
+              || copy == null
+              || copy.getRole() == PatientCopy.Role.MIRROR
+              || !replica.isServing(state)) {
+            return completedFuture(Optional.empty());
+          }
+          PageScope scope = PageScope.ofPatient(team, patient);
+          Assignment assignment = copy.getAssignment();
+          ContentSnapshot snapshot = copy.createSnapshot();
+          return replica
+              .store
+              .runJob(
+                  EventLoop.Priority.READ,
+                  store ->
+                      Optional.ofNullable(
+                          snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER)))
+              .thenApply(image ->
+                  image
+                      .map(loaded -> extractor.apply(assignment, loaded))
+                      .filter(response ->
+                          replica.isServing(state)
+                              && replica.gate.trySend(response, scope, channel, this)));
+        });
   }
 }

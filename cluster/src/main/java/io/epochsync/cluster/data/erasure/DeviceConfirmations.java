@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.Leadership;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Author;
@@ -90,22 +90,20 @@ public final class DeviceConfirmations {
             team ->
                 context.router.callLeader(
                     team.partition(), LIST_PENDING, new Query(team.name(), patient, records)))
-        .thenApply(
-            answers ->
-                answers.stream()
-                    .flatMap(answer -> answer.devices.stream())
-                    .map(
-                        sync ->
-                            new AdminService.PendingDevice(
-                                sync.team(),
-                                sync.reader().user(),
-                                sync.reader().device(),
-                                sync.timeMillis()))
-                    .sorted(
-                        Comparator.comparing(AdminService.PendingDevice::team)
-                            .thenComparing(AdminService.PendingDevice::user)
-                            .thenComparing(AdminService.PendingDevice::device))
-                    .toList());
+        .thenApply(answers ->
+            answers.stream()
+                .flatMap(answer -> answer.devices.stream())
+                .map(sync ->
+                    new AdminService.PendingDevice(
+                        sync.team(),
+                        sync.reader().user(),
+                        sync.reader().device(),
+                        sync.timeMillis()))
+                .sorted(
+                    Comparator.comparing(AdminService.PendingDevice::team)
+                        .thenComparing(AdminService.PendingDevice::user)
+                        .thenComparing(AdminService.PendingDevice::device))
+                .toList());
   }
 
   private void scheduleFlush(int partition, long delayMillis) {
@@ -149,10 +147,9 @@ public final class DeviceConfirmations {
     boolean includesDenied = query.records.isEmpty() && team.findCopy(query.patient) != null;
     return new Answer(
         team.getDeviceRegistry().getDevices().stream()
-            .filter(
-                device ->
-                    device.accessEpoch() < removalEpoch
-                        || (includesDenied && team.findDenial(device.reader()) != null))
+            .filter(device ->
+                device.accessEpoch() < removalEpoch
+                    || (includesDenied && team.findDenial(device.reader()) != null))
             .toList());
   }
 }

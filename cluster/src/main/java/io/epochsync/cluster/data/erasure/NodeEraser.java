@@ -3,10 +3,11 @@ package io.epochsync.cluster.data.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.RecordCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -99,13 +100,12 @@ public final class NodeEraser {
                 partitions,
                 partition -> awaitReplica(partition, sweep.partitions().get(partition).logIndex()))
             .thenCompose(_ -> runInSequence(affected, ReplicaErasure::scrubRows))
-            .thenCompose(
-                _ ->
-                    Futures.callAll(
-                        partitions,
-                        partition ->
-                            context.host.eraseLog(
-                                partition, sweep.partitions().get(partition).logIndex())))
+            .thenCompose(_ ->
+                Futures.callAll(
+                    partitions,
+                    partition ->
+                        context.host.eraseLog(
+                            partition, sweep.partitions().get(partition).logIndex())))
             .thenCompose(_ -> runInSequence(affected, ReplicaErasure::eraseFiles)),
         _ -> {
           isRunning = false;
@@ -122,15 +122,13 @@ public final class NodeEraser {
         .entrySet()
         .removeIf(entry -> !entry.getValue().isFor(sweep.partitions().get(entry.getKey())));
     List<ReplicaErasure> affected = new ArrayList<>();
-    context.replicas.forEach(
-        (partition, replica) -> {
-          Sweep.Task task = sweep.partitions().get(partition);
-          if (!task.teams().isEmpty()) {
-            affected.add(
-                erasures.computeIfAbsent(
-                    partition, _ -> new ReplicaErasure(context, replica, task)));
-          }
-        });
+    context.replicas.forEach((partition, replica) -> {
+      Sweep.Task task = sweep.partitions().get(partition);
+      if (!task.teams().isEmpty()) {
+        affected.add(
+            erasures.computeIfAbsent(partition, _ -> new ReplicaErasure(context, replica, task)));
+      }
+    });
     return affected;
   }
 
@@ -155,7 +153,7 @@ public final class NodeEraser {
       LOG.info(
           "Erasure sweep {} is waiting on this node: {}",
           sweep.id(),
-          Futures.toApiException(failure).getMessage());
+          ApiCalls.toApiException(failure).getMessage());
     }
   }
 

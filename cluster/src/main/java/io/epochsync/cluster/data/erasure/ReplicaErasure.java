@@ -3,9 +3,9 @@ package io.epochsync.cluster.data.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Store;
@@ -71,11 +71,10 @@ final class ReplicaErasure {
     // A block that was truncated meanwhile is not rewritten, and only a checkpoint deletes its row.
     return completion
         .thenCompose(_ -> runThrottled(stateMachine::checkpoint))
-        .thenRun(
-            () -> {
-              stateMachine.cancelExports();
-              isScrubbed = true;
-            });
+        .thenRun(() -> {
+          stateMachine.cancelExports();
+          isScrubbed = true;
+        });
   }
 
   /** Removes what {@link #scrubRows} has deleted from the table files and from the cache. */
@@ -112,19 +111,18 @@ final class ReplicaErasure {
   private CompletableFuture<Void> runThrottled(Supplier<CompletableFuture<?>> job) {
     long startMillis = context.loop.getMonotonicMillis();
     return job.get()
-        .thenCompose(
-            _ -> {
-              boolean isOverloaded =
-                  context.changePages.isBusy()
-                      || context.resyncPages.isBusy()
-                      || context.bulkWrites.isBusy();
-              long pauseMillis =
-                  (context.loop.getMonotonicMillis() - startMillis)
-                      * (isOverloaded ? OVERLOAD_PAUSE_FACTOR : PAUSE_FACTOR);
-              CompletableFuture<Void> pause = new CompletableFuture<>();
-              context.loop.schedule(
-                  Math.min(pauseMillis, MAX_PAUSE_MILLIS), () -> pause.complete(null));
-              return pause;
-            });
+        .thenCompose(_ -> {
+          boolean isOverloaded =
+              context.changePages.isBusy()
+                  || context.resyncPages.isBusy()
+                  || context.bulkWrites.isBusy();
+          long pauseMillis =
+              (context.loop.getMonotonicMillis() - startMillis)
+                  * (isOverloaded ? OVERLOAD_PAUSE_FACTOR : PAUSE_FACTOR);
+          CompletableFuture<Void> pause = new CompletableFuture<>();
+          context.loop.schedule(
+              Math.min(pauseMillis, MAX_PAUSE_MILLIS), () -> pause.complete(null));
+          return pause;
+        });
   }
 }

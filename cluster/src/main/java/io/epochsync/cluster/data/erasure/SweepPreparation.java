@@ -2,10 +2,10 @@ package io.epochsync.cluster.data.erasure;
 
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.Leadership;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.PurgeLedger;
@@ -72,12 +72,11 @@ public final class SweepPreparation {
     return context
         .router
         .callAllLeaders(SELECT_PURGES, PartitionCall.EMPTY)
-        .thenCompose(
-            selections ->
-                context
-                    .router
-                    .callAllLeaders(DRAIN_OUTBOXES, PartitionCall.EMPTY)
-                    .thenApply(logIndexes -> assembleSweep(id, selections, logIndexes, previous)));
+        .thenCompose(selections ->
+            context
+                .router
+                .callAllLeaders(DRAIN_OUTBOXES, PartitionCall.EMPTY)
+                .thenApply(logIndexes -> assembleSweep(id, selections, logIndexes, previous)));
   }
 
   private static Sweep assembleSweep(

@@ -4,12 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.LogEntry;
 import java.util.List;
 import java.util.Map;
@@ -96,11 +96,10 @@ public final class LeaseGrantor {
     List<Integer> members = group.getMemberNodes();
     return group
         .propose(LogEntry.encode(loop.getWallMillis(), List.of()))
-        .thenRun(
-            () -> {
-              committedMembers = members;
-              committedConfigurationMillis = configurationMillis;
-            });
+        .thenRun(() -> {
+          committedMembers = members;
+          committedConfigurationMillis = configurationMillis;
+        });
   }
 
   private Grant recordGrant(int node) {
@@ -115,18 +114,17 @@ public final class LeaseGrantor {
   private CompletableFuture<PartitionCall.Empty> awaitFence() {
     return group
         .confirmLeadership()
-        .thenCompose(
-            _ -> {
-              GateRequest request = new GateRequest(partition, getAppliedIndex());
-              expiries.values().removeIf(expiry -> expiry <= loop.getMonotonicMillis());
-              return Futures.callAll(
-                  new TreeMap<>(expiries).entrySet(),
-                  lease -> {
-                    CompletableFuture<PartitionCall.Empty> clearance = completeAt(lease.getValue());
-                    requestClearance(lease.getKey(), request, clearance);
-                    return clearance;
-                  });
-            })
+        .thenCompose(_ -> {
+          GateRequest request = new GateRequest(partition, getAppliedIndex());
+          expiries.values().removeIf(expiry -> expiry <= loop.getMonotonicMillis());
+          return Futures.callAll(
+              new TreeMap<>(expiries).entrySet(),
+              lease -> {
+                CompletableFuture<PartitionCall.Empty> clearance = completeAt(lease.getValue());
+                requestClearance(lease.getKey(), request, clearance);
+                return clearance;
+              });
+        })
         .thenCompose(_ -> completeAt(formerMemberExpiry));
   }
 

@@ -1,8 +1,8 @@
 package io.epochsync.cluster.data.fence;
 
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.IndexWaiters;
+import io.epochsync.consensus.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

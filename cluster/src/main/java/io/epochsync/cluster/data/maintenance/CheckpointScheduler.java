@@ -1,9 +1,9 @@
 package io.epochsync.cluster.data.maintenance;
 
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
+import io.epochsync.consensus.runtime.Futures;
 
 /**
  * Keeps the buffered changes of all partitions within their budget by checkpointing the largest

@@ -1,9 +1,9 @@
 package io.epochsync.cluster.data.maintenance;
 
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.PatientCopy;
@@ -49,9 +49,8 @@ public final class IndexKeeper {
             replica
                 .getState()
                 .getTeams()
-                .forEach(
-                    team ->
-                        remainingTeams.add(new Position(replica, replica.getState(), team, "")));
+                .forEach(team ->
+                    remainingTeams.add(new Position(replica, replica.getState(), team, "")));
           }
           runStep();
         });

@@ -4,11 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.CommandQueue;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.store.Store;
@@ -54,23 +54,19 @@ public final class Retention {
     return replica
         .getGroup()
         .confirmLeadership()
-        .thenCompose(
-            _ ->
-                Futures.callAll(
-                    replica.getState().getTeams(),
-                    team -> {
-                      ToLongFunction<Store> search =
-                          team.getFeed().createHorizonSearch(beforeMillis);
-                      return replica
-                          .store
-                          .runJob(EventLoop.Priority.BULK_READ, search::applyAsLong)
-                          .thenCompose(
-                              offset ->
-                                  offset > team.getFeed().getHorizon()
-                                      ? commands.commit(
-                                          new Command.Truncate(team.getName(), offset))
-                                      : completedFuture(new CommandResult.Done()));
-                    }))
+        .thenCompose(_ ->
+            Futures.callAll(
+                replica.getState().getTeams(),
+                team -> {
+                  ToLongFunction<Store> search = team.getFeed().createHorizonSearch(beforeMillis);
+                  return replica
+                      .store
+                      .runJob(EventLoop.Priority.BULK_READ, search::applyAsLong)
+                      .thenCompose(offset ->
+                          offset > team.getFeed().getHorizon()
+                              ? commands.commit(new Command.Truncate(team.getName(), offset))
+                              : completedFuture(new CommandResult.Done()));
+                }))
         .thenApply(_ -> PartitionCall.EMPTY);
   }
 }

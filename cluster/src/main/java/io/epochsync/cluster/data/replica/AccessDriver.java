@@ -2,11 +2,11 @@ package io.epochsync.cluster.data.replica;
 
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.Directory;

@@ -3,8 +3,8 @@ package io.epochsync.cluster.data.replica;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
@@ -95,13 +95,12 @@ public final class CommandQueue {
   private void scheduleFlush() {
     if (!isFlushScheduled && canPropose()) {
       isFlushScheduled = true;
-      context.loop.executeAfterBatch(
-          () -> {
-            isFlushScheduled = false;
-            while (canPropose()) {
-              proposeEntry();
-            }
-          });
+      context.loop.executeAfterBatch(() -> {
+        isFlushScheduled = false;
+        while (canPropose()) {
+          proposeEntry();
+        }
+      });
     }
   }
 

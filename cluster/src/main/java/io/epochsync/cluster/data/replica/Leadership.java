@@ -4,11 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import java.util.concurrent.CompletableFuture;
@@ -55,11 +55,10 @@ public final class Leadership {
   private CompletableFuture<CommandResult> execute(Command command) {
     return commands
         .commit(command)
-        .thenCompose(
-            result ->
-                result instanceof CommandResult.Written written && !written.dependencies().isEmpty()
-                    ? Futures.callAll(written.dependencies(), shipper::awaitDelivery)
-                        .thenApply(_ -> result)
-                    : completedFuture(result));
+        .thenCompose(result ->
+            result instanceof CommandResult.Written written && !written.dependencies().isEmpty()
+                ? Futures.callAll(written.dependencies(), shipper::awaitDelivery)
+                    .thenApply(_ -> result)
+                : completedFuture(result));
   }
 }

@@ -1,9 +1,9 @@
 package io.epochsync.cluster.data.replica;
 
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.store.CorruptStoreException;
 import io.epochsync.core.store.Store;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package io.epochsync.cluster.data.routing;
 
 import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.AccessDriver;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
@@ -86,18 +86,17 @@ public final class Directories {
             group ->
                 router.callLeader(
                     group.getKey(), READ_PATIENTS, new PatientQuery(group.getValue())))
-        .thenApply(
-            answers -> {
-              Map<String, PatientEntry> entries = new HashMap<>();
-              for (PatientAnswer answer : answers) {
-                for (Lookup lookup : answer.lookups) {
-                  if (lookup.entry != null) {
-                    entries.put(lookup.patient, lookup.entry);
-                  }
-                }
+        .thenApply(answers -> {
+          Map<String, PatientEntry> entries = new HashMap<>();
+          for (PatientAnswer answer : answers) {
+            for (Lookup lookup : answer.lookups) {
+              if (lookup.entry != null) {
+                entries.put(lookup.patient, lookup.entry);
               }
-              return entries;
-            });
+            }
+          }
+          return entries;
+        });
   }
 
   /**
@@ -135,15 +134,13 @@ public final class Directories {
 
   private CompletableFuture<TeamRef> readHome(String patient) {
     return readPatients(List.of(patient))
-        .thenApply(
-            entries -> {
-              PatientEntry entry = entries.get(patient);
-              if (entry == null || entry.isPurged()) {
-                throw new ApiException(
-                    ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
-              }
-              return entry.assignment().home();
-            });
+        .thenApply(entries -> {
+          PatientEntry entry = entries.get(patient);
+          if (entry == null || entry.isPurged()) {
+            throw new ApiException(ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
+          }
+          return entry.assignment().home();
+        });
   }
 
   public CompletableFuture<UserEntry> readUser(String user) {

@@ -3,14 +3,14 @@ package io.epochsync.cluster.data.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.Lists;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
@@ -74,17 +74,15 @@ public final class PartitionRouter {
           }
           return call.handler()
               .apply(replica, call.requestCodec().read(reader))
-              .handle(
-                  (response, failure) -> {
-                    if (failure != null) {
-                      throw new UnavailableException(
-                          String.valueOf(
-                              Futures.toApiException(Failures.unwrap(failure)).getMessage()));
-                    }
-                    ByteWriter writer = new ByteWriter(64).writeEnum(Status.OK);
-                    call.responseCodec().write(response, writer);
-                    return writer.toByteArray();
-                  });
+              .handle((response, failure) -> {
+                if (failure != null) {
+                  throw new UnavailableException(
+                      String.valueOf(ApiCalls.toApiException(failure).getMessage()));
+                }
+                ByteWriter writer = new ByteWriter(64).writeEnum(Status.OK);
+                call.responseCodec().write(response, writer);
+                return writer.toByteArray();
+              });
         });
   }
 

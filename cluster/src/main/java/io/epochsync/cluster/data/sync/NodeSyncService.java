@@ -1,10 +1,10 @@
 package io.epochsync.cluster.data.sync;
 
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.CommandQueue;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
@@ -30,23 +30,21 @@ public final class NodeSyncService implements SyncService {
 
   @Override
   public CompletableFuture<List<TeamRoute>> listTeams(Caller caller) {
-    return Futures.runApiCall(
+    return ApiCalls.runOnLoop(
         context.loop,
         () ->
             context
                 .directories
                 .readUser(caller.user())
-                .thenApply(
-                    user ->
-                        user.revokedDevices().contains(caller.device())
-                            ? List.of()
-                            : user.teams().stream()
-                                .sorted(Comparator.comparing(TeamRef::name))
-                                .map(
-                                    team ->
-                                        new TeamRoute(
-                                            team.name(), context.getReplicaUrls(team.partition())))
-                                .toList()));
+                .thenApply(user ->
+                    user.revokedDevices().contains(caller.device())
+                        ? List.of()
+                        : user.teams().stream()
+                            .sorted(Comparator.comparing(TeamRef::name))
+                            .map(team ->
+                                new TeamRoute(
+                                    team.name(), context.getReplicaUrls(team.partition())))
+                            .toList()));
   }
 
   @Override
@@ -55,7 +53,7 @@ public final class NodeSyncService implements SyncService {
     // Live writes are still accepted when bulk pushes have used their budget.
     long budgetBytes =
         context.config.pushBytes() * (CommandQueue.isBulkPush(mutations.size()) ? 4 : 5) / 5;
-    return Futures.runApiCall(
+    return ApiCalls.runOnLoop(
         context.loop,
         () -> {
           if (pendingPushBytes > budgetBytes) {

@@ -3,9 +3,9 @@ package io.epochsync.cluster.data.sync;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.PagePlan;
 import io.epochsync.core.model.Lists;
@@ -53,30 +53,26 @@ final class PageBuilder {
         plan.isResync() ? EventLoop.Priority.BULK_READ : EventLoop.Priority.READ;
     CompletableFuture<Optional<BuiltPage>> page =
         Futures.callAll(plan.parts(), part -> loadFrame(part, priority))
-            .thenApply(
-                frames ->
-                    frames.stream().allMatch(Optional::isPresent)
-                        ? Optional.of(
-                            new BuiltPage(
-                                plan,
-                                frames.stream().map(Optional::orElseThrow).toList(),
-                                plan.cursor()))
-                        : Optional.empty());
+            .thenApply(frames ->
+                frames.stream().allMatch(Optional::isPresent)
+                    ? Optional.of(
+                        new BuiltPage(
+                            plan,
+                            frames.stream().map(Optional::orElseThrow).toList(),
+                            plan.cursor()))
+                    : Optional.empty());
     PagePlan.StateChunk chunk = plan.chunk();
     return chunk == null
         ? page
         : page.thenCombine(
             cutChunk(chunk, priority),
             (start, end) ->
-                start.flatMap(
-                    built ->
-                        end.map(
-                            cut ->
-                                new BuiltPage(
-                                    plan,
-                                    Lists.append(built.frames, cut.frame()),
-                                    Objects.requireNonNullElse(
-                                        cut.unfinishedCursor(), plan.cursor())))));
+                start.flatMap(built ->
+                    end.map(cut ->
+                        new BuiltPage(
+                            plan,
+                            Lists.append(built.frames, cut.frame()),
+                            Objects.requireNonNullElse(cut.unfinishedCursor(), plan.cursor())))));
   }
 
   private @Nullable Frame findFrame(PagePlan.Part part) {

@@ -1,12 +1,13 @@
 package io.epochsync.cluster.data.sync;
 
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.fence.GatedTransmission;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.cursor.StartPosition;
@@ -45,7 +46,7 @@ record Pull(
           context.loop,
           context.view.synchronize(),
           _ -> startAt(context, decodePosition(context.cursors)),
-          failure -> channel.fail(Futures.toApiException(failure)));
+          failure -> channel.fail(ApiCalls.toApiException(failure)));
     } else {
       startAt(context, position);
     }
@@ -66,7 +67,7 @@ record Pull(
             replica.ifPresentOrElse(
                 found -> new PullSession(context, found, this, position).start(),
                 () -> deny(context, Event.RemoveReason.MEMBERSHIP_REVOKED, position)),
-        failure -> channel.fail(Futures.toApiException(failure)));
+        failure -> channel.fail(ApiCalls.toApiException(failure)));
   }
 
   boolean isStream() {

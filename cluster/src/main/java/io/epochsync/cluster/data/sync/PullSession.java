@@ -3,14 +3,15 @@ package io.epochsync.cluster.data.sync;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.PagePlan;
 import io.epochsync.core.cursor.PagePlanner;
@@ -222,6 +223,6 @@ final class PullSession implements GatedTransmission.Sender {
   }
 
   private void fail(Throwable failure) {
-    pull.channel().fail(Futures.toApiException(failure));
+    pull.channel().fail(ApiCalls.toApiException(failure));
   }
 }

@@ -2,11 +2,12 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.Futures;
 import io.epochsync.cluster.data.replica.Leadership;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
@@ -129,12 +130,11 @@ final class PushJob {
             .add(queue);
       }
     }
-    byRoute.forEach(
-        (route, group) -> {
-          for (int start = 0; start < group.size(); ) {
-            start = sendCommand(route, group, start);
-          }
-        });
+    byRoute.forEach((route, group) -> {
+      for (int start = 0; start < group.size(); ) {
+        start = sendCommand(route, group, start);
+      }
+    });
     if (!unrouted.isEmpty()) {
       reroute(unrouted);
     }
@@ -210,9 +210,8 @@ final class PushJob {
                         user ->
                             dispatch(
                                 queues.stream()
-                                    .filter(
-                                        queue ->
-                                            selectRoute(queue, patients.get(queue.patient), user))
+                                    .filter(queue ->
+                                        selectRoute(queue, patients.get(queue.patient), user))
                                     .toList()))));
   }
 
@@ -265,7 +264,7 @@ final class PushJob {
         step,
         continuation,
         failure -> {
-          ApiException refusal = Futures.toApiException(failure);
+          ApiException refusal = ApiCalls.toApiException(failure);
           if (refusal.getCode() == ErrorCode.OVERLOADED) {
             completion.completeExceptionally(refusal);
           }
