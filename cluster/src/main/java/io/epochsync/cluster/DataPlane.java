@@ -15,14 +15,6 @@ import java.util.function.Consumer;
  * partitions the node holds. All methods run on the event loop unless they say otherwise.
  */
 public interface DataPlane {
-  /** Peer request types from this value up to {@link #LAST_RPC_TYPE} belong to the data plane. */
-  int FIRST_RPC_TYPE = 32;
-
-  /** The first of the types that erasure and reports use. */
-  int FIRST_ERASURE_RPC_TYPE = 64;
-
-  int LAST_RPC_TYPE = 79;
-
   /** Creates the data plane of a node that has joined a cluster. */
   interface Factory {
     DataPlane createDataPlane(RaftHost host, ClusterView view);

@@ -2,6 +2,7 @@ package io.epochsync.cluster.control;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ClusterService;
@@ -10,7 +11,6 @@ import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.control.planning.NodePlanner;
 import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
-import io.epochsync.cluster.control.rpc.RpcTypes;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.PeerRpc;

@@ -5,10 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.replica.ReplicaStorage;
 import io.epochsync.cluster.control.rpc.ControllerRequest;
 import io.epochsync.cluster.control.rpc.ControllerResponse;
-import io.epochsync.cluster.control.rpc.RpcTypes;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.cluster.control.state.StateFile;
 import io.epochsync.consensus.PeerRpc;
@@ -50,14 +50,13 @@ public final class ControllerHost implements ReplicaStorage {
   public CompletableFuture<DataPlane.Replica> openReplica(
       Consumer<RuntimeException> corruptionHandler) {
     CompletableFuture<DataPlane.Replica> result = new CompletableFuture<>();
-    file.readContent(
-        content -> {
-          if (content.damage() == null) {
-            result.complete(new ControllerReplica(content.bytes()));
-          } else {
-            result.completeExceptionally(new CorruptStoreException(content.damage(), null));
-          }
-        });
+    file.readContent(content -> {
+      if (content.damage() == null) {
+        result.complete(new ControllerReplica(content.bytes()));
+      } else {
+        result.completeExceptionally(new CorruptStoreException(content.damage(), null));
+      }
+    });
     return result;
   }
 

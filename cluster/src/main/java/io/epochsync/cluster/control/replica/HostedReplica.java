@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.control.rpc.RpcTypes;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.control.state.StateCache;

@@ -2,7 +2,7 @@ package io.epochsync.cluster.control.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.control.rpc.RpcTypes;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
@@ -66,10 +66,9 @@ public final class LeadershipHandover {
         getLeaders().stream()
             .flatMap(leader -> leader.getRaft().getMemberNodes().stream())
             .distinct()
-            .map(
-                node ->
-                    rpc.call(node, RpcTypes.CHECK_RUNNING, new byte[0], PROBE_TIMEOUT_MILLIS)
-                        .thenRun(() -> runningNodes.add(node)))
+            .map(node ->
+                rpc.call(node, RpcTypes.CHECK_RUNNING, new byte[0], PROBE_TIMEOUT_MILLIS)
+                    .thenRun(() -> runningNodes.add(node)))
             .toList(),
         () -> startTransfers(runningNodes));
   }
@@ -90,11 +89,10 @@ public final class LeadershipHandover {
       leader.getSuccessorNodes().stream()
           .filter(runningNodes::contains)
           .min(Comparator.comparingInt(node -> transferCounts.getOrDefault(node, 0)))
-          .ifPresent(
-              node -> {
-                transferCounts.merge(node, 1, Integer::sum);
-                transfers.add(leader.getRaft().transferLeadership(node));
-              });
+          .ifPresent(node -> {
+            transferCounts.merge(node, 1, Integer::sum);
+            transfers.add(leader.getRaft().transferLeadership(node));
+          });
     }
     continueAfterAll(transfers, () -> loop.schedule(RETRY_MILLIS, this::startRound));
   }

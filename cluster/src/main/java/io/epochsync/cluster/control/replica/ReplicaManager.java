@@ -3,8 +3,8 @@ package io.epochsync.cluster.control.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.planning.LeaderTransfer;
-import io.epochsync.cluster.control.rpc.RpcTypes;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;

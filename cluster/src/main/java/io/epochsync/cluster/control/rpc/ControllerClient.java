@@ -1,5 +1,6 @@
 package io.epochsync.cluster.control.rpc;
 
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeReport;

@@ -1,6 +1,6 @@
 package io.epochsync.cluster.data.admin;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.data.DataContext;
@@ -21,10 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class AuditTrail {
   public static final PartitionCall<Query, Answer> LIST =
       PartitionCall.create(
-          DataPlane.FIRST_ERASURE_RPC_TYPE + 7,
-          Query.class,
-          Answer.class,
-          AuditTrail::listInPartition);
+          RpcTypes.LIST_AUDIT_EVENTS, Query.class, Answer.class, AuditTrail::listInPartition);
 
   private static final Pattern POSITION =
       Pattern.compile("([0-9]{1,18})-([0-9]{1,4})-([0-9]{1,18})");
@@ -54,16 +51,15 @@ public final class AuditTrail {
     return context
         .router
         .callAllLeaders(LIST, new Query(start, filter.target(), listing.getPartitionLimit()))
-        .thenApply(
-            answers -> {
-              AdminService.Listing<Item> page =
-                  listing.mergeAnswers(
-                      answers.stream().map(Answer::items).toList(),
-                      Comparator.comparing(Item::position, ORDER),
-                      last -> formatPosition(last.position));
-              return new AdminService.Listing<>(
-                  page.items().stream().map(Item::event).toList(), page.next());
-            });
+        .thenApply(answers -> {
+          AdminService.Listing<Item> page =
+              listing.mergeAnswers(
+                  answers.stream().map(Answer::items).toList(),
+                  Comparator.comparing(Item::position, ORDER),
+                  last -> formatPosition(last.position));
+          return new AdminService.Listing<>(
+              page.items().stream().map(Item::event).toList(), page.next());
+        });
   }
 
   private static String formatPosition(Position position) {
@@ -90,20 +86,17 @@ public final class AuditTrail {
     return replica
         .getGroup()
         .confirmLeadership()
-        .thenCompose(
-            _ ->
-                replica.store.runJob(
-                    EventLoop.Priority.BULK_READ,
-                    replica.getState().getAuditLog().createSearch(localQuery)))
-        .thenApply(
-            entries ->
-                new Answer(
-                    entries.stream()
-                        .map(
-                            entry ->
-                                new Item(
-                                    new Position(entry.orderMillis(), partition, entry.sequence()),
-                                    entry.event()))
-                        .toList()));
+        .thenCompose(_ ->
+            replica.store.runJob(
+                EventLoop.Priority.BULK_READ,
+                replica.getState().getAuditLog().createSearch(localQuery)))
+        .thenApply(entries ->
+            new Answer(
+                entries.stream()
+                    .map(entry ->
+                        new Item(
+                            new Position(entry.orderMillis(), partition, entry.sequence()),
+                            entry.event()))
+                    .toList()));
   }
 }

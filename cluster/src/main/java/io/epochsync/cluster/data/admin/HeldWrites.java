@@ -1,6 +1,6 @@
 package io.epochsync.cluster.data.admin;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.data.DataContext;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class HeldWrites {
   public static final PartitionCall<Query, Answer> LIST =
       PartitionCall.createQuery(
-          DataPlane.FIRST_RPC_TYPE + 7, Query.class, Answer.class, HeldWrites::listInPartition);
+          RpcTypes.LIST_HELD_WRITES, Query.class, Answer.class, HeldWrites::listInPartition);
 
   /** No identifier contains this character. */
   private static final char POSITION_SEPARATOR = '~';
@@ -67,20 +67,19 @@ public final class HeldWrites {
     return context
         .router
         .callAllLeaders(LIST, query)
-        .thenApply(
-            answers -> {
-              // A patient that changes its home between two answers can appear in both.
-              List<AdminService.HeldSummary> writes =
-                  answers.stream()
-                      .flatMap(answer -> answer.writes.stream())
-                      .distinct()
-                      .sorted(
-                          Comparator.comparing(AdminService.HeldSummary::patient)
-                              .thenComparing(AdminService.HeldSummary::key))
-                      .toList();
-              return AdminService.Listing.cut(
-                  writes, limit, last -> last.patient() + POSITION_SEPARATOR + last.key());
-            });
+        .thenApply(answers -> {
+          // A patient that changes its home between two answers can appear in both.
+          List<AdminService.HeldSummary> writes =
+              answers.stream()
+                  .flatMap(answer -> answer.writes.stream())
+                  .distinct()
+                  .sorted(
+                      Comparator.comparing(AdminService.HeldSummary::patient)
+                          .thenComparing(AdminService.HeldSummary::key))
+                  .toList();
+          return AdminService.Listing.cut(
+              writes, limit, last -> last.patient() + POSITION_SEPARATOR + last.key());
+        });
   }
 
   CompletableFuture<MutationResult> resolve(
@@ -94,15 +93,14 @@ public final class HeldWrites {
                     home.partition(),
                     Leadership.EXECUTE,
                     new Command.ResolveHeld(home.name(), patient, key, release, actor))
-                .thenApply(
-                    result ->
-                        switch (((CommandResult.Written) result).outcomes().getFirst()) {
-                          case WriteOutcome.Decided decided ->
-                              Optional.of(requireOutcome(decided.result(), key, release));
-                          case WriteOutcome.NotHeld _ -> throw createNotFound(patient, key);
-                          case WriteOutcome.Forward _, WriteOutcome.Reroute _ ->
-                              Optional.<MutationResult>empty();
-                        }));
+                .thenApply(result ->
+                    switch (((CommandResult.Written) result).outcomes().getFirst()) {
+                      case WriteOutcome.Decided decided ->
+                          Optional.of(requireOutcome(decided.result(), key, release));
+                      case WriteOutcome.NotHeld _ -> throw createNotFound(patient, key);
+                      case WriteOutcome.Forward _, WriteOutcome.Reroute _ ->
+                          Optional.<MutationResult>empty();
+                    }));
   }
 
   static GatedResponse extract(PatientImage image, String patient, String key) {

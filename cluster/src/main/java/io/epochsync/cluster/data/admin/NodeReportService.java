@@ -1,6 +1,6 @@
 package io.epochsync.cluster.data.admin;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ReportService;
@@ -25,16 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class NodeReportService implements ReportService {
   private static final PartitionCall<TeamQuery, Members> LIST_MEMBERS =
       PartitionCall.createQuery(
-          DataPlane.FIRST_ERASURE_RPC_TYPE + 8,
-          TeamQuery.class,
-          Members.class,
-          NodeReportService::readMembers);
+          RpcTypes.LIST_MEMBERS, TeamQuery.class, Members.class, NodeReportService::readMembers);
   private static final PartitionCall<TeamQuery, Patients> LIST_PATIENTS =
       PartitionCall.createQuery(
-          DataPlane.FIRST_ERASURE_RPC_TYPE + 9,
-          TeamQuery.class,
-          Patients.class,
-          NodeReportService::readPatients);
+          RpcTypes.LIST_PATIENTS, TeamQuery.class, Patients.class, NodeReportService::readPatients);
 
   private final DataContext context;
   private final PartitionCall<CursorQuery, CursorExplanation> explainCall;
@@ -49,7 +43,7 @@ public final class NodeReportService implements ReportService {
     this.context = context;
     explainCall =
         PartitionCall.createQuery(
-            DataPlane.FIRST_ERASURE_RPC_TYPE + 10,
+            RpcTypes.EXPLAIN_CURSOR,
             CursorQuery.class,
             CursorExplanation.class,
             (state, query) ->

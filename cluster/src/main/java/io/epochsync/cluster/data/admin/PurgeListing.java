@@ -1,6 +1,6 @@
 package io.epochsync.cluster.data.admin;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.routing.PartitionCall;
@@ -17,10 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class PurgeListing {
   public static final PartitionCall<Query, Answer> LIST =
       PartitionCall.createQuery(
-          DataPlane.FIRST_ERASURE_RPC_TYPE + 11,
-          Query.class,
-          Answer.class,
-          PurgeListing::listInPartition);
+          RpcTypes.LIST_PURGES, Query.class, Answer.class, PurgeListing::listInPartition);
 
   private static final Pattern POSITION = Pattern.compile("([0-9]{1,18})-(.+)");
   private static final Comparator<Position> POSITION_ORDER =
@@ -43,12 +40,11 @@ public final class PurgeListing {
     return context
         .router
         .callAllLeaders(LIST, new Query(position, listing.getPartitionLimit()))
-        .thenApply(
-            answers ->
-                listing.mergeAnswers(
-                    answers.stream().map(Answer::purges).toList(),
-                    PURGE_ORDER,
-                    last -> last.fencedAtMillis() + "-" + last.id()));
+        .thenApply(answers ->
+            listing.mergeAnswers(
+                answers.stream().map(Answer::purges).toList(),
+                PURGE_ORDER,
+                last -> last.fencedAtMillis() + "-" + last.id()));
   }
 
   private static Answer listInPartition(Partition state, Query query) {

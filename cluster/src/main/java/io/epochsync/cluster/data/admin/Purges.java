@@ -2,7 +2,7 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Purges {
   public static final PartitionCall<Query, Answer> READ =
       PartitionCall.createQuery(
-          DataPlane.FIRST_RPC_TYPE + 9,
+          RpcTypes.READ_PURGE,
           Query.class,
           Answer.class,
           (state, query) -> new Answer(state.getDirectory().getPurges().get(query.purge)));
@@ -56,25 +56,23 @@ public final class Purges {
             Target.ofPatient(request.patient()),
             actor,
             new AccessOperation.PurgePatient(id, records, request.reference()))
-        .thenApply(
-            outcome -> {
-              if (outcome.purge() == null) {
-                throw new ApiException(
-                    ErrorCode.NOT_FOUND, "patient " + request.patient() + " does not exist");
-              }
-              return outcome.purge();
-            });
+        .thenApply(outcome -> {
+          if (outcome.purge() == null) {
+            throw new ApiException(
+                ErrorCode.NOT_FOUND, "patient " + request.patient() + " does not exist");
+          }
+          return outcome.purge();
+        });
   }
 
   CompletableFuture<AdminService.PurgeStatus> getStatus(String id) {
     return readPurge(id)
-        .thenCompose(
-            purge ->
-                listPendingNodes(purge)
-                    .thenCombine(
-                        context.devices.listPendingDevices(
-                            purge.teams(), purge.patient(), purge.records()),
-                        (nodes, devices) -> new AdminService.PurgeStatus(purge, nodes, devices)));
+        .thenCompose(purge ->
+            listPendingNodes(purge)
+                .thenCombine(
+                    context.devices.listPendingDevices(
+                        purge.teams(), purge.patient(), purge.records()),
+                    (nodes, devices) -> new AdminService.PurgeStatus(purge, nodes, devices)));
   }
 
   /** Marks the purges first, so that a coordinator that takes over resumes the sweep. */
@@ -82,19 +80,15 @@ public final class Purges {
     return context
         .router
         .callAllLeaders(SweepPreparation.SELECT_PURGES, PartitionCall.EMPTY)
-        .thenCompose(
-            selections ->
-                context
-                    .router
-                    .callLeader(
-                        SweepCoordinator.PARTITION,
-                        SweepCoordinator.REQUEST_SWEEP,
-                        PartitionCall.EMPTY)
-                    .thenApply(
-                        _ ->
-                            selections.stream()
-                                .mapToLong(SweepPreparation.Selection::unerasedCount)
-                                .sum()));
+        .thenCompose(selections ->
+            context
+                .router
+                .callLeader(
+                    SweepCoordinator.PARTITION, SweepCoordinator.REQUEST_SWEEP, PartitionCall.EMPTY)
+                .thenApply(_ ->
+                    selections.stream()
+                        .mapToLong(SweepPreparation.Selection::unerasedCount)
+                        .sum()));
   }
 
   private CompletableFuture<List<Integer>> listPendingNodes(Purge purge) {
@@ -117,12 +111,11 @@ public final class Purges {
         partition < context.view.getPartitionCount()
             ? context.router.callLeader(partition, READ, new Query(id))
             : completedFuture(new Answer(null));
-    return lookup.thenApply(
-        answer -> {
-          if (answer.purge == null) {
-            throw new ApiException(ErrorCode.NOT_FOUND, "purge " + id + " does not exist");
-          }
-          return answer.purge;
-        });
+    return lookup.thenApply(answer -> {
+      if (answer.purge == null) {
+        throw new ApiException(ErrorCode.NOT_FOUND, "purge " + id + " does not exist");
+      }
+      return answer.purge;
+    });
   }
 }

@@ -2,7 +2,7 @@ package io.epochsync.cluster.data.erasure;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.Leadership;
@@ -31,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 public final class DeviceConfirmations {
   public static final PartitionCall<Query, Answer> LIST_PENDING =
       PartitionCall.createQuery(
-          DataPlane.FIRST_ERASURE_RPC_TYPE + 6,
+          RpcTypes.LIST_PENDING_DEVICES,
           Query.class,
           Answer.class,
           DeviceConfirmations::listInTeam);

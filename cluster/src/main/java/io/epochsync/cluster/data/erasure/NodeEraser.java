@@ -2,7 +2,7 @@ package io.epochsync.cluster.data.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
  * memory only. The coordinator's next poll restarts a sweep that failed. Owned by the event loop.
  */
 public final class NodeEraser {
-  static final int RPC_TYPE = DataPlane.FIRST_ERASURE_RPC_TYPE + 5;
   static final RecordCodec<Poll> POLL_CODEC = RecordCodec.of(Poll.class);
   static final RecordCodec<Report> REPORT_CODEC = RecordCodec.of(Report.class);
 
@@ -62,7 +61,7 @@ public final class NodeEraser {
     this.context = context;
     generation = context.loop.getRandom().nextLong(Long.MAX_VALUE / 2);
     context.rpc.registerHandler(
-        RPC_TYPE,
+        RpcTypes.POLL_SWEEP,
         (_, request) ->
             completedFuture(REPORT_CODEC.encode(handlePoll(POLL_CODEC.decode(request)))));
   }

@@ -3,7 +3,7 @@ package io.epochsync.cluster.data.erasure;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.Leadership;
@@ -40,7 +40,7 @@ public final class SweepCoordinator {
 
   public static final PartitionCall<PartitionCall.Empty, PartitionCall.Empty> REQUEST_SWEEP =
       PartitionCall.create(
-          DataPlane.FIRST_ERASURE_RPC_TYPE + 3,
+          RpcTypes.REQUEST_SWEEP,
           PartitionCall.Empty.class,
           PartitionCall.Empty.class,
           (replica, _) -> {
@@ -50,7 +50,7 @@ public final class SweepCoordinator {
 
   public static final PartitionCall<PurgePosition, PendingNodes> LIST_PENDING_NODES =
       PartitionCall.create(
-          DataPlane.FIRST_ERASURE_RPC_TYPE + 4,
+          RpcTypes.LIST_PENDING_NODES,
           PurgePosition.class,
           PendingNodes.class,
           (replica, purge) ->
@@ -204,7 +204,7 @@ public final class SweepCoordinator {
         .rpc
         .call(
             node,
-            NodeEraser.RPC_TYPE,
+            RpcTypes.POLL_SWEEP,
             NodeEraser.POLL_CODEC.encode(new NodeEraser.Poll(hasSweep ? null : current)),
             POLL_TIMEOUT_MILLIS)
         .thenApply(NodeEraser.REPORT_CODEC::decode);

@@ -1,6 +1,6 @@
 package io.epochsync.cluster.data.erasure;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.Leadership;
 import io.epochsync.cluster.data.replica.PartitionReplica;
@@ -32,21 +32,21 @@ import org.jspecify.annotations.Nullable;
 public final class SweepPreparation {
   public static final PartitionCall<PartitionCall.Empty, Backlog> READ_BACKLOG =
       PartitionCall.createQuery(
-          DataPlane.FIRST_ERASURE_RPC_TYPE,
+          RpcTypes.READ_PURGE_BACKLOG,
           PartitionCall.Empty.class,
           Backlog.class,
           (state, _) -> readBacklog(state.getDirectory().getPurgeLedger()));
 
   public static final PartitionCall<PartitionCall.Empty, Selection> SELECT_PURGES =
       PartitionCall.create(
-          DataPlane.FIRST_ERASURE_RPC_TYPE + 1,
+          RpcTypes.SELECT_PURGES,
           PartitionCall.Empty.class,
           Selection.class,
           (replica, _) -> selectPurges(replica));
 
   public static final PartitionCall<PartitionCall.Empty, Long> DRAIN_OUTBOXES =
       PartitionCall.create(
-          DataPlane.FIRST_ERASURE_RPC_TYPE + 2,
+          RpcTypes.DRAIN_OUTBOXES,
           PartitionCall.Empty.class,
           Long.class,
           (replica, _) -> drainOutboxes(replica));

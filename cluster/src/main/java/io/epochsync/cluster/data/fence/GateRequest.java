@@ -2,7 +2,7 @@ package io.epochsync.cluster.data.fence;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
@@ -11,16 +11,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks a node to report when it can send no data that was removed up to log {@code index}. */
 public record GateRequest(int partition, long index) {
-  private static final int TYPE = DataPlane.FIRST_RPC_TYPE + 4;
   private static final RecordCodec<GateRequest> CODEC = RecordCodec.of(GateRequest.class);
 
   public static void registerHandler(DataContext context) {
     context.rpc.registerHandler(
-        TYPE, (_, bytes) -> CODEC.decode(bytes).serve(context).thenApply(_ -> new byte[0]));
+        RpcTypes.AWAIT_GATE,
+        (_, bytes) -> CODEC.decode(bytes).serve(context).thenApply(_ -> new byte[0]));
   }
 
   CompletableFuture<?> send(DataContext context, int node, long timeoutMillis) {
-    return context.rpc.call(node, TYPE, CODEC.encode(this), timeoutMillis);
+    return context.rpc.call(node, RpcTypes.AWAIT_GATE, CODEC.encode(this), timeoutMillis);
   }
 
   /** A replica that opens later needs a new lease, whose grant includes {@code index}. */

@@ -2,7 +2,7 @@ package io.epochsync.cluster.data.fence;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 public final class LeaseGrantor {
   public static final PartitionCall<Request, Grant> REQUEST_LEASE =
       PartitionCall.create(
-          DataPlane.FIRST_RPC_TYPE + 2,
+          RpcTypes.REQUEST_LEASE,
           Request.class,
           Grant.class,
           (replica, request) -> replica.getLeadership().leases.grantLease(request.node));
@@ -34,7 +34,7 @@ public final class LeaseGrantor {
   /** Completes when no replica can send data that was removed before the call. */
   public static final PartitionCall<PartitionCall.Empty, PartitionCall.Empty> AWAIT_FENCE =
       PartitionCall.create(
-          DataPlane.FIRST_RPC_TYPE + 3,
+          RpcTypes.AWAIT_FENCE,
           PartitionCall.Empty.class,
           PartitionCall.Empty.class,
           (replica, _) -> replica.getLeadership().leases.awaitFence());

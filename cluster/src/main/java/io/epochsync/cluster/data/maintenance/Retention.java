@@ -2,7 +2,7 @@ package io.epochsync.cluster.data.maintenance;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.CommandQueue;
 import io.epochsync.cluster.data.replica.PartitionReplica;
@@ -20,7 +20,7 @@ import java.util.function.ToLongFunction;
 public final class Retention {
   public static final PartitionCall<Request, PartitionCall.Empty> TRUNCATE =
       PartitionCall.create(
-          DataPlane.FIRST_RPC_TYPE + 8,
+          RpcTypes.TRUNCATE_FEEDS,
           Request.class,
           PartitionCall.Empty.class,
           (replica, request) -> truncateFeeds(replica, request.beforeMillis));

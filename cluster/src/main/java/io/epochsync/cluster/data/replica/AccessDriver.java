@@ -1,6 +1,6 @@
 package io.epochsync.cluster.data.replica;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.routing.PartitionCall;
@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 public final class AccessDriver {
   public static final PartitionCall<Command.Submit, AccessOutcome> RUN_OPERATION =
       PartitionCall.create(
-          DataPlane.FIRST_RPC_TYPE + 1,
+          RpcTypes.RUN_ACCESS_OPERATION,
           Command.Submit.class,
           AccessOutcome.class,
           (replica, submit) -> replica.getLeadership().access.runOperation(submit));

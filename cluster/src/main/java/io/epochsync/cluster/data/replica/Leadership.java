@@ -2,7 +2,7 @@ package io.epochsync.cluster.data.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
@@ -19,7 +19,7 @@ public final class Leadership {
   /** Commits a command. The result of a write waits until every mirror has committed it. */
   public static final PartitionCall<Command, CommandResult> EXECUTE =
       PartitionCall.create(
-          DataPlane.FIRST_RPC_TYPE,
+          RpcTypes.EXECUTE_COMMAND,
           Command.class,
           CommandResult.class,
           (replica, command) -> replica.getLeadership().execute(command));

@@ -1,6 +1,6 @@
 package io.epochsync.cluster.data.routing;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.replica.AccessDriver;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Directories {
   public static final PartitionCall<PatientQuery, PatientAnswer> READ_PATIENTS =
       PartitionCall.createQuery(
-          DataPlane.FIRST_RPC_TYPE + 5,
+          RpcTypes.READ_PATIENTS,
           PatientQuery.class,
           PatientAnswer.class,
           (state, query) ->
@@ -40,7 +40,7 @@ public final class Directories {
                       .toList()));
   public static final PartitionCall<Target, UserEntry> READ_USER =
       PartitionCall.createQuery(
-          DataPlane.FIRST_RPC_TYPE + 6,
+          RpcTypes.READ_USER,
           Target.class,
           UserEntry.class,
           (state, user) -> state.getDirectory().getUser(user.id()));

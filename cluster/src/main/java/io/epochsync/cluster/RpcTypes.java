@@ -1,0 +1,44 @@
+package io.epochsync.cluster;
+
+/** The type of every request between nodes. The numbers are part of the peer protocol. */
+public final class RpcTypes {
+  /** A request to the controller. */
+  public static final int CONTROLLER = 16;
+
+  /** Succeeds if the receiver leads the group in the request, and a majority confirms that. */
+  public static final int CONFIRM_LEADER = 17;
+
+  /** Succeeds unless the receiver is stopping. */
+  public static final int CHECK_RUNNING = 18;
+
+  /** Releases the receiver's restart guards, and returns their number. */
+  public static final int CONFIRM_DISK = 19;
+
+  // Writes, access changes and the fence.
+  public static final int EXECUTE_COMMAND = 32;
+  public static final int RUN_ACCESS_OPERATION = 33;
+  public static final int REQUEST_LEASE = 34;
+  public static final int AWAIT_FENCE = 35;
+  public static final int AWAIT_GATE = 36;
+  public static final int READ_PATIENTS = 37;
+  public static final int READ_USER = 38;
+  public static final int LIST_HELD_WRITES = 39;
+  public static final int TRUNCATE_FEEDS = 40;
+  public static final int READ_PURGE = 41;
+
+  // Erasure and reports.
+  public static final int READ_PURGE_BACKLOG = 64;
+  public static final int SELECT_PURGES = 65;
+  public static final int DRAIN_OUTBOXES = 66;
+  public static final int REQUEST_SWEEP = 67;
+  public static final int LIST_PENDING_NODES = 68;
+  public static final int POLL_SWEEP = 69;
+  public static final int LIST_PENDING_DEVICES = 70;
+  public static final int LIST_AUDIT_EVENTS = 71;
+  public static final int LIST_MEMBERS = 72;
+  public static final int LIST_PATIENTS = 73;
+  public static final int EXPLAIN_CURSOR = 74;
+  public static final int LIST_PURGES = 75;
+
+  private RpcTypes() {}
+}
