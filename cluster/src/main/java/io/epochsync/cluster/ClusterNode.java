@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * {@link ErrorCode#UNAVAILABLE}, so call them for each request.
  */
 public final class ClusterNode {
-  private final NodeConfig config;
+  private final ClusterNodeConfig config;
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final DataPlane.Factory dataPlaneFactory;
@@ -37,7 +37,8 @@ public final class ClusterNode {
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
   private volatile @Nullable JoinedNode joinedNode;
 
-  private ClusterNode(NodeConfig config, NodeRuntime runtime, DataPlane.Factory dataPlaneFactory) {
+  private ClusterNode(
+      ClusterNodeConfig config, NodeRuntime runtime, DataPlane.Factory dataPlaneFactory) {
     this.config = config;
     this.runtime = runtime;
     this.dataPlaneFactory = dataPlaneFactory;
@@ -51,7 +52,8 @@ public final class ClusterNode {
    * @param createCluster permits the seed with the lowest node ID to create a cluster, if every
    *     seed answers that it belongs to none. It has no effect in any other case.
    */
-  public static ClusterNode start(NodeConfig config, NodeRuntime runtime, boolean createCluster) {
+  public static ClusterNode start(
+      ClusterNodeConfig config, NodeRuntime runtime, boolean createCluster) {
     return start(
         config,
         runtime,
@@ -63,7 +65,7 @@ public final class ClusterNode {
 
   /** Starts a node with the data plane that {@code dataPlaneFactory} creates. */
   public static ClusterNode start(
-      NodeConfig config,
+      ClusterNodeConfig config,
       NodeRuntime runtime,
       boolean createCluster,
       DataPlane.Factory dataPlaneFactory) {

@@ -1,6 +1,7 @@
 package io.epochsync.server;
 
 import io.epochsync.cluster.ClusterNode;
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.NodeDataPlane;
@@ -78,7 +79,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void startComponents(boolean createsCluster) throws IOException {
-    io.epochsync.cluster.NodeConfig clusterConfig = config.toClusterConfig();
+    ClusterNodeConfig clusterConfig = config.toClusterConfig();
     lockDataDirectory();
     Authenticator authenticator = addResource(new Authenticator(config.auth()));
     TlsContexts tls = config.tls() == null ? null : addResource(new TlsContexts(config.tls()));

@@ -1,6 +1,6 @@
 package io.epochsync.cluster.control;
 
-import io.epochsync.cluster.NodeConfig;
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.control.discovery.Discovery;
 import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
@@ -34,14 +34,14 @@ final class HeartbeatSender {
       ReplicaManager replicas,
       CachedClusterView view) {}
 
-  private final NodeConfig config;
+  private final ClusterNodeConfig config;
   private final EventLoop loop;
   private final Components node;
   private int leaderTableChecksum = LeaderTable.EMPTY.checksum();
   private int failureCount;
   private boolean isStopping;
 
-  HeartbeatSender(NodeConfig config, EventLoop loop, Components node) {
+  HeartbeatSender(ClusterNodeConfig config, EventLoop loop, Components node) {
     this.config = config;
     this.loop = loop;
     this.node = node;

@@ -1,7 +1,7 @@
 package io.epochsync.cluster.control;
 
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.NodeConfig;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.NodeStatistics;
 import io.epochsync.cluster.api.ClusterService;
@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 public final class JoinedNode {
   private static final int TICKS_PER_HEARTBEAT = 5;
 
-  private final NodeConfig config;
+  private final ClusterNodeConfig config;
   private final NodeRuntime runtime;
   private final StateCache cache;
   private final RaftHost host;
@@ -38,7 +38,7 @@ public final class JoinedNode {
 
   /** What a node has built before it joined. */
   public record Context(
-      NodeConfig config,
+      ClusterNodeConfig config,
       NodeRuntime runtime,
       StateCache cache,
       Discovery discovery,
@@ -99,10 +99,9 @@ public final class JoinedNode {
     long deadlineMillis = runtime.loop().getMonotonicMillis() + timeoutMillis;
     return handover
         .transferLeaders(timeoutMillis)
-        .thenCompose(
-            _ ->
-                replicas.saveCheckpoints(
-                    Math.max(0, deadlineMillis - runtime.loop().getMonotonicMillis())))
+        .thenCompose(_ ->
+            replicas.saveCheckpoints(
+                Math.max(0, deadlineMillis - runtime.loop().getMonotonicMillis())))
         .thenCompose(_ -> replicas.close())
         .thenCompose(_ -> host.close())
         .thenCompose(_ -> CompletableFuture.allOf(cache.close(), controllerHost.close()));

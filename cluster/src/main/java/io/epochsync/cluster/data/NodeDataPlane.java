@@ -18,10 +18,10 @@ import io.epochsync.cluster.data.fence.GateRequest;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.maintenance.CacheWarmer;
 import io.epochsync.cluster.data.maintenance.CheckpointScheduler;
-import io.epochsync.cluster.data.maintenance.IndexKeeper;
+import io.epochsync.cluster.data.maintenance.PatientIndexLoader;
 import io.epochsync.cluster.data.maintenance.Retention;
 import io.epochsync.cluster.data.replica.AccessDriver;
-import io.epochsync.cluster.data.replica.Leadership;
+import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.StoreJobs;
 import io.epochsync.cluster.data.routing.Directories;
@@ -39,7 +39,7 @@ import java.util.function.Consumer;
 public final class NodeDataPlane implements DataPlane {
   private static final List<PartitionCall<?, ?>> CALLS =
       List.of(
-          Leadership.EXECUTE,
+          PartitionLeader.EXECUTE,
           AccessDriver.RUN_OPERATION,
           LeaseGrantor.REQUEST_LEASE,
           LeaseGrantor.AWAIT_FENCE,
@@ -70,7 +70,7 @@ public final class NodeDataPlane implements DataPlane {
     CALLS.forEach(context.router::register);
     GateRequest.registerHandler(context);
     new CheckpointScheduler(context).schedule();
-    new IndexKeeper(context).schedule();
+    new PatientIndexLoader(context).schedule();
     new CacheWarmer(context).schedule();
     Retention.schedule(context);
   }

@@ -3,8 +3,8 @@ package io.epochsync.cluster.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.ControlConfig;
-import io.epochsync.cluster.NodeConfig;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.consensus.ConsensusConfig;
@@ -60,7 +60,7 @@ final class TestCluster {
     String address = getAddress(nodes.size());
     nodes.add(
         new TestNode(
-            new NodeConfig(
+            new ClusterNodeConfig(
                 nodeId,
                 address,
                 "http://" + address,
@@ -127,21 +127,17 @@ final class TestCluster {
 
   /** Waits until the cluster is settled, and each running node is ready and up, or removed. */
   ClusterStatus waitUntilSettled() {
-    return waitForStatus(
-        status ->
-            status.isSettled()
-                && nodes.stream()
-                    .filter(node -> node.getMachine().isRunning())
-                    .allMatch(
-                        node ->
-                            status.nodes().stream()
-                                .anyMatch(
-                                    entry ->
-                                        entry.id() == node.getId()
-                                            && (entry.mode() == ClusterStatus.NodeMode.REMOVED
-                                                || (node.isReady()
-                                                    && entry.health()
-                                                        == ClusterStatus.NodeHealth.UP)))));
+    return waitForStatus(status ->
+        status.isSettled()
+            && nodes.stream()
+                .filter(node -> node.getMachine().isRunning())
+                .allMatch(node ->
+                    status.nodes().stream()
+                        .anyMatch(entry ->
+                            entry.id() == node.getId()
+                                && (entry.mode() == ClusterStatus.NodeMode.REMOVED
+                                    || (node.isReady()
+                                        && entry.health() == ClusterStatus.NodeHealth.UP)))));
   }
 
   ClusterStatus waitForStatus(Predicate<ClusterStatus> condition) {
@@ -186,11 +182,9 @@ final class TestCluster {
       assertThat(acknowledgedCounts[partition.id()]).isPositive();
       assertThat(partition.replicas())
           .hasSize(replicationFactor)
-          .allSatisfy(
-              replica ->
-                  assertThat(
-                          getRunningNode(replica.node()).getReplica(partition.id()).getWriteCount())
-                      .isGreaterThanOrEqualTo(acknowledgedCounts[partition.id()]));
+          .allSatisfy(replica ->
+              assertThat(getRunningNode(replica.node()).getReplica(partition.id()).getWriteCount())
+                  .isGreaterThanOrEqualTo(acknowledgedCounts[partition.id()]));
     }
     return status;
   }
@@ -205,9 +199,8 @@ final class TestCluster {
   private void writeContinuously() {
     if (isWriting) {
       IntStream.range(0, acknowledgedCounts.length)
-          .forEach(
-              partition ->
-                  findLeader(partition).ifPresent(leader -> proposeWrite(leader, partition)));
+          .forEach(partition ->
+              findLeader(partition).ifPresent(leader -> proposeWrite(leader, partition)));
       scheduler.scheduleMillis(POLL_MILLIS, this::writeContinuously);
     }
   }
@@ -218,21 +211,20 @@ final class TestCluster {
     RaftGroup group = leader.getReplica(partition).getGroup();
     return completedFuture(CounterReplica.INCREMENT)
         .thenComposeAsync(group::propose, leader.getMachine().getLoop()::execute)
-        .thenAccept(
-            result -> {
-              long count = (Long) result;
-              if (count <= earlierCount) {
-                scheduler.reportFailure(
-                    new AssertionError(
-                        "partition "
-                            + partition
-                            + " acknowledged count "
-                            + count
-                            + " after "
-                            + earlierCount));
-              }
-              acknowledgedCounts[partition] = Math.max(acknowledgedCounts[partition], count);
-            });
+        .thenAccept(result -> {
+          long count = (Long) result;
+          if (count <= earlierCount) {
+            scheduler.reportFailure(
+                new AssertionError(
+                    "partition "
+                        + partition
+                        + " acknowledged count "
+                        + count
+                        + " after "
+                        + earlierCount));
+          }
+          acknowledgedCounts[partition] = Math.max(acknowledgedCounts[partition], count);
+        });
   }
 
   private static String getAddress(int machineIndex) {

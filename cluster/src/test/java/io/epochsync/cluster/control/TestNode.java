@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ClusterNode;
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.NodeConfig;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
@@ -27,14 +27,14 @@ final class TestNode implements DataPlane {
   /** A copy of everything that a node stores. */
   record DiskCopy(SimulatedDisk disk, InMemoryStoreProvider stores) {}
 
-  private final NodeConfig config;
+  private final ClusterNodeConfig config;
   private final SimulatedMachine machine;
   private final Map<Integer, CounterReplica> replicas = new TreeMap<>();
   private InMemoryStoreProvider stores = new InMemoryStoreProvider();
   private @Nullable ClusterNode node;
   private @Nullable ClusterView view;
 
-  TestNode(NodeConfig config, SimulatedMachine machine) {
+  TestNode(ClusterNodeConfig config, SimulatedMachine machine) {
     this.config = config;
     this.machine = machine;
   }

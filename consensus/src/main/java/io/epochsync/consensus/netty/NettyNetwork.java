@@ -36,7 +36,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private final NettyEventLoop loop;
   private final Sockets sockets;
-  private final Discovery discovery;
+  private final DiscoveryTransport discovery;
   private final Map<Integer, Peer> peers = new HashMap<>();
   private final Channel serverChannel;
   private @Nullable Handshake identity;
@@ -48,7 +48,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       throws IOException {
     this.loop = loop;
     this.sockets = new Sockets(loop, tls);
-    this.discovery = new Discovery(loop, sockets);
+    this.discovery = new DiscoveryTransport(loop, sockets);
     this.serverChannel =
         sockets.listen(
             address,
@@ -119,12 +119,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** Starts to close all sockets. Any thread may call this method. */
   @Override
   public void close() {
-    loop.execute(
-        () -> {
-          identity = null;
-          serverChannel.close();
-          List.copyOf(peers.keySet()).forEach(this::removeAddress);
-        });
+    loop.execute(() -> {
+      identity = null;
+      serverChannel.close();
+      List.copyOf(peers.keySet()).forEach(this::removeAddress);
+    });
   }
 
   private Peer getPeer(int node) {
@@ -142,13 +141,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
               connection.close();
             });
     String remoteAddress = String.valueOf(connection.getChannel().remoteAddress());
-    connection.addCloseListener(
-        failure -> {
-          timeout.cancel();
-          failure.ifPresent(cause -> logFailure(remoteAddress, cause));
-          // A proxy in front of a stopped node accepts the connection and then closes it.
-          result.completeExceptionally(new ConnectException("the peer refused the handshake"));
-        });
+    connection.addCloseListener(failure -> {
+      timeout.cancel();
+      failure.ifPresent(cause -> logFailure(remoteAddress, cause));
+      // A proxy in front of a stopped node accepts the connection and then closes it.
+      result.completeExceptionally(new ConnectException("the peer refused the handshake"));
+    });
     connection.setFrameHandler(
         Handshake.MAX_BYTES,
         frame -> {

@@ -1,6 +1,7 @@
 package io.epochsync.server.config;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.ControlConfig;
 import io.epochsync.consensus.ConsensusConfig;
 import java.lang.management.ManagementFactory;
@@ -46,7 +47,7 @@ public record NodeConfig(
   }
 
   /** Returns the settings of the {@code cluster} module. */
-  public io.epochsync.cluster.NodeConfig toClusterConfig() {
+  public ClusterNodeConfig toClusterConfig() {
     ControlConfig control =
         new ControlConfig(
             ControlConfig.DEFAULT.heartbeatMillis(),
@@ -57,7 +58,7 @@ public record NodeConfig(
     ConsensusConfig consensus =
         ConsensusConfig.DEFAULT.withSnapshotBytesPerSecond(
             (long) cluster.transferMegabytesPerSecond() << 20);
-    return new io.epochsync.cluster.NodeConfig(
+    return new ClusterNodeConfig(
         nodeId,
         peer.getReachableAddress().toString(),
         getClientUrl(),

@@ -1,7 +1,7 @@
 package io.epochsync.simulation.cluster;
 
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.ControlConfig;
-import io.epochsync.cluster.NodeConfig;
 import io.epochsync.consensus.ConsensusConfig;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -30,8 +30,8 @@ public record ClusterShape(
         random.nextBoolean() ? 5_000 : 300_000);
   }
 
-  NodeConfig createNodeConfig(int node) {
-    return new NodeConfig(
+  ClusterNodeConfig createNodeConfig(int node) {
+    return new ClusterNodeConfig(
         node,
         getPeerAddress(node),
         "https://node" + node + ".invalid",

@@ -3,7 +3,7 @@ package io.epochsync.simulation.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ClusterNode;
-import io.epochsync.cluster.NodeConfig;
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.consensus.runtime.Failures;
@@ -47,16 +47,15 @@ public final class SimulatedCluster {
     network = new SimulatedNetwork(scheduler);
     checkers = new Checkers(scheduler);
     for (int node = 0; node < shape.nodeCount(); node++) {
-      NodeConfig config = shape.createNodeConfig(node);
+      ClusterNodeConfig config = shape.createNodeConfig(node);
       nodes.add(
           new SimulatedNode(
               config, shape.heapBytes(), network.addMachine(config.peerAddress()), checkers));
     }
-    network.setFrameFilter(
-        (source, _, _) -> {
-          nodes.get(source).pollMembershipChanges();
-          return false;
-        });
+    network.setFrameFilter((source, _, _) -> {
+      nodes.get(source).pollMembershipChanges();
+      return false;
+    });
     nodes.forEach(SimulatedNode::startProcess);
     scheduler.runUntil(
         "the cluster forms", 60_000, () -> nodes.stream().allMatch(SimulatedNode::isReady));
@@ -115,13 +114,12 @@ public final class SimulatedCluster {
   /** Runs a callback after {@code future}, so that an exception in it fails the simulation. */
   public <T> void handleResult(
       CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-    future.whenComplete(
-        (result, failure) ->
-            scheduler.scheduleMicros(
-                0,
-                failure == null
-                    ? () -> onSuccess.accept(result)
-                    : () -> onFailure.accept(Failures.unwrap(failure))));
+    future.whenComplete((result, failure) ->
+        scheduler.scheduleMicros(
+            0,
+            failure == null
+                ? () -> onSuccess.accept(result)
+                : () -> onFailure.accept(Failures.unwrap(failure))));
   }
 
   public CompletableFuture<List<MutationResult>> pushMutations(
@@ -173,15 +171,14 @@ public final class SimulatedCluster {
   /** Returns the state of each node and replica, for the message of a timeout. */
   public String describeNodes() {
     return nodes.stream()
-        .map(
-            node ->
-                "\n"
-                    + node
-                    + ": "
-                    + node.getProcess().getReadiness().reason()
-                    + node.listReplicas().stream()
-                        .map(status -> "\n  " + status)
-                        .collect(Collectors.joining()))
+        .map(node ->
+            "\n"
+                + node
+                + ": "
+                + node.getProcess().getReadiness().reason()
+                + node.listReplicas().stream()
+                    .map(status -> "\n  " + status)
+                    .collect(Collectors.joining()))
         .collect(Collectors.joining());
   }
 
@@ -194,14 +191,13 @@ public final class SimulatedCluster {
         new SimulatedSocket(checkers, node, checker, SimulatedSocket.Speed.FAST, receiver);
     node.getMachine()
         .getLoop()
-        .execute(
-            () -> {
-              try {
-                request.accept(node.getProcess(), socket);
-              } catch (ApiException refusal) {
-                socket.fail(refusal);
-              }
-            });
+        .execute(() -> {
+          try {
+            request.accept(node.getProcess(), socket);
+          } catch (ApiException refusal) {
+            socket.fail(refusal);
+          }
+        });
     return socket;
   }
 

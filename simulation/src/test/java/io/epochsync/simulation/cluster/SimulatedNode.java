@@ -1,7 +1,7 @@
 package io.epochsync.simulation.cluster;
 
 import io.epochsync.cluster.ClusterNode;
-import io.epochsync.cluster.NodeConfig;
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.NodeDataPlane;
@@ -25,7 +25,7 @@ public final class SimulatedNode {
   /** Everything that a node stores. */
   public record Backup(SimulatedDisk disk, InMemoryStoreProvider stores) {}
 
-  private final NodeConfig config;
+  private final ClusterNodeConfig config;
   private final long heapBytes;
   private final SimulatedMachine machine;
   private final Checkers checkers;
@@ -38,21 +38,20 @@ public final class SimulatedNode {
   private int pauseCount;
   private boolean isExemptFromErasure;
 
-  SimulatedNode(NodeConfig config, long heapBytes, SimulatedMachine machine, Checkers checkers) {
+  SimulatedNode(
+      ClusterNodeConfig config, long heapBytes, SimulatedMachine machine, Checkers checkers) {
     this.config = config;
     this.heapBytes = heapBytes;
     this.machine = machine;
     this.checkers = checkers;
     Scheduler scheduler = checkers.violations().scheduler();
     random = scheduler.createRandom();
-    machine.setHaltHandler(
-        cause -> {
-          if (!SimulationLog.isInjectedFailure(cause)) {
-            scheduler.reportFailure(
-                new AssertionError("a node halted: " + this + ", " + cause, cause));
-          }
-          killProcess();
-        });
+    machine.setHaltHandler(cause -> {
+      if (!SimulationLog.isInjectedFailure(cause)) {
+        scheduler.reportFailure(new AssertionError("a node halted: " + this + ", " + cause, cause));
+      }
+      killProcess();
+    });
   }
 
   /** Starts a process unless one is running. Only the first one may create the cluster. */
@@ -131,11 +130,8 @@ public final class SimulatedNode {
 
   /** Returns the markers in the write-ahead log. */
   public Set<String> scanLog() {
-    return MarkerScanner.findMarkers(
-        visitor ->
-            machine.getDisk().listFiles().stream()
-                .map(machine.getDisk()::readFile)
-                .forEach(visitor));
+    return MarkerScanner.findMarkers(visitor ->
+        machine.getDisk().listFiles().stream().map(machine.getDisk()::readFile).forEach(visitor));
   }
 
   public int getId() {

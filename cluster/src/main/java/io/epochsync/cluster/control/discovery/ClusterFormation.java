@@ -2,7 +2,7 @@ package io.epochsync.cluster.control.discovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.NodeConfig;
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.StateCache;
@@ -37,7 +37,7 @@ public final class ClusterFormation {
   /** The answer of the seed at {@code address}, or null with the reason in {@code failure}. */
   private record Probe(String address, @Nullable Announcement answer, String failure) {}
 
-  private final NodeConfig config;
+  private final ClusterNodeConfig config;
   private final EventLoop loop;
   private final Discovery discovery;
   private final StateCache cache;
@@ -49,7 +49,7 @@ public final class ClusterFormation {
 
   /** Creates a formation that tells {@code waitListener} what each failed round waits for. */
   public ClusterFormation(
-      NodeConfig config,
+      ClusterNodeConfig config,
       EventLoop loop,
       Discovery discovery,
       StateCache cache,

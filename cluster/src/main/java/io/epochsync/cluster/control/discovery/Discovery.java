@@ -2,7 +2,7 @@ package io.epochsync.cluster.control.discovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.NodeConfig;
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.state.ClusterState;
@@ -30,7 +30,7 @@ public final class Discovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Discovery.class);
   private static final long TIMEOUT_MILLIS = 6_000;
 
-  private final NodeConfig config;
+  private final ClusterNodeConfig config;
   private final EventLoop loop;
   private final Network network;
   private final StateCache cache;
@@ -41,7 +41,7 @@ public final class Discovery {
   private @Nullable ControllerClient controller;
   private int seedIndex;
 
-  public Discovery(NodeConfig config, EventLoop loop, Network network, StateCache cache) {
+  public Discovery(ClusterNodeConfig config, EventLoop loop, Network network, StateCache cache) {
     this.config = config;
     this.loop = loop;
     this.network = network;

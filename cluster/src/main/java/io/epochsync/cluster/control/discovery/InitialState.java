@@ -1,6 +1,6 @@
 package io.epochsync.cluster.control.discovery;
 
-import io.epochsync.cluster.NodeConfig;
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.control.planning.InitialPlacement;
 import io.epochsync.cluster.control.state.ClusterSettings;
 import io.epochsync.cluster.control.state.ClusterState;
@@ -22,7 +22,7 @@ final class InitialState {
   private InitialState() {}
 
   /** Returns why the node with {@code config} cannot create a cluster of {@code founders}. */
-  static Optional<String> findObstacle(NodeConfig config, List<Announcement> founders) {
+  static Optional<String> findObstacle(ClusterNodeConfig config, List<Announcement> founders) {
     Set<Integer> nodeIds = new HashSet<>();
     for (Announcement founder : founders) {
       int node = founder.descriptor().id();
@@ -64,7 +64,7 @@ final class InitialState {
   }
 
   static ClusterState createState(
-      NodeConfig config, List<Announcement> founders, RandomGenerator secureRandom) {
+      ClusterNodeConfig config, List<Announcement> founders, RandomGenerator secureRandom) {
     List<StateRecord> records = new ArrayList<>();
     records.add(
         new ClusterSettings(

@@ -4,7 +4,7 @@ import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.replica.Leadership;
+import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
@@ -91,7 +91,7 @@ public final class HeldWrites {
                 .router
                 .callLeader(
                     home.partition(),
-                    Leadership.EXECUTE,
+                    PartitionLeader.EXECUTE,
                     new Command.ResolveHeld(home.name(), patient, key, release, actor))
                 .thenApply(result ->
                     switch (((CommandResult.Written) result).outcomes().getFirst()) {

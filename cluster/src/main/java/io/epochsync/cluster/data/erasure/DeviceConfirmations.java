@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.replica.Leadership;
+import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.Futures;
@@ -117,7 +117,7 @@ public final class DeviceConfirmations {
         context.loop,
         context.router.callLeader(
             partition,
-            Leadership.EXECUTE,
+            PartitionLeader.EXECUTE,
             new Command.RecordSyncs(List.copyOf(buffer.subList(0, count)))),
         _ -> {
           buffer.subList(0, count).clear();

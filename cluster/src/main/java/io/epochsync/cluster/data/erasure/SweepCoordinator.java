@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.replica.Leadership;
+import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -247,7 +247,7 @@ public final class SweepCoordinator {
         .router
         .callLeader(
             partition,
-            Leadership.EXECUTE,
+            PartitionLeader.EXECUTE,
             new Command.AdvancePurges(purgeCount, Purge.Stage.ERASED))
         .thenRun(() -> erasedPurgeCounts[partition] = purgeCount);
   }

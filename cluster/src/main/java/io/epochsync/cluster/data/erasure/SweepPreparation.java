@@ -2,7 +2,7 @@ package io.epochsync.cluster.data.erasure;
 
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.replica.Leadership;
+import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.Futures;
@@ -138,7 +138,7 @@ public final class SweepPreparation {
   }
 
   private static CompletableFuture<Long> drainOutboxes(PartitionReplica replica) {
-    Leadership leadership = replica.getLeadership();
+    PartitionLeader leadership = replica.getLeadership();
     List<OutboxPosition> positions =
         replica.getState().getOutboxes().stream()
             .filter(outbox -> outbox.getLastSequence() > outbox.getTrimmedSequence())

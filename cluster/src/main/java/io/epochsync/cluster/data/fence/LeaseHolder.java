@@ -1,7 +1,7 @@
 package io.epochsync.cluster.data.fence;
 
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.replica.IndexWaiters;
+import io.epochsync.cluster.data.replica.AppliedIndexWaiters;
 import io.epochsync.consensus.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class LeaseHolder {
   private final DataContext context;
   private final int partition;
-  private final IndexWaiters appliedIndex;
+  private final AppliedIndexWaiters appliedIndex;
   private volatile Lease lease = Lease.NONE;
   private @Nullable CompletableFuture<Lease> nextRequest;
   private boolean isRequesting;
 
-  public LeaseHolder(DataContext context, int partition, IndexWaiters appliedIndex) {
+  public LeaseHolder(DataContext context, int partition, AppliedIndexWaiters appliedIndex) {
     this.context = context;
     this.partition = partition;
     this.appliedIndex = appliedIndex;

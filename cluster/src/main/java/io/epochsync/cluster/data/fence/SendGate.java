@@ -6,7 +6,7 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.replica.IndexWaiters;
+import io.epochsync.cluster.data.replica.AppliedIndexWaiters;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.PageScope;
 import io.epochsync.core.team.Team;
@@ -34,14 +34,14 @@ public final class SendGate {
 
   private final DataContext context;
   private final LeaseHolder leases;
-  private final IndexWaiters appliedIndex;
+  private final AppliedIndexWaiters appliedIndex;
   private final Map<String, Set<GatedTransmission>> activeByTeam = new LinkedHashMap<>();
   private final Map<GatedTransmission, CompletableFuture<Transmission.Outcome>> draining =
       new LinkedHashMap<>();
   private long fencedIndex;
   private boolean isLeaseCheckScheduled;
 
-  public SendGate(DataContext context, LeaseHolder leases, IndexWaiters appliedIndex) {
+  public SendGate(DataContext context, LeaseHolder leases, AppliedIndexWaiters appliedIndex) {
     this.context = context;
     this.leases = leases;
     this.appliedIndex = appliedIndex;

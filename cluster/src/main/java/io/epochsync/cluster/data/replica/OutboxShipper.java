@@ -94,7 +94,7 @@ public final class OutboxShipper {
             link.outbox.getFragmentsAfter(link.deliveredSequence, MAX_BATCH_BYTES));
     Futures.onComplete(
         context.loop,
-        context.router.callLeader(link.outbox.getDestination(), Leadership.EXECUTE, batch),
+        context.router.callLeader(link.outbox.getDestination(), PartitionLeader.EXECUTE, batch),
         result -> finishBatch(link, ((CommandResult.Delivered) result).sequence()),
         failure -> {
           failWaiters(link, failure);

@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's replica of one partition. It passes the state machine's events to the send gate, to
- * waiting pulls and, while it leads, to its {@link Leadership}. Owned by the event loop.
+ * waiting pulls and, while it leads, to its {@link PartitionLeader}. Owned by the event loop.
  */
 public final class PartitionReplica implements DataPlane.Replica, PartitionListener {
   public final int partition;
   public final StoreJobs store;
-  public final IndexWaiters appliedIndex;
+  public final AppliedIndexWaiters appliedIndex;
   public final LeaseHolder leases;
   public final SendGate gate;
   public final TeamWatchers watchers;
@@ -34,7 +34,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   private final DataContext context;
   private final PartitionStateMachine stateMachine;
   private @Nullable RaftGroup group;
-  private @Nullable Leadership leadership;
+  private @Nullable PartitionLeader leadership;
   private long loadCounter;
   private boolean isClosed;
 
@@ -42,7 +42,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     this.context = context;
     this.partition = partition;
     this.store = store;
-    appliedIndex = new IndexWaiters(context.loop);
+    appliedIndex = new AppliedIndexWaiters(context.loop);
     leases = new LeaseHolder(context, partition, appliedIndex);
     gate = new SendGate(context, leases, appliedIndex);
     watchers = new TeamWatchers(context);
@@ -124,7 +124,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   }
 
   /** Requires {@link #isLeader}. */
-  public Leadership getLeadership() {
+  public PartitionLeader getLeadership() {
     return requireNonNull(leadership, "the replica does not lead");
   }
 
@@ -150,13 +150,13 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   }
 
   void setLeader(boolean isLeader) {
-    Leadership previous = leadership;
+    PartitionLeader previous = leadership;
     leadership = null;
     if (previous != null) {
       previous.close();
     }
     if (isLeader && group != null && !isClosed) {
-      leadership = new Leadership(context, this);
+      leadership = new PartitionLeader(context, this);
     }
   }
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.replica.Leadership;
+import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Authority;
@@ -164,7 +164,7 @@ final class PushJob {
             batch);
     continueWith(
         sent,
-        context.router.callLeader(route.team().partition(), Leadership.EXECUTE, push),
+        context.router.callLeader(route.team().partition(), PartitionLeader.EXECUTE, push),
         result -> {
           Iterator<WriteOutcome> outcomes = ((CommandResult.Written) result).outcomes().iterator();
           sent.forEach(queue -> receiveOutcomes(queue, outcomes));

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The work of a partition's leader during one term. Owned by the event loop. */
-public final class Leadership {
+public final class PartitionLeader {
   /** Commits a command. The result of a write waits until every mirror has committed it. */
   public static final PartitionCall<Command, CommandResult> EXECUTE =
       PartitionCall.create(
@@ -30,7 +30,7 @@ public final class Leadership {
   final AccessDriver access;
   public final @Nullable SweepCoordinator sweeps;
 
-  Leadership(DataContext context, PartitionReplica replica) {
+  PartitionLeader(DataContext context, PartitionReplica replica) {
     commands = new CommandQueue(context, replica);
     shipper = new OutboxShipper(context, replica.partition, commands);
     leases = new LeaseGrantor(context, replica);

@@ -9,14 +9,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Futures that wait for a replica's applied index. Owned by the event loop. */
-public final class IndexWaiters {
+public final class AppliedIndexWaiters {
   private static final long TIMEOUT_MILLIS = 3_000;
 
   private final EventLoop loop;
   private final NavigableMap<Long, CompletableFuture<Long>> waiters = new TreeMap<>();
   private long appliedIndex;
 
-  IndexWaiters(EventLoop loop) {
+  AppliedIndexWaiters(EventLoop loop) {
     this.loop = loop;
   }
 

@@ -17,7 +17,7 @@ import java.util.List;
  * @param partitionCount used only when the cluster is created
  * @param replicationFactor used only when the cluster is created
  */
-public record NodeConfig(
+public record ClusterNodeConfig(
     int nodeId,
     String peerAddress,
     String clientUrl,
@@ -32,7 +32,7 @@ public record NodeConfig(
   public static final int MAX_NODE_ID = 65_535;
   public static final int MAX_PARTITION_COUNT = RaftHost.CONTROLLER_GROUP;
 
-  public NodeConfig {
+  public ClusterNodeConfig {
     seeds = List.copyOf(seeds);
     require(
         nodeId >= 0 && nodeId <= MAX_NODE_ID,

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  * Requests between nodes that may not have an identity yet. Each has its own connection, and the
  * response starts with a byte that tells a result from the description of a failure.
  */
-final class Discovery {
+final class DiscoveryTransport {
   private static final long SERVER_TIMEOUT_MILLIS = 60_000;
 
   private final EventLoop loop;
@@ -25,7 +25,7 @@ final class Discovery {
   private Network.DiscoveryHandler handler =
       _ -> Failures.createUnavailable("the node is starting");
 
-  Discovery(EventLoop loop, Sockets sockets) {
+  DiscoveryTransport(EventLoop loop, Sockets sockets) {
     this.loop = loop;
     this.sockets = sockets;
   }

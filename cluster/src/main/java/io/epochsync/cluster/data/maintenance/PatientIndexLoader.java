@@ -22,7 +22,7 @@ import java.util.function.Function;
  * indexes in the background, so that writes after a restart do not read the store; above it, it
  * drops the indexes that were idle for a whole pass. Owned by the event loop.
  */
-public final class IndexKeeper {
+public final class PatientIndexLoader {
   private static final long STEP_MILLIS = 100;
   private static final long PASS_INTERVAL_MILLIS = 2_000;
   private static final int COPIES_PER_STEP = 1024;
@@ -35,7 +35,7 @@ public final class IndexKeeper {
   private record Position(
       PartitionReplica replica, Partition state, Team team, String afterPatient) {}
 
-  public IndexKeeper(DataContext context) {
+  public PatientIndexLoader(DataContext context) {
     this.context = context;
   }
 
