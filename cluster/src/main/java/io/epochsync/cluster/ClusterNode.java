@@ -9,8 +9,6 @@ import io.epochsync.cluster.control.ReadinessMonitor;
 import io.epochsync.cluster.control.discovery.ClusterFormation;
 import io.epochsync.cluster.control.discovery.Discovery;
 import io.epochsync.cluster.control.state.StateCache;
-import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.NodeDataPlane;
 import io.epochsync.consensus.raft.MicroRaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -52,18 +50,6 @@ public final class ClusterNode {
    * @param createCluster permits the seed with the lowest node ID to create a cluster, if every
    *     seed answers that it belongs to none. It has no effect in any other case.
    */
-  public static ClusterNode start(
-      ClusterNodeConfig config, NodeRuntime runtime, boolean createCluster) {
-    return start(
-        config,
-        runtime,
-        createCluster,
-        (host, view) ->
-            new NodeDataPlane(
-                runtime.loop(), host, view, DataPlaneConfig.createDefault(runtime.heapBytes())));
-  }
-
-  /** Starts a node with the data plane that {@code dataPlaneFactory} creates. */
   public static ClusterNode start(
       ClusterNodeConfig config,
       NodeRuntime runtime,

@@ -44,9 +44,4 @@ public final class Compression {
     }
     return raw;
   }
-
-  public static void skipSection(ByteReader input) {
-    input.readVarint();
-    input.skip(input.readCount());
-  }
 }

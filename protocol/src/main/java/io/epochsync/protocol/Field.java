@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param json the value as UTF-8 JSON text without surrounding whitespace; never modified
  */
-@SuppressWarnings("ArrayRecordComponent") // equals and hashCode compare the content.
 public record Field(String name, byte[] json) {
   public static Field of(String name, String json) {
     return new Field(name, json.getBytes(StandardCharsets.UTF_8));

@@ -8,7 +8,6 @@ package io.epochsync.protocol;
  *
  * @param fromOffset for {@code CHANGES}, the reader skips changes with a lower offset; otherwise 0
  */
-@SuppressWarnings("ArrayRecordComponent") // Frames are not compared.
 public record Frame(Type type, long fromOffset, byte[] payload) {
   public static final String MEDIA_TYPE = "application/vnd.epochsync.pages";
   public static final int HEADER_BYTES = 13;

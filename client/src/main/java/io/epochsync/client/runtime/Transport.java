@@ -12,7 +12,6 @@ public interface Transport extends AutoCloseable {
    * @param tokenSupplier gives the bearer token; it can block, so {@link #send} must not wait for
    *     it
    */
-  @SuppressWarnings("ArrayRecordComponent") // Requests are not compared.
   record Request(
       String baseUrl,
       String path,

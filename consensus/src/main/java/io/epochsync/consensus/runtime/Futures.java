@@ -12,7 +12,6 @@ public final class Futures {
   private Futures() {}
 
   /** Runs one of the callbacks as soon as {@code future} completes. An exception halts the node. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot throw.
   public static <T> void onComplete(
       EventLoop loop,
       CompletableFuture<T> future,

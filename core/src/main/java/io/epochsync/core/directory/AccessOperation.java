@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 /** A change of access that a directory carries out. */
 public sealed interface AccessOperation {
   /** Creates a patient from a {@link PatientImage}, unless it exists or was purged. */
-  @SuppressWarnings("ArrayRecordComponent") // Operations are not compared.
   record CreatePatient(List<TeamRef> teams, byte[] image) implements AccessOperation {}
 
   /** Sets a patient's teams, and creates the patient if it is unknown. */

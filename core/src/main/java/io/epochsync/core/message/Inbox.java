@@ -21,7 +21,6 @@ public final class Inbox extends Persistent {
   private long appliedSequence;
   private ByteWriter partialMessage = new ByteWriter(0);
 
-  @SuppressWarnings("ArrayRecordComponent") // Rows are not compared.
   private record Row(int source, long appliedSequence, byte[] partialMessage) {}
 
   public Inbox(int source, ChangeTracker changes) {

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param refusal {@code PURGED}, or else the first reason to hold it because of a record, or null
  * @param conflicts a bit for each field that another device changed after the base version
  */
-@SuppressWarnings("ArrayRecordComponent") // Checks are not compared.
 record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts) {
   static MutationCheck run(Mutation mutation, PatientIndex index, long authorHash, Hashes hashes) {
     Operations operations = mutation.operations();

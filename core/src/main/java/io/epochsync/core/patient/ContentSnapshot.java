@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param unstoredImage the first image, or null if the store has an image row
  * @param chunks the journal entries that the store may lack, oldest first
  */
-@SuppressWarnings("ArrayRecordComponent") // Snapshots are not compared.
 public record ContentSnapshot(
     long contentId,
     byte @Nullable [] unstoredImage,

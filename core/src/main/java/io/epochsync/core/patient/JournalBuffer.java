@@ -23,7 +23,6 @@ final class JournalBuffer {
   /**
    * One patient's entries, numbered from {@code firstEntry}, which take {@code byteCount} bytes.
    */
-  @SuppressWarnings("ArrayRecordComponent") // Chunks are not compared.
   record Chunk(byte[][] slabs, long lastPosition, long firstEntry, int byteCount) {
     /** Returns the entries in order, as a journal row holds them. */
     byte[] gatherEntries() {

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param version the patient version after the entry
  * @param conflicts a bit for each field of {@code operations} that conflicted, in scan order
  */
-@SuppressWarnings("ArrayRecordComponent") // Entries are not compared.
 public record JournalEntry(
     Kind kind,
     String key,

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param recordHashes the records that the operations touched
  * @param wasHeld whether the mutation was ever held, in which case the key does not expire
  */
-@SuppressWarnings("ArrayRecordComponent") // Outcomes are not compared.
 public record KeyOutcome(
     String key,
     MutationResult.@Nullable Reason refusal,

@@ -52,7 +52,6 @@ public final class PatientCopy extends Persistent {
   public record Admission(String team, String patient, long epoch, long offset) {}
 
   /** What a team receives when it gains a patient or becomes its home. */
-  @SuppressWarnings("ArrayRecordComponent") // Transfers are not compared.
   public record Transfer(Role role, Assignment assignment, long keyHorizonMillis, byte[] image) {}
 
   /** The stored form of a copy without its content. */

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 /** Writes that a {@link Store} applies atomically and in order. Not thread-safe. */
 public final class RowBatch {
   /** A put, or a delete if {@code value} is null. */
-  @SuppressWarnings("ArrayRecordComponent") // Writes are not compared.
   public record Write(byte[] key, byte @Nullable [] value) {}
 
   private final List<Write> writes = new ArrayList<>();

@@ -11,7 +11,6 @@ import java.util.List;
  * Uncompressed changes in offset order, from {@code start} to {@code end} in an array whose written
  * part never changes. One array replaces the objects that the garbage collector would copy.
  */
-@SuppressWarnings("ArrayRecordComponent") // Rows are not compared.
 record ChangeRows(long firstOffset, byte[] bytes, int start, int end) {
   static void writeChange(Event.Change change, ByteWriter writer) {
     change

@@ -50,7 +50,6 @@ public final class Feed extends Persistent {
   public record Segment(
       SharedBuild<byte[]> build, long startOffset, long endOffset, long estimatedBytes) {}
 
-  @SuppressWarnings("ArrayRecordComponent") // Rows are not compared.
   private record TailRow(
       String team, long horizon, long startOffset, long cleanEpoch, byte[] rows) {}
 
@@ -208,17 +207,16 @@ public final class Feed extends Persistent {
     ChangeRows rows = tail.getRows(tail.getStartOffset(), tail.getEndOffset());
     long currentHorizon = horizon;
     long cleanEpoch = tail.getCleanEpoch();
-    checkpoint.addStep(
-        (store, batch) ->
-            batch.put(
-                Table.FEED_TAIL.createKey(team),
-                TAIL_CODEC.encode(
-                    new TailRow(
-                        team,
-                        currentHorizon,
-                        rows.firstOffset(),
-                        cleanEpoch,
-                        Arrays.copyOf(rows.bytes(), rows.end())))));
+    checkpoint.addStep((store, batch) ->
+        batch.put(
+            Table.FEED_TAIL.createKey(team),
+            TAIL_CODEC.encode(
+                new TailRow(
+                    team,
+                    currentHorizon,
+                    rows.firstOffset(),
+                    cleanEpoch,
+                    Arrays.copyOf(rows.bytes(), rows.end())))));
   }
 
   private void sealTail() {

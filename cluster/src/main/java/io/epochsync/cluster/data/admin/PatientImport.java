@@ -31,7 +31,6 @@ final class PatientImport {
       new HashMap<>();
 
   /** {@code image} is null if the patient exceeds a size limit. */
-  @SuppressWarnings("ArrayRecordComponent") // Images are not compared.
   private record Encoded(AdminService.ImportedPatient source, byte @Nullable [] image) {}
 
   PatientImport(DataContext context, String actor, List<AdminService.ImportedPatient> patients) {

@@ -37,7 +37,6 @@ public final class CommandQueue {
   private boolean isFlushScheduled;
   private @Nullable UnavailableException closure;
 
-  @SuppressWarnings("ArrayRecordComponent") // Commands are not compared.
   private record Pending(byte[] command, CompletableFuture<CommandResult> result) {}
 
   CommandQueue(DataContext context, PartitionReplica replica) {
