@@ -31,7 +31,7 @@ public final class Futures {
   }
 
   /** Completes {@code target} as {@code source} completes. */
-  static <T> void forwardResult(
+  public static <T> void forwardResult(
       EventLoop loop, CompletableFuture<T> source, CompletableFuture<T> target) {
     onComplete(loop, source, target::complete, target::completeExceptionally);
   }
