@@ -8,6 +8,7 @@ import io.epochsync.bench.net.GeneratorMesh;
 import io.epochsync.bench.plan.AccessOperation;
 import io.epochsync.bench.plan.Names;
 import io.epochsync.bench.plan.Plan;
+import io.epochsync.bench.plan.TabletPlan;
 import io.epochsync.bench.report.Metrics;
 import io.epochsync.bench.report.Violation;
 import java.time.Instant;
@@ -18,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,34 +39,65 @@ public final class BacklogLoader {
   private final LoadContext context;
   private final ConnectionPool pool;
   private final GeneratorMesh mesh;
+  private final @Nullable CursorFile cursorFile;
+  private final boolean isRestored;
   private final Administrator administrator;
   private final Queue<Tablet> tablets = new ConcurrentLinkedQueue<>();
   private @Nullable Instant horizonTime;
 
   private record EncodedSlice(Plan.Slice slice, List<List<Push>> batches) {}
 
-  private BacklogLoader(LoadContext context, ConnectionPool pool, GeneratorMesh mesh) {
+  private BacklogLoader(
+      LoadContext context,
+      ConnectionPool pool,
+      GeneratorMesh mesh,
+      @Nullable CursorFile cursorFile) {
     this.context = context;
     this.pool = pool;
     this.mesh = mesh;
+    this.cursorFile = cursorFile;
+    isRestored = cursorFile != null && cursorFile.isRestored();
     administrator = new Administrator(context, pool);
   }
 
   /**
    * Loads the backlog, releases the expired history, and returns the measured load, not yet
-   * started.
+   * started. With a restored {@code cursorFile}, the backlog is only planned.
    */
   public static MeasuredLoad loadBacklog(
-      LoadContext context, Connector bulkConnector, Connector liveConnector, GeneratorMesh mesh) {
+      LoadContext context,
+      Connector bulkConnector,
+      Connector liveConnector,
+      GeneratorMesh mesh,
+      @Nullable CursorFile cursorFile) {
     try (ConnectionPool pool = context.createSharedPool(bulkConnector, CONNECTION_COUNT)) {
-      BacklogLoader loader = new BacklogLoader(context, pool, mesh);
-      loader.loadSlices();
+      BacklogLoader loader = new BacklogLoader(context, pool, mesh, cursorFile);
+      if (loader.isRestored) {
+        loader.restoreSlices();
+      } else {
+        loader.loadSlices();
+      }
       if (loader.horizonTime != null) {
         loader.administrator.truncateHistory(loader.horizonTime);
       }
       mesh.awaitBarrier();
       return new MeasuredLoad(context, List.copyOf(loader.tablets), bulkConnector, liveConnector);
     }
+  }
+
+  private void restoreSlices() {
+    for (int slice = 0; slice <= context.plan.getTimeline().sliceCount(); slice++) {
+      context.plan.planNextSlice().tablets().forEach(this::addTablet);
+    }
+  }
+
+  private void addTablet(TabletPlan plan) {
+    tablets.add(new Tablet(context, plan, team -> getCursor(plan, team)));
+  }
+
+  private String getCursor(TabletPlan plan, int team) {
+    Supplier<String> source = () -> TeamPull.fetchHeadCursor(context, pool, plan, team);
+    return cursorFile == null ? source.get() : cursorFile.getCursor(plan.tablet(), team, source);
   }
 
   private void loadSlices() {
@@ -103,8 +136,7 @@ public final class BacklogLoader {
       horizonTime = Instant.ofEpochMilli(System.currentTimeMillis());
       context.clock.sleepMicros(CLOCK_MARGIN_MICROS);
     }
-    Tasks.runAll(
-        slice.tablets(), CONNECTION_COUNT, plan -> tablets.add(new Tablet(context, plan, pool)));
+    Tasks.runAll(slice.tablets(), CONNECTION_COUNT, this::addTablet);
     mesh.awaitBarrier();
     List<Runnable> jobs = new ArrayList<>();
     AccessOperation.groupByTarget(slice.operations().stream())

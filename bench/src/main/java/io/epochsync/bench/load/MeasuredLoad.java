@@ -195,6 +195,15 @@ public final class MeasuredLoad {
     livePool.close();
     adminPool.close();
     for (Latency latency : latencies) {
+      if (latency.operation.equals(Metrics.LIVE_WRITE)) {
+        long interval =
+            Math.floorDiv(
+                latency.dueMicros - stormStartMicros,
+                RunClock.toMicros(Metrics.TIMELINE_INTERVAL_SECONDS));
+        tally.recordValue(
+            Metrics.LIVE_WRITE_TIMELINE + interval * Metrics.TIMELINE_INTERVAL_SECONDS,
+            latency.answeredMicros - latency.dueMicros);
+      }
       if (latency.dueMicros >= stormStartMicros) {
         tally.recordValue(
             Metrics.RUN_LATENCY + latency.operation, latency.answeredMicros - latency.dueMicros);

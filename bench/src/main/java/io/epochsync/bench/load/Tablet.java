@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /** A simulated storm or live tablet. One thread at a time calls its methods. */
@@ -20,11 +21,11 @@ final class Tablet {
   private final Set<TeamPull> followedPulls = ConcurrentHashMap.newKeySet();
 
   /** Creates the tablet as it goes offline, with a cursor at the head of each of its teams. */
-  Tablet(LoadContext context, TabletPlan plan, ConnectionPool pool) {
+  Tablet(LoadContext context, TabletPlan plan, IntFunction<String> cursorByTeam) {
     this.context = context;
     this.plan = plan;
     for (int team : plan.cursorTeams()) {
-      pulls.put(team, TeamPull.startAtHead(context, pool, plan, team));
+      pulls.put(team, TeamPull.startAtCursor(context, plan, team, cursorByTeam.apply(team)));
     }
   }
 

@@ -54,10 +54,15 @@ final class TeamPull implements Call {
     return new TeamPull(context, tablet, team, PullLog.NO_CURSOR, null);
   }
 
+  static TeamPull startAtCursor(LoadContext context, TabletPlan plan, int team, String cursor) {
+    return new TeamPull(context, plan.tablet(), team, plan.cursorSlice(), cursor);
+  }
+
   /**
    * Obtains a cursor at the team's head, which must be at the start of the tablet's cursor slice.
    */
-  static TeamPull startAtHead(LoadContext context, ConnectionPool pool, TabletPlan plan, int team) {
+  static String fetchHeadCursor(
+      LoadContext context, ConnectionPool pool, TabletPlan plan, int team) {
     List<Page> pages = new ArrayList<>();
     context.sendCall(
         pool,
@@ -82,7 +87,7 @@ final class TeamPull implements Call {
           Violation.INVALID_RESPONSE,
           "a pull from the head of " + Names.formatTeam(team) + " returned events or no cursor");
     }
-    return new TeamPull(context, plan.tablet(), team, plan.cursorSlice(), pages.getLast().cursor());
+    return Objects.requireNonNull(pages.getLast().cursor());
   }
 
   boolean hasCursor() {

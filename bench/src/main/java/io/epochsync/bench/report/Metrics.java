@@ -11,6 +11,11 @@ public final class Metrics {
   /** The prefix of the acknowledgement latencies, by operation, from time 0 until the load ends. */
   public static final String RUN_LATENCY = "runLatency.";
 
+  /** The prefix of the live writes' latencies, by the first second of their interval. */
+  public static final String LIVE_WRITE_TIMELINE = "liveWriteTimeline.";
+
+  public static final int TIMELINE_INTERVAL_SECONDS = 5;
+
   /** The operation name of live writes. Access operations are named after their actions. */
   public static final String LIVE_WRITE = "LIVE_WRITE";
 

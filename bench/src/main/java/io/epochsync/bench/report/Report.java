@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.bench.plan.TabletPlan;
 import io.epochsync.bench.workload.Workload;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -51,6 +52,7 @@ public final class Report {
     addWarnings(usage);
     addHeadlines(usage.storm);
     addDistributions();
+    addTimeline();
     addCounts();
     addUsage(usage);
     ObjectNode phases = root.putObject("phaseSeconds");
@@ -199,6 +201,16 @@ public final class Report {
     ObjectNode propagation = root.putObject("propagationMillis");
     addDistribution(propagation, "change", Metrics.CHANGE_PROPAGATION, MILLISECOND);
     addDistribution(propagation, "removal", Metrics.REMOVAL_PROPAGATION, MILLISECOND);
+  }
+
+  private void addTimeline() {
+    ObjectNode timeline = root.putObject("liveWriteTimelineMillis");
+    tally.listHistograms(Metrics.LIVE_WRITE_TIMELINE).stream()
+        .sorted(Comparator.comparingLong(Long::parseLong))
+        .forEach(
+            second ->
+                addDistribution(
+                    timeline, second, Metrics.LIVE_WRITE_TIMELINE + second, MILLISECOND));
   }
 
   private void addCounts() {

@@ -60,6 +60,14 @@ public final class Tally {
     return histograms.computeIfAbsent(name, key -> createHistogram());
   }
 
+  /** Returns the rest of each histogram name that starts with {@code prefix}. */
+  public synchronized List<String> listHistograms(String prefix) {
+    return histograms.keySet().stream()
+        .filter(name -> name.startsWith(prefix))
+        .map(name -> name.substring(prefix.length()))
+        .toList();
+  }
+
   public void recordViolation(Violation kind, String detail) {
     addCount(VIOLATION_PREFIX + kind.getWireName(), 1);
     addExample(kind, detail);

@@ -9,6 +9,7 @@ import io.epochsync.bench.evidence.Evidence;
 import io.epochsync.bench.evidence.EvidenceRecorder;
 import io.epochsync.bench.evidence.FrameCatalog;
 import io.epochsync.bench.load.BacklogLoader;
+import io.epochsync.bench.load.CursorFile;
 import io.epochsync.bench.load.LoadContext;
 import io.epochsync.bench.load.MeasuredLoad;
 import io.epochsync.bench.load.Populator;
@@ -29,11 +30,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -43,6 +46,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One generator process's run of a workload, from an empty cluster to the checked report. The
@@ -63,19 +67,23 @@ public final class BenchmarkRun {
   private final FrameCatalog catalog;
   private final EvidenceRecorder recorder;
   private final LoadContext context;
+  private final @Nullable CursorFile cursorFile;
 
   private BenchmarkRun(
       Workload workload,
       TargetCluster cluster,
       TokenIssuer tokens,
       GeneratorMesh mesh,
-      PrintWriter progressOutput) {
+      @Nullable Path cursorPath,
+      PrintWriter progressOutput)
+      throws IOException {
     this.workload = workload;
     this.cluster = cluster;
     this.mesh = mesh;
     progress = new Progress(progressOutput);
     plan = new Plan(workload, mesh.getShard());
     requireFileDescriptors(plan);
+    cursorFile = cursorPath == null ? null : new CursorFile(cursorPath, plan);
     usage = new UsageMonitor(cluster);
     catalog =
         new FrameCatalog(plan.getFleet().getTeamCount(), Runtime.getRuntime().maxMemory() / 5);
@@ -87,16 +95,20 @@ public final class BenchmarkRun {
    * Runs this process's share of {@code workload}. The report covers all processes, but only that
    * of process 0 has the servers' usage.
    *
+   * @param cursorPath if this file exists, loading is skipped; otherwise the run ends after
+   *     loading, writes the file and returns no report
    * @throws IOException if loading fails, or a node or another generator process exits
    */
-  public static Report runWorkload(
+  public static Optional<Report> runWorkload(
       Workload workload,
       TargetCluster cluster,
       TokenIssuer tokens,
       GeneratorMesh mesh,
+      @Nullable Path cursorPath,
       PrintWriter progressOutput)
       throws IOException, InterruptedException {
-    BenchmarkRun run = new BenchmarkRun(workload, cluster, tokens, mesh, progressOutput);
+    BenchmarkRun run =
+        new BenchmarkRun(workload, cluster, tokens, mesh, cursorPath, progressOutput);
     int coreCount = cluster.getGeneratorCoreCount();
     try (Connector bulk =
             new Connector("bench-bulk", coreCount, cluster.getAuthorityFile(), run.clock);
@@ -104,7 +116,7 @@ public final class BenchmarkRun {
             new Connector(
                 "bench-live", Math.ceilDiv(coreCount, 4), cluster.getAuthorityFile(), run.clock);
         FrameCatalog _ = run.catalog) {
-      FutureTask<Report> phases = new FutureTask<>(() -> run.runPhases(bulk, live));
+      FutureTask<Optional<Report>> phases = new FutureTask<>(() -> run.runPhases(bulk, live));
       Thread.ofPlatform().daemon().name("bench-phases").start(phases);
       try {
         return run.monitorPhases(phases);
@@ -151,8 +163,7 @@ public final class BenchmarkRun {
     }
   }
 
-  private Report monitorPhases(Future<Report> phases)
-      throws InterruptedException, ExecutionException {
+  private <T> T monitorPhases(Future<T> phases) throws InterruptedException, ExecutionException {
     UsageSample previous = takeSample();
     while (true) {
       try {
@@ -185,14 +196,26 @@ public final class BenchmarkRun {
         mesh.getShard().index() == 0 ? usage.readTotals() : List.of());
   }
 
-  private Report runPhases(Connector bulk, Connector live)
+  private Optional<Report> runPhases(Connector bulk, Connector live)
       throws IOException, InterruptedException, ExecutionException {
+    MeasuredLoad load = loadCluster(bulk, live);
+    if (cursorFile != null && !cursorFile.isRestored()) {
+      cursorFile.writeCursors();
+      progress.printLine("the cluster is loaded and the cursors are saved");
+      return Optional.empty();
+    }
+    return Optional.of(measureAndCheck(load));
+  }
+
+  private MeasuredLoad loadCluster(Connector bulk, Connector live) {
     progress.startPhase(
         "populate",
         () ->
             describeCount(
                 Metrics.IMPORTED_RECORDS, workload.scaleCount(workload.recordCount()), "records"));
-    Populator.populateCluster(context, bulk, mesh);
+    if (cursorFile == null || !cursorFile.isRestored()) {
+      Populator.populateCluster(context, bulk, mesh);
+    }
     progress.startPhase(
         "backlog",
         () ->
@@ -200,7 +223,11 @@ public final class BenchmarkRun {
                 Metrics.BACKLOG_WRITES,
                 plan.countBacklogWrites(plan.getTimeline().sliceCount()),
                 "writes"));
-    MeasuredLoad load = BacklogLoader.loadBacklog(context, bulk, live, mesh);
+    return BacklogLoader.loadBacklog(context, bulk, live, mesh, cursorFile);
+  }
+
+  private Report measureAndCheck(MeasuredLoad load)
+      throws IOException, InterruptedException, ExecutionException {
     load.openConnections();
     // Collects the garbage of loading now, so that it causes no pause in a measured phase.
     System.gc();

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,13 @@ public final class BenchCommand implements Callable<Integer> {
         paramLabel = "N",
         description = "This process's index in --generators, from 0.")
     int generatorIndex;
+
+    @Option(
+        names = "--cursor-file",
+        paramLabel = "FILE",
+        description =
+            "If FILE does not exist, only load the cluster and save the tablets' cursors in it. If it exists, skip loading.")
+    @Nullable Path cursorFile;
   }
 
   @Override
@@ -81,10 +89,14 @@ public final class BenchCommand implements Callable<Integer> {
       // An unwritable path fails now instead of after the run, and no earlier report stays behind.
       Files.writeString(reportFile, "");
     }
-    Report report =
+    Optional<Report> result =
         remoteOptions == null
             ? runOnManagedCluster(workload)
             : runOnRemoteCluster(workload, remoteOptions);
+    if (result.isEmpty()) {
+      return 0;
+    }
+    Report report = result.get();
     if (reportFile != null) {
       Files.writeString(reportFile, report.formatJson());
     }
@@ -92,7 +104,8 @@ public final class BenchCommand implements Callable<Integer> {
     return report.getViolationCount() == 0 ? 0 : 1;
   }
 
-  private Report runOnManagedCluster(Workload workload) throws IOException, InterruptedException {
+  private Optional<Report> runOnManagedCluster(Workload workload)
+      throws IOException, InterruptedException {
     ManagedCluster.Options options =
         Objects.requireNonNullElseGet(managedOptions, ManagedCluster.Options::new);
     PrintWriter progressOutput = spec.commandLine().getErr();
@@ -102,11 +115,12 @@ public final class BenchCommand implements Callable<Integer> {
           cluster,
           new SecretTokenIssuer(cluster.getSecret()),
           GeneratorMesh.createSingle(),
+          null,
           progressOutput);
     }
   }
 
-  private Report runOnRemoteCluster(Workload workload, RemoteOptions options)
+  private Optional<Report> runOnRemoteCluster(Workload workload, RemoteOptions options)
       throws IOException, InterruptedException {
     if (managedOptions != null) {
       throw new IllegalArgumentException(
@@ -127,7 +141,8 @@ public final class BenchCommand implements Callable<Integer> {
                         .toList(),
                     options.generatorIndex,
                     (workload + " " + options.urls + options.generators).hashCode())) {
-      return BenchmarkRun.runWorkload(workload, cluster, tokens, mesh, spec.commandLine().getErr());
+      return BenchmarkRun.runWorkload(
+          workload, cluster, tokens, mesh, options.cursorFile, spec.commandLine().getErr());
     }
   }
 }

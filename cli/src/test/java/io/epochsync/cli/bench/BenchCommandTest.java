@@ -120,6 +120,35 @@ class BenchCommandTest {
   }
 
   @Test
+  void runsStormFromSavedCursorsWithoutLoadingAgain() throws IOException, InterruptedException {
+    LocalClusterOptions options =
+        LocalClusterOptions.of(
+                directory.resolve("cluster"), 1, 4, LocalClusterOptions.findFreeBasePort(1))
+            .withJvmOptions(List.of("-Xmx512m"));
+    try (LocalCluster cluster = LocalCluster.start(options)) {
+      String urls = "--urls=" + cluster.getClientUrl(0);
+      String secretFile = "--secret-file=" + options.directory().resolve(LocalCluster.SECRET_FILE);
+      String cursorFile = "--cursor-file=" + directory.resolve("cursors");
+      Result loading = runCommand(Stream.of(urls, secretFile, cursorFile));
+      assertThat(loading.output).contains("the cursors are saved").doesNotContain("warmUp");
+      assertThat(loading.exitCode).isZero();
+      cluster.restartNode(0);
+
+      assertRefusal(
+          "does not have the cursors of this workload",
+          urls,
+          secretFile,
+          cursorFile,
+          "--set",
+          "seed=1");
+      JsonNode report = runWorkload("report.json", urls, secretFile, cursorFile);
+      assertThat(report.get("backlogWrites").asLong()).isZero();
+      assertThat(report.at("/catchUpSeconds/all/count").asLong()).isEqualTo(80);
+      assertThat(report.get("deliveredChanges").asLong()).isGreaterThan(6 * 3600);
+    }
+  }
+
+  @Test
   void refusesImpossibleSettingsBeforeStartingNodes() {
     assertRefusal("unknown key tablets", "--set", "tablets=5");
     assertRefusal("--server-cores is 100000", "--server-cores=100000");
@@ -149,6 +178,11 @@ class BenchCommandTest {
                 "deliveredChanges",
                 "wireBytes"))
         .allSatisfy(key -> assertThat(report.path(key).asDouble()).as(key).isPositive());
+    assertThat(
+            report.get("liveWriteTimelineMillis").findValues("count").stream()
+                .mapToLong(JsonNode::asLong)
+                .sum())
+        .isEqualTo(report.get("liveWrites").asLong());
     assertThat(report.get("resyncsByReason").fieldNames())
         .toIterable()
         .containsExactlyInAnyOrder(
