@@ -56,12 +56,13 @@ public final class ClusterNode {
       boolean createCluster,
       DataPlane.Factory dataPlaneFactory) {
     ClusterNode node = new ClusterNode(config, runtime, dataPlaneFactory);
-    node.loop.execute(() ->
-        StateCache.load(
-            node.loop,
-            runtime.disk(),
-            config.nodeId(),
-            cache -> node.joinCluster(cache, createCluster)));
+    node.loop.execute(
+        () ->
+            StateCache.load(
+                node.loop,
+                runtime.disk(),
+                config.nodeId(),
+                cache -> node.joinCluster(cache, createCluster)));
     return node;
   }
 
@@ -96,10 +97,11 @@ public final class ClusterNode {
    * clients until the future completes.
    */
   public CompletableFuture<Void> stop() {
-    loop.execute(() -> {
-      readiness.reportWaiting("the node is stopping");
-      stopRequest.complete(null);
-    });
+    loop.execute(
+        () -> {
+          readiness.reportWaiting("the node is stopping");
+          stopRequest.complete(null);
+        });
     return stopCompletion;
   }
 

@@ -21,17 +21,18 @@ public final class ApiCalls {
   public static <T> CompletableFuture<T> runOnLoop(
       EventLoop loop, Supplier<CompletableFuture<T>> call) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    loop.execute(() -> {
-      try {
-        Futures.onComplete(
-            loop,
-            call.get(),
-            result::complete,
-            failure -> result.completeExceptionally(toApiException(failure)));
-      } catch (ApiException e) {
-        result.completeExceptionally(e);
-      }
-    });
+    loop.execute(
+        () -> {
+          try {
+            Futures.onComplete(
+                loop,
+                call.get(),
+                result::complete,
+                failure -> result.completeExceptionally(toApiException(failure)));
+          } catch (ApiException e) {
+            result.completeExceptionally(e);
+          }
+        });
     return result;
   }
 

@@ -99,9 +99,10 @@ public final class JoinedNode {
     long deadlineMillis = runtime.loop().getMonotonicMillis() + timeoutMillis;
     return handover
         .transferLeaders(timeoutMillis)
-        .thenCompose(_ ->
-            replicas.saveCheckpoints(
-                Math.max(0, deadlineMillis - runtime.loop().getMonotonicMillis())))
+        .thenCompose(
+            _ ->
+                replicas.saveCheckpoints(
+                    Math.max(0, deadlineMillis - runtime.loop().getMonotonicMillis())))
         .thenCompose(_ -> replicas.close())
         .thenCompose(_ -> host.close())
         .thenCompose(_ -> CompletableFuture.allOf(cache.close(), controllerHost.close()));

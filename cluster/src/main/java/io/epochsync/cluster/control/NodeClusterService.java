@@ -42,11 +42,12 @@ record NodeClusterService(
         () ->
             controller
                 .getStatus()
-                .handle((status, failure) ->
-                    failure == null
-                        ? new StatusBuilder(cache.getState(), status.observation())
-                            .buildStatus(cache.getLocalNode(), true, status.isSettled())
-                        : buildLocalStatus()));
+                .handle(
+                    (status, failure) ->
+                        failure == null
+                            ? new StatusBuilder(cache.getState(), status.observation())
+                                .buildStatus(cache.getLocalNode(), true, status.isSettled())
+                            : buildLocalStatus()));
   }
 
   @Override
@@ -61,14 +62,15 @@ record NodeClusterService(
         () ->
             controller
                 .synchronizeCache()
-                .thenApply(_ -> {
-                  List<TeamRef> teams =
-                      cache.getState().listTeams(after == null ? "" : after, limit + 1L);
-                  return teams.size() > limit
-                      ? new AdminService.Listing<>(
-                          teams.subList(0, limit), teams.get(limit - 1).name())
-                      : new AdminService.Listing<>(teams, null);
-                }));
+                .thenApply(
+                    _ -> {
+                      List<TeamRef> teams =
+                          cache.getState().listTeams(after == null ? "" : after, limit + 1L);
+                      return teams.size() > limit
+                          ? new AdminService.Listing<>(
+                              teams.subList(0, limit), teams.get(limit - 1).name())
+                          : new AdminService.Listing<>(teams, null);
+                    }));
   }
 
   @Override

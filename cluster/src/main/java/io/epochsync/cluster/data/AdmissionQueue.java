@@ -64,10 +64,11 @@ public final class AdmissionQueue {
     CompletableFuture<T> result = new CompletableFuture<>();
     queuedWeight += weight;
     lastBusyMillis = loop.getMonotonicMillis();
-    queue.add(() -> {
-      queuedWeight -= weight;
-      Futures.forwardResult(loop, start(weight, task), result);
-    });
+    queue.add(
+        () -> {
+          queuedWeight -= weight;
+          Futures.forwardResult(loop, start(weight, task), result);
+        });
     return result;
   }
 
@@ -82,21 +83,23 @@ public final class AdmissionQueue {
     runningWeight += weight;
     EventLoop.Timer timer = loop.schedule(MAX_HOLD_MILLIS, release);
     return task.get()
-        .whenComplete((_, _) -> {
-          timer.cancel();
-          release.run();
-        });
+        .whenComplete(
+            (_, _) -> {
+              timer.cancel();
+              release.run();
+            });
   }
 
   private void scheduleDrain() {
     if (!isDrainScheduled && !queue.isEmpty()) {
       isDrainScheduled = true;
-      loop.execute(() -> {
-        isDrainScheduled = false;
-        while (!isPaused && runningWeight < window && !queue.isEmpty()) {
-          queue.remove().run();
-        }
-      });
+      loop.execute(
+          () -> {
+            isDrainScheduled = false;
+            while (!isPaused && runningWeight < window && !queue.isEmpty()) {
+              queue.remove().run();
+            }
+          });
     }
   }
 }

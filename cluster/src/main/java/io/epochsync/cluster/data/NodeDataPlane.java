@@ -114,9 +114,10 @@ public final class NodeDataPlane implements DataPlane {
   @Override
   public long getOldestUnerasedPurgeAgeMillis() {
     return context.replicas.values().stream()
-        .flatMap(replica ->
-            replica.getState().getDirectory().getPurgeLedger().getUnerasedPurges().stream()
-                .limit(1))
+        .flatMap(
+            replica ->
+                replica.getState().getDirectory().getPurgeLedger().getUnerasedPurges().stream()
+                    .limit(1))
         .mapToLong(purge -> context.loop.getWallMillis() - purge.fencedAtMillis())
         .max()
         .orElse(0);

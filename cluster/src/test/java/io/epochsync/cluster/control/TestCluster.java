@@ -127,17 +127,21 @@ final class TestCluster {
 
   /** Waits until the cluster is settled, and each running node is ready and up, or removed. */
   ClusterStatus waitUntilSettled() {
-    return waitForStatus(status ->
-        status.isSettled()
-            && nodes.stream()
-                .filter(node -> node.getMachine().isRunning())
-                .allMatch(node ->
-                    status.nodes().stream()
-                        .anyMatch(entry ->
-                            entry.id() == node.getId()
-                                && (entry.mode() == ClusterStatus.NodeMode.REMOVED
-                                    || (node.isReady()
-                                        && entry.health() == ClusterStatus.NodeHealth.UP)))));
+    return waitForStatus(
+        status ->
+            status.isSettled()
+                && nodes.stream()
+                    .filter(node -> node.getMachine().isRunning())
+                    .allMatch(
+                        node ->
+                            status.nodes().stream()
+                                .anyMatch(
+                                    entry ->
+                                        entry.id() == node.getId()
+                                            && (entry.mode() == ClusterStatus.NodeMode.REMOVED
+                                                || (node.isReady()
+                                                    && entry.health()
+                                                        == ClusterStatus.NodeHealth.UP)))));
   }
 
   ClusterStatus waitForStatus(Predicate<ClusterStatus> condition) {
@@ -182,9 +186,11 @@ final class TestCluster {
       assertThat(acknowledgedCounts[partition.id()]).isPositive();
       assertThat(partition.replicas())
           .hasSize(replicationFactor)
-          .allSatisfy(replica ->
-              assertThat(getRunningNode(replica.node()).getReplica(partition.id()).getWriteCount())
-                  .isGreaterThanOrEqualTo(acknowledgedCounts[partition.id()]));
+          .allSatisfy(
+              replica ->
+                  assertThat(
+                          getRunningNode(replica.node()).getReplica(partition.id()).getWriteCount())
+                      .isGreaterThanOrEqualTo(acknowledgedCounts[partition.id()]));
     }
     return status;
   }
@@ -199,8 +205,9 @@ final class TestCluster {
   private void writeContinuously() {
     if (isWriting) {
       IntStream.range(0, acknowledgedCounts.length)
-          .forEach(partition ->
-              findLeader(partition).ifPresent(leader -> proposeWrite(leader, partition)));
+          .forEach(
+              partition ->
+                  findLeader(partition).ifPresent(leader -> proposeWrite(leader, partition)));
       scheduler.scheduleMillis(POLL_MILLIS, this::writeContinuously);
     }
   }
@@ -211,20 +218,21 @@ final class TestCluster {
     RaftGroup group = leader.getReplica(partition).getGroup();
     return completedFuture(CounterReplica.INCREMENT)
         .thenComposeAsync(group::propose, leader.getMachine().getLoop()::execute)
-        .thenAccept(result -> {
-          long count = (Long) result;
-          if (count <= earlierCount) {
-            scheduler.reportFailure(
-                new AssertionError(
-                    "partition "
-                        + partition
-                        + " acknowledged count "
-                        + count
-                        + " after "
-                        + earlierCount));
-          }
-          acknowledgedCounts[partition] = Math.max(acknowledgedCounts[partition], count);
-        });
+        .thenAccept(
+            result -> {
+              long count = (Long) result;
+              if (count <= earlierCount) {
+                scheduler.reportFailure(
+                    new AssertionError(
+                        "partition "
+                            + partition
+                            + " acknowledged count "
+                            + count
+                            + " after "
+                            + earlierCount));
+              }
+              acknowledgedCounts[partition] = Math.max(acknowledgedCounts[partition], count);
+            });
   }
 
   private static String getAddress(int machineIndex) {

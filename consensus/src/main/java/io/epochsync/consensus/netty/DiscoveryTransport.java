@@ -45,9 +45,10 @@ final class DiscoveryTransport {
         loop,
         sockets.connect(address),
         connection -> {
-          connection.addCloseListener(failure ->
-              fail.accept(
-                  failure.map(Throwable::getMessage).orElse("the peer closed the connection")));
+          connection.addCloseListener(
+              failure ->
+                  fail.accept(
+                      failure.map(Throwable::getMessage).orElse("the peer closed the connection")));
           connection.setFrameHandler(
               Network.MAX_FRAME_BYTES + 1,
               frame -> {

@@ -119,11 +119,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** Starts to close all sockets. Any thread may call this method. */
   @Override
   public void close() {
-    loop.execute(() -> {
-      identity = null;
-      serverChannel.close();
-      List.copyOf(peers.keySet()).forEach(this::removeAddress);
-    });
+    loop.execute(
+        () -> {
+          identity = null;
+          serverChannel.close();
+          List.copyOf(peers.keySet()).forEach(this::removeAddress);
+        });
   }
 
   private Peer getPeer(int node) {
@@ -141,12 +142,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
               connection.close();
             });
     String remoteAddress = String.valueOf(connection.getChannel().remoteAddress());
-    connection.addCloseListener(failure -> {
-      timeout.cancel();
-      failure.ifPresent(cause -> logFailure(remoteAddress, cause));
-      // A proxy in front of a stopped node accepts the connection and then closes it.
-      result.completeExceptionally(new ConnectException("the peer refused the handshake"));
-    });
+    connection.addCloseListener(
+        failure -> {
+          timeout.cancel();
+          failure.ifPresent(cause -> logFailure(remoteAddress, cause));
+          // A proxy in front of a stopped node accepts the connection and then closes it.
+          result.completeExceptionally(new ConnectException("the peer refused the handshake"));
+        });
     connection.setFrameHandler(
         Handshake.MAX_BYTES,
         frame -> {

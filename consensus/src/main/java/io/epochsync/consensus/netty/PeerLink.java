@@ -123,10 +123,11 @@ final class PeerLink {
   private void scheduleFailureReport() {
     if (!isFailureScheduled) {
       isFailureScheduled = true;
-      loop.execute(() -> {
-        isFailureScheduled = false;
-        owner.reportFailure(false);
-      });
+      loop.execute(
+          () -> {
+            isFailureScheduled = false;
+            owner.reportFailure(false);
+          });
     }
   }
 }

@@ -17,17 +17,18 @@ public final class Futures {
       CompletableFuture<T> future,
       Consumer<T> onSuccess,
       Consumer<Throwable> onFailure) {
-    future.whenComplete((result, failure) -> {
-      try {
-        if (failure == null) {
-          onSuccess.accept(result);
-        } else {
-          onFailure.accept(Failures.unwrap(failure));
-        }
-      } catch (RuntimeException | Error e) {
-        loop.halt(e);
-      }
-    });
+    future.whenComplete(
+        (result, failure) -> {
+          try {
+            if (failure == null) {
+              onSuccess.accept(result);
+            } else {
+              onFailure.accept(Failures.unwrap(failure));
+            }
+          } catch (RuntimeException | Error e) {
+            loop.halt(e);
+          }
+        });
   }
 
   /** Completes {@code target} as {@code source} completes. */
@@ -53,13 +54,15 @@ public final class Futures {
       CompletableFuture<T> future,
       Consumer<T> onSuccess,
       Consumer<Throwable> onFailure) {
-    future.whenComplete((result, failure) ->
-        loop.execute(() -> {
-          if (failure == null) {
-            onSuccess.accept(result);
-          } else {
-            onFailure.accept(Failures.unwrap(failure));
-          }
-        }));
+    future.whenComplete(
+        (result, failure) ->
+            loop.execute(
+                () -> {
+                  if (failure == null) {
+                    onSuccess.accept(result);
+                  } else {
+                    onFailure.accept(Failures.unwrap(failure));
+                  }
+                }));
   }
 }

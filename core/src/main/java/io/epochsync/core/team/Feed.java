@@ -207,16 +207,17 @@ public final class Feed extends Persistent {
     ChangeRows rows = tail.getRows(tail.getStartOffset(), tail.getEndOffset());
     long currentHorizon = horizon;
     long cleanEpoch = tail.getCleanEpoch();
-    checkpoint.addStep((store, batch) ->
-        batch.put(
-            Table.FEED_TAIL.createKey(team),
-            TAIL_CODEC.encode(
-                new TailRow(
-                    team,
-                    currentHorizon,
-                    rows.firstOffset(),
-                    cleanEpoch,
-                    Arrays.copyOf(rows.bytes(), rows.end())))));
+    checkpoint.addStep(
+        (store, batch) ->
+            batch.put(
+                Table.FEED_TAIL.createKey(team),
+                TAIL_CODEC.encode(
+                    new TailRow(
+                        team,
+                        currentHorizon,
+                        rows.firstOffset(),
+                        cleanEpoch,
+                        Arrays.copyOf(rows.bytes(), rows.end())))));
   }
 
   private void sealTail() {

@@ -31,11 +31,12 @@ public record Response(int status, String contentType, String headers, Supplier<
   /** Returns one part of a paged list, as the members {@code name} and {@code next}. */
   public static <T> Response createListing(
       String name, AdminService.Listing<T> listing, Function<T, ?> describeItem) {
-    return createJson(() ->
-        Documents.encode(
-            Documents.createObject()
-                .putPOJO(name, listing.items().stream().map(describeItem).toList())
-                .put("next", listing.next())));
+    return createJson(
+        () ->
+            Documents.encode(
+                Documents.createObject()
+                    .putPOJO(name, listing.items().stream().map(describeItem).toList())
+                    .put("next", listing.next())));
   }
 
   /** Returns status 200 with an empty object when {@code call} completes. */

@@ -52,10 +52,11 @@ public final class SimulatedCluster {
           new SimulatedNode(
               config, shape.heapBytes(), network.addMachine(config.peerAddress()), checkers));
     }
-    network.setFrameFilter((source, _, _) -> {
-      nodes.get(source).pollMembershipChanges();
-      return false;
-    });
+    network.setFrameFilter(
+        (source, _, _) -> {
+          nodes.get(source).pollMembershipChanges();
+          return false;
+        });
     nodes.forEach(SimulatedNode::startProcess);
     scheduler.runUntil(
         "the cluster forms", 60_000, () -> nodes.stream().allMatch(SimulatedNode::isReady));
@@ -114,12 +115,13 @@ public final class SimulatedCluster {
   /** Runs a callback after {@code future}, so that an exception in it fails the simulation. */
   public <T> void handleResult(
       CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-    future.whenComplete((result, failure) ->
-        scheduler.scheduleMicros(
-            0,
-            failure == null
-                ? () -> onSuccess.accept(result)
-                : () -> onFailure.accept(Failures.unwrap(failure))));
+    future.whenComplete(
+        (result, failure) ->
+            scheduler.scheduleMicros(
+                0,
+                failure == null
+                    ? () -> onSuccess.accept(result)
+                    : () -> onFailure.accept(Failures.unwrap(failure))));
   }
 
   public CompletableFuture<List<MutationResult>> pushMutations(
@@ -171,14 +173,15 @@ public final class SimulatedCluster {
   /** Returns the state of each node and replica, for the message of a timeout. */
   public String describeNodes() {
     return nodes.stream()
-        .map(node ->
-            "\n"
-                + node
-                + ": "
-                + node.getProcess().getReadiness().reason()
-                + node.listReplicas().stream()
-                    .map(status -> "\n  " + status)
-                    .collect(Collectors.joining()))
+        .map(
+            node ->
+                "\n"
+                    + node
+                    + ": "
+                    + node.getProcess().getReadiness().reason()
+                    + node.listReplicas().stream()
+                        .map(status -> "\n  " + status)
+                        .collect(Collectors.joining()))
         .collect(Collectors.joining());
   }
 
@@ -191,13 +194,14 @@ public final class SimulatedCluster {
         new SimulatedSocket(checkers, node, checker, SimulatedSocket.Speed.FAST, receiver);
     node.getMachine()
         .getLoop()
-        .execute(() -> {
-          try {
-            request.accept(node.getProcess(), socket);
-          } catch (ApiException refusal) {
-            socket.fail(refusal);
-          }
-        });
+        .execute(
+            () -> {
+              try {
+                request.accept(node.getProcess(), socket);
+              } catch (ApiException refusal) {
+                socket.fail(refusal);
+              }
+            });
     return socket;
   }
 

@@ -46,12 +46,14 @@ public final class SimulatedNode {
     this.checkers = checkers;
     Scheduler scheduler = checkers.violations().scheduler();
     random = scheduler.createRandom();
-    machine.setHaltHandler(cause -> {
-      if (!SimulationLog.isInjectedFailure(cause)) {
-        scheduler.reportFailure(new AssertionError("a node halted: " + this + ", " + cause, cause));
-      }
-      killProcess();
-    });
+    machine.setHaltHandler(
+        cause -> {
+          if (!SimulationLog.isInjectedFailure(cause)) {
+            scheduler.reportFailure(
+                new AssertionError("a node halted: " + this + ", " + cause, cause));
+          }
+          killProcess();
+        });
   }
 
   /** Starts a process unless one is running. Only the first one may create the cluster. */
@@ -130,8 +132,11 @@ public final class SimulatedNode {
 
   /** Returns the markers in the write-ahead log. */
   public Set<String> scanLog() {
-    return MarkerScanner.findMarkers(visitor ->
-        machine.getDisk().listFiles().stream().map(machine.getDisk()::readFile).forEach(visitor));
+    return MarkerScanner.findMarkers(
+        visitor ->
+            machine.getDisk().listFiles().stream()
+                .map(machine.getDisk()::readFile)
+                .forEach(visitor));
   }
 
   public int getId() {

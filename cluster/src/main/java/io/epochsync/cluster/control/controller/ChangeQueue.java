@@ -72,10 +72,11 @@ final class ChangeQueue {
     }
     return group
         .propose(stateMachine.encodeEntry(records))
-        .thenCompose(isApplied ->
-            (Boolean) isApplied
-                ? completedFuture(null)
-                : Failures.createUnavailable("the cluster state changed during the proposal"));
+        .thenCompose(
+            isApplied ->
+                (Boolean) isApplied
+                    ? completedFuture(null)
+                    : Failures.createUnavailable("the cluster state changed during the proposal"));
   }
 
   /** Starts the next change, and returns the result future of the finished one. */

@@ -50,13 +50,14 @@ public final class ControllerHost implements ReplicaStorage {
   public CompletableFuture<DataPlane.Replica> openReplica(
       Consumer<RuntimeException> corruptionHandler) {
     CompletableFuture<DataPlane.Replica> result = new CompletableFuture<>();
-    file.readContent(content -> {
-      if (content.damage() == null) {
-        result.complete(new ControllerReplica(content.bytes()));
-      } else {
-        result.completeExceptionally(new CorruptStoreException(content.damage(), null));
-      }
-    });
+    file.readContent(
+        content -> {
+          if (content.damage() == null) {
+            result.complete(new ControllerReplica(content.bytes()));
+          } else {
+            result.completeExceptionally(new CorruptStoreException(content.damage(), null));
+          }
+        });
     return result;
   }
 

@@ -93,13 +93,15 @@ public final class ClusterFormation {
     List<CompletableFuture<Probe>> futures = addresses.stream().map(this::probeSeed).toList();
     CompletableFuture<Void> round =
         CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
-    futures.forEach(future ->
-        future.thenAccept(probe -> {
-          if (probe.answer() != null && probe.answer().isMember()) {
-            preferredSeed = probe.address();
-            round.complete(null);
-          }
-        }));
+    futures.forEach(
+        future ->
+            future.thenAccept(
+                probe -> {
+                  if (probe.answer() != null && probe.answer().isMember()) {
+                    preferredSeed = probe.address();
+                    round.complete(null);
+                  }
+                }));
     Futures.continueOnLoop(
         loop,
         round,
@@ -122,16 +124,18 @@ public final class ClusterFormation {
   private CompletableFuture<Probe> probeSeed(String address) {
     return discovery
         .exchangeAnnouncements(address)
-        .handle((answer, failure) -> {
-          if (failure != null) {
-            return new Probe(address, null, String.valueOf(Failures.unwrap(failure).getMessage()));
-          }
-          if (answer.descriptor().id() < lowestSeedId) {
-            lowestSeedId = answer.descriptor().id();
-            preferredSeed = address;
-          }
-          return new Probe(address, answer, "");
-        });
+        .handle(
+            (answer, failure) -> {
+              if (failure != null) {
+                return new Probe(
+                    address, null, String.valueOf(Failures.unwrap(failure).getMessage()));
+              }
+              if (answer.descriptor().id() < lowestSeedId) {
+                lowestSeedId = answer.descriptor().id();
+                preferredSeed = address;
+              }
+              return new Probe(address, answer, "");
+            });
   }
 
   private void adoptState(Announcement member) {

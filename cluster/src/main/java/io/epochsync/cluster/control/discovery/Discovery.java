@@ -48,11 +48,12 @@ public final class Discovery {
     this.cache = cache;
     state = cache.getState();
     seedIndex = config.nodeId();
-    network.setDiscoveryHandler(request ->
-        completedFuture(request)
-            .thenApply(Announcement::decode)
-            .thenCompose(this::handleRequest)
-            .thenApply(Announcement::encode));
+    network.setDiscoveryHandler(
+        request ->
+            completedFuture(request)
+                .thenApply(Announcement::decode)
+                .thenCompose(this::handleRequest)
+                .thenApply(Announcement::encode));
   }
 
   /** Starts to keep the network's addresses current, and to register new nodes. */

@@ -140,19 +140,21 @@ final class HostedReplica implements ReplicaListener {
   @Override
   public void onRebuildRequired(String reason) {
     // The caller can be inside the replica that this closes.
-    loop.execute(() -> {
-      if (phase == Phase.OPENING || phase == Phase.RUNNING) {
-        LOGGER.error(
-            "The replica of {} on node {} is damaged, and is rebuilt once its peers have a leader: {}",
-            Placement.describeGroup(group),
-            member.node(),
-            reason);
-        phase = Phase.DAMAGED;
-        waitReason = "damaged, and waiting for a leader on another node to rebuild it: " + reason;
-        stopRunning();
-        requestRebuild();
-      }
-    });
+    loop.execute(
+        () -> {
+          if (phase == Phase.OPENING || phase == Phase.RUNNING) {
+            LOGGER.error(
+                "The replica of {} on node {} is damaged, and is rebuilt once its peers have a leader: {}",
+                Placement.describeGroup(group),
+                member.node(),
+                reason);
+            phase = Phase.DAMAGED;
+            waitReason =
+                "damaged, and waiting for a leader on another node to rebuild it: " + reason;
+            stopRunning();
+            requestRebuild();
+          }
+        });
   }
 
   @Override

@@ -66,9 +66,10 @@ public final class LeadershipHandover {
         getLeaders().stream()
             .flatMap(leader -> leader.getRaft().getMemberNodes().stream())
             .distinct()
-            .map(node ->
-                rpc.call(node, RpcTypes.CHECK_RUNNING, new byte[0], PROBE_TIMEOUT_MILLIS)
-                    .thenRun(() -> runningNodes.add(node)))
+            .map(
+                node ->
+                    rpc.call(node, RpcTypes.CHECK_RUNNING, new byte[0], PROBE_TIMEOUT_MILLIS)
+                        .thenRun(() -> runningNodes.add(node)))
             .toList(),
         () -> startTransfers(runningNodes));
   }
@@ -89,10 +90,11 @@ public final class LeadershipHandover {
       leader.getSuccessorNodes().stream()
           .filter(runningNodes::contains)
           .min(Comparator.comparingInt(node -> transferCounts.getOrDefault(node, 0)))
-          .ifPresent(node -> {
-            transferCounts.merge(node, 1, Integer::sum);
-            transfers.add(leader.getRaft().transferLeadership(node));
-          });
+          .ifPresent(
+              node -> {
+                transferCounts.merge(node, 1, Integer::sum);
+                transfers.add(leader.getRaft().transferLeadership(node));
+              });
     }
     continueAfterAll(transfers, () -> loop.schedule(RETRY_MILLIS, this::startRound));
   }

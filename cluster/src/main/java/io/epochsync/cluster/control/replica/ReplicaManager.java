@@ -250,9 +250,10 @@ public final class ReplicaManager {
     List<Integer> groups = List.copyOf(unerasedGroups);
     unerasedGroups.clear();
     if (!isClosed) {
-      groups.forEach(group ->
-          Futures.continueOnLoop(
-              loop, host.eraseLog(group, 0), _ -> {}, _ -> scheduleLogErasure(group)));
+      groups.forEach(
+          group ->
+              Futures.continueOnLoop(
+                  loop, host.eraseLog(group, 0), _ -> {}, _ -> scheduleLogErasure(group)));
     }
   }
 }

@@ -42,19 +42,23 @@ public final class StateCache {
   public static void load(
       EventLoop loop, Disk disk, int localNode, Consumer<StateCache> continuation) {
     StateCache cache = new StateCache(loop, disk, localNode);
-    cache.file.readContent(content -> {
-      if (content.bytes().length > 0) {
-        cache.decodeFile(content.bytes());
-        continuation.accept(cache);
-      } else if (content.damage() != null) {
-        LOGGER.error(
-            "Node {} fetches the cluster state from its seeds: {}", localNode, content.damage());
-        continuation.accept(cache);
-      } else {
-        cache.diskId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
-        Futures.continueOnLoop(loop, cache.saveFile(), _ -> continuation.accept(cache), loop::halt);
-      }
-    });
+    cache.file.readContent(
+        content -> {
+          if (content.bytes().length > 0) {
+            cache.decodeFile(content.bytes());
+            continuation.accept(cache);
+          } else if (content.damage() != null) {
+            LOGGER.error(
+                "Node {} fetches the cluster state from its seeds: {}",
+                localNode,
+                content.damage());
+            continuation.accept(cache);
+          } else {
+            cache.diskId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+            Futures.continueOnLoop(
+                loop, cache.saveFile(), _ -> continuation.accept(cache), loop::halt);
+          }
+        });
   }
 
   /** Returns the live copy. Change it only through {@link #applyChanges}. */

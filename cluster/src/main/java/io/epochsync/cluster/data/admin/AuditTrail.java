@@ -51,15 +51,16 @@ public final class AuditTrail {
     return context
         .router
         .callAllLeaders(LIST, new Query(start, filter.target(), listing.getPartitionLimit()))
-        .thenApply(answers -> {
-          AdminService.Listing<Item> page =
-              listing.mergeAnswers(
-                  answers.stream().map(Answer::items).toList(),
-                  Comparator.comparing(Item::position, ORDER),
-                  last -> formatPosition(last.position));
-          return new AdminService.Listing<>(
-              page.items().stream().map(Item::event).toList(), page.next());
-        });
+        .thenApply(
+            answers -> {
+              AdminService.Listing<Item> page =
+                  listing.mergeAnswers(
+                      answers.stream().map(Answer::items).toList(),
+                      Comparator.comparing(Item::position, ORDER),
+                      last -> formatPosition(last.position));
+              return new AdminService.Listing<>(
+                  page.items().stream().map(Item::event).toList(), page.next());
+            });
   }
 
   private static String formatPosition(Position position) {
@@ -86,17 +87,20 @@ public final class AuditTrail {
     return replica
         .getGroup()
         .confirmLeadership()
-        .thenCompose(_ ->
-            replica.store.runJob(
-                EventLoop.Priority.BULK_READ,
-                replica.getState().getAuditLog().createSearch(localQuery)))
-        .thenApply(entries ->
-            new Answer(
-                entries.stream()
-                    .map(entry ->
-                        new Item(
-                            new Position(entry.orderMillis(), partition, entry.sequence()),
-                            entry.event()))
-                    .toList()));
+        .thenCompose(
+            _ ->
+                replica.store.runJob(
+                    EventLoop.Priority.BULK_READ,
+                    replica.getState().getAuditLog().createSearch(localQuery)))
+        .thenApply(
+            entries ->
+                new Answer(
+                    entries.stream()
+                        .map(
+                            entry ->
+                                new Item(
+                                    new Position(entry.orderMillis(), partition, entry.sequence()),
+                                    entry.event()))
+                        .toList()));
   }
 }

@@ -67,19 +67,20 @@ public final class HeldWrites {
     return context
         .router
         .callAllLeaders(LIST, query)
-        .thenApply(answers -> {
-          // A patient that changes its home between two answers can appear in both.
-          List<AdminService.HeldSummary> writes =
-              answers.stream()
-                  .flatMap(answer -> answer.writes.stream())
-                  .distinct()
-                  .sorted(
-                      Comparator.comparing(AdminService.HeldSummary::patient)
-                          .thenComparing(AdminService.HeldSummary::key))
-                  .toList();
-          return AdminService.Listing.cut(
-              writes, limit, last -> last.patient() + POSITION_SEPARATOR + last.key());
-        });
+        .thenApply(
+            answers -> {
+              // A patient that changes its home between two answers can appear in both.
+              List<AdminService.HeldSummary> writes =
+                  answers.stream()
+                      .flatMap(answer -> answer.writes.stream())
+                      .distinct()
+                      .sorted(
+                          Comparator.comparing(AdminService.HeldSummary::patient)
+                              .thenComparing(AdminService.HeldSummary::key))
+                      .toList();
+              return AdminService.Listing.cut(
+                  writes, limit, last -> last.patient() + POSITION_SEPARATOR + last.key());
+            });
   }
 
   CompletableFuture<MutationResult> resolve(
@@ -93,14 +94,15 @@ public final class HeldWrites {
                     home.partition(),
                     PartitionLeader.EXECUTE,
                     new Command.ResolveHeld(home.name(), patient, key, release, actor))
-                .thenApply(result ->
-                    switch (((CommandResult.Written) result).outcomes().getFirst()) {
-                      case WriteOutcome.Decided decided ->
-                          Optional.of(requireOutcome(decided.result(), key, release));
-                      case WriteOutcome.NotHeld _ -> throw createNotFound(patient, key);
-                      case WriteOutcome.Forward _, WriteOutcome.Reroute _ ->
-                          Optional.<MutationResult>empty();
-                    }));
+                .thenApply(
+                    result ->
+                        switch (((CommandResult.Written) result).outcomes().getFirst()) {
+                          case WriteOutcome.Decided decided ->
+                              Optional.of(requireOutcome(decided.result(), key, release));
+                          case WriteOutcome.NotHeld _ -> throw createNotFound(patient, key);
+                          case WriteOutcome.Forward _, WriteOutcome.Reroute _ ->
+                              Optional.<MutationResult>empty();
+                        }));
   }
 
   static GatedResponse extract(PatientImage image, String patient, String key) {

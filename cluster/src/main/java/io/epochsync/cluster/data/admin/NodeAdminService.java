@@ -38,42 +38,49 @@ public final class NodeAdminService implements AdminService {
   @Override
   public CompletableFuture<Void> setMembership(
       Origin origin, String team, String user, boolean isMember) {
-    return runOnLoop(() ->
-        context
-            .requireTeam(team)
-            .thenCompose(found ->
-                context.directories.runOperation(
-                    Target.ofUser(user),
-                    origin.actor(),
-                    new AccessOperation.SetMembership(found, isMember, getSourceVersion(origin))))
-            .thenAccept(_ -> {}));
+    return runOnLoop(
+        () ->
+            context
+                .requireTeam(team)
+                .thenCompose(
+                    found ->
+                        context.directories.runOperation(
+                            Target.ofUser(user),
+                            origin.actor(),
+                            new AccessOperation.SetMembership(
+                                found, isMember, getSourceVersion(origin))))
+                .thenAccept(_ -> {}));
   }
 
   @Override
   public CompletableFuture<Void> revokeDevice(String actor, String user, String device) {
-    return runOnLoop(() ->
-        context
-            .directories
-            .runOperation(Target.ofUser(user), actor, new AccessOperation.RevokeDevice(device))
-            .thenAccept(_ -> {}));
+    return runOnLoop(
+        () ->
+            context
+                .directories
+                .runOperation(Target.ofUser(user), actor, new AccessOperation.RevokeDevice(device))
+                .thenAccept(_ -> {}));
   }
 
   @Override
   public CompletableFuture<Long> assignPatient(Origin origin, String patient, List<String> teams) {
-    return runOnLoop(() ->
-        Futures.callAll(teams, context::requireTeam)
-            .thenCompose(found ->
-                context.directories.runOperation(
-                    Target.ofPatient(patient),
-                    origin.actor(),
-                    new AccessOperation.AssignPatient(found, getSourceVersion(origin))))
-            .thenApply(outcome -> {
-              if (outcome.status() == AccessOutcome.Status.PATIENT_PURGED) {
-                throw new ApiException(
-                    ErrorCode.PATIENT_PURGED, "patient " + patient + " was purged");
-              }
-              return outcome.assignmentEpoch();
-            }));
+    return runOnLoop(
+        () ->
+            Futures.callAll(teams, context::requireTeam)
+                .thenCompose(
+                    found ->
+                        context.directories.runOperation(
+                            Target.ofPatient(patient),
+                            origin.actor(),
+                            new AccessOperation.AssignPatient(found, getSourceVersion(origin))))
+                .thenApply(
+                    outcome -> {
+                      if (outcome.status() == AccessOutcome.Status.PATIENT_PURGED) {
+                        throw new ApiException(
+                            ErrorCode.PATIENT_PURGED, "patient " + patient + " was purged");
+                      }
+                      return outcome.assignmentEpoch();
+                    }));
   }
 
   @Override
@@ -116,9 +123,10 @@ public final class NodeAdminService implements AdminService {
   @Override
   public CompletableFuture<Listing<HeldSummary>> listHeldWrites(
       @Nullable String team, @Nullable String patient, @Nullable String after, int limit) {
-    return runOnLoop(() ->
-        Futures.callAll(team == null ? List.<String>of() : List.of(team), context::requireTeam)
-            .thenCompose(_ -> heldWrites.list(team, patient, after, limit)));
+    return runOnLoop(
+        () ->
+            Futures.callAll(team == null ? List.<String>of() : List.of(team), context::requireTeam)
+                .thenCompose(_ -> heldWrites.list(team, patient, after, limit)));
   }
 
   @Override
@@ -136,11 +144,13 @@ public final class NodeAdminService implements AdminService {
 
   @Override
   public CompletableFuture<Void> truncateFeeds(long beforeMillis) {
-    return runOnLoop(() ->
-        context
-            .router
-            .callAllLeaders(Retention.TRUNCATE, new Retention.Request(Math.max(0, beforeMillis)))
-            .thenAccept(_ -> {}));
+    return runOnLoop(
+        () ->
+            context
+                .router
+                .callAllLeaders(
+                    Retention.TRUNCATE, new Retention.Request(Math.max(0, beforeMillis)))
+                .thenAccept(_ -> {}));
   }
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> call) {

@@ -58,18 +58,22 @@ public final class NodeReportService implements ReportService {
   @Override
   public CompletableFuture<AdminService.Listing<Member>> listMembers(
       String team, @Nullable String after, int limit) {
-    return runOnLoop(() ->
-        callTeam(team, LIST_MEMBERS, createQuery(team, after, limit))
-            .thenApply(members -> AdminService.Listing.cut(members.items, limit, Member::user)));
+    return runOnLoop(
+        () ->
+            callTeam(team, LIST_MEMBERS, createQuery(team, after, limit))
+                .thenApply(
+                    members -> AdminService.Listing.cut(members.items, limit, Member::user)));
   }
 
   @Override
   public CompletableFuture<AdminService.Listing<PatientSummary>> listPatients(
       String team, @Nullable String after, int limit) {
-    return runOnLoop(() ->
-        callTeam(team, LIST_PATIENTS, createQuery(team, after, limit))
-            .thenApply(patients ->
-                AdminService.Listing.cut(patients.items, limit, PatientSummary::patient)));
+    return runOnLoop(
+        () ->
+            callTeam(team, LIST_PATIENTS, createQuery(team, after, limit))
+                .thenApply(
+                    patients ->
+                        AdminService.Listing.cut(patients.items, limit, PatientSummary::patient)));
   }
 
   @Override
@@ -86,19 +90,21 @@ public final class NodeReportService implements ReportService {
 
   @Override
   public CompletableFuture<List<AdminService.PendingDevice>> listPendingDevices(String patient) {
-    return runOnLoop(() ->
-        context
-            .directories
-            .readPatients(List.of(patient))
-            .thenCompose(entries -> {
-              PatientEntry entry = entries.get(patient);
-              if (entry == null) {
-                throw new ApiException(
-                    ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
-              }
-              return context.devices.listPendingDevices(
-                  entry.getCurrentAndFormerTeams(), patient, List.of());
-            }));
+    return runOnLoop(
+        () ->
+            context
+                .directories
+                .readPatients(List.of(patient))
+                .thenCompose(
+                    entries -> {
+                      PatientEntry entry = entries.get(patient);
+                      if (entry == null) {
+                        throw new ApiException(
+                            ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
+                      }
+                      return context.devices.listPendingDevices(
+                          entry.getCurrentAndFormerTeams(), patient, List.of());
+                    }));
   }
 
   @Override
@@ -136,12 +142,13 @@ public final class NodeReportService implements ReportService {
         Stream.ofNullable(state.findTeam(query.team))
             .flatMap(team -> team.getCopiesAfter(query.after).stream())
             .limit(query.limit)
-            .map(copy ->
-                new PatientSummary(
-                    copy.getPatient(),
-                    copy.getAssignment().getTeamNames(),
-                    copy.getAssignment().epoch(),
-                    copy.getVersion()))
+            .map(
+                copy ->
+                    new PatientSummary(
+                        copy.getPatient(),
+                        copy.getAssignment().getTeamNames(),
+                        copy.getAssignment().epoch(),
+                        copy.getVersion()))
             .toList());
   }
 }

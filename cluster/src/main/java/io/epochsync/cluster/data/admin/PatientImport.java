@@ -48,8 +48,11 @@ final class PatientImport {
     return Futures.callAll(
             patients.stream().flatMap(patient -> patient.teams().stream()).distinct().toList(),
             context.view::resolveTeam)
-        .thenAccept(found ->
-            found.stream().flatMap(Optional::stream).forEach(team -> teams.put(team.name(), team)))
+        .thenAccept(
+            found ->
+                found.stream()
+                    .flatMap(Optional::stream)
+                    .forEach(team -> teams.put(team.name(), team)))
         .thenCompose(_ -> encoding)
         .thenCompose(encoded -> Futures.callAll(encoded, this::createPatient));
   }
@@ -71,10 +74,11 @@ final class PatientImport {
     }
     CompletableFuture<AdminService.ImportOutcome> earlier = submitted.get(patient.source.patient());
     if (earlier != null) {
-      return earlier.thenApply(outcome ->
-          outcome == AdminService.ImportOutcome.CREATED
-              ? AdminService.ImportOutcome.EXISTING
-              : outcome);
+      return earlier.thenApply(
+          outcome ->
+              outcome == AdminService.ImportOutcome.CREATED
+                  ? AdminService.ImportOutcome.EXISTING
+                  : outcome);
     }
     AccessOperation creation =
         new AccessOperation.CreatePatient(
@@ -84,12 +88,13 @@ final class PatientImport {
         context
             .directories
             .runOperation(Target.ofPatient(patient.source.patient()), actor, creation)
-            .thenApply(outcome ->
-                switch (outcome.status()) {
-                  case CHANGED -> AdminService.ImportOutcome.CREATED;
-                  case PATIENT_PURGED -> AdminService.ImportOutcome.PURGED;
-                  case UNCHANGED, PATIENT_UNKNOWN -> AdminService.ImportOutcome.EXISTING;
-                });
+            .thenApply(
+                outcome ->
+                    switch (outcome.status()) {
+                      case CHANGED -> AdminService.ImportOutcome.CREATED;
+                      case PATIENT_PURGED -> AdminService.ImportOutcome.PURGED;
+                      case UNCHANGED, PATIENT_UNKNOWN -> AdminService.ImportOutcome.EXISTING;
+                    });
     submitted.put(patient.source.patient(), result);
     return result;
   }

@@ -45,12 +45,13 @@ final class PatientRead implements GatedTransmission.Sender {
 
   /** Any thread may call this method. */
   void start() {
-    context.loop.execute(() ->
-        Futures.onComplete(
-            context.loop,
-            context.directories.callHome(patient, this::readAt),
-            _ -> {},
-            failure -> channel.fail(ApiCalls.toApiException(failure))));
+    context.loop.execute(
+        () ->
+            Futures.onComplete(
+                context.loop,
+                context.directories.callHome(patient, this::readAt),
+                _ -> {},
+                failure -> channel.fail(ApiCalls.toApiException(failure))));
   }
 
   @Override
@@ -68,31 +69,34 @@ final class PatientRead implements GatedTransmission.Sender {
     return replica
         .leases
         .acquire()
-        .thenCompose(_ -> {
-          Team team = state.findTeam(home.name());
-          PatientCopy copy = team == null ? null : team.findCopy(patient);
-          if (team == null
-              || copy == null
-              || copy.getRole() == PatientCopy.Role.MIRROR
-              || !replica.isServing(state)) {
-            return completedFuture(Optional.empty());
-          }
-          PageScope scope = PageScope.ofPatient(team, patient);
-          Assignment assignment = copy.getAssignment();
-          ContentSnapshot snapshot = copy.createSnapshot();
-          return replica
-              .store
-              .runJob(
-                  EventLoop.Priority.READ,
-                  store ->
-                      Optional.ofNullable(
-                          snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER)))
-              .thenApply(image ->
-                  image
-                      .map(loaded -> extractor.apply(assignment, loaded))
-                      .filter(response ->
-                          replica.isServing(state)
-                              && replica.gate.trySend(response, scope, channel, this)));
-        });
+        .thenCompose(
+            _ -> {
+              Team team = state.findTeam(home.name());
+              PatientCopy copy = team == null ? null : team.findCopy(patient);
+              if (team == null
+                  || copy == null
+                  || copy.getRole() == PatientCopy.Role.MIRROR
+                  || !replica.isServing(state)) {
+                return completedFuture(Optional.empty());
+              }
+              PageScope scope = PageScope.ofPatient(team, patient);
+              Assignment assignment = copy.getAssignment();
+              ContentSnapshot snapshot = copy.createSnapshot();
+              return replica
+                  .store
+                  .runJob(
+                      EventLoop.Priority.READ,
+                      store ->
+                          Optional.ofNullable(
+                              snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER)))
+                  .thenApply(
+                      image ->
+                          image
+                              .map(loaded -> extractor.apply(assignment, loaded))
+                              .filter(
+                                  response ->
+                                      replica.isServing(state)
+                                          && replica.gate.trySend(response, scope, channel, this)));
+            });
   }
 }

@@ -40,11 +40,12 @@ public final class PurgeListing {
     return context
         .router
         .callAllLeaders(LIST, new Query(position, listing.getPartitionLimit()))
-        .thenApply(answers ->
-            listing.mergeAnswers(
-                answers.stream().map(Answer::purges).toList(),
-                PURGE_ORDER,
-                last -> last.fencedAtMillis() + "-" + last.id()));
+        .thenApply(
+            answers ->
+                listing.mergeAnswers(
+                    answers.stream().map(Answer::purges).toList(),
+                    PURGE_ORDER,
+                    last -> last.fencedAtMillis() + "-" + last.id()));
   }
 
   private static Answer listInPartition(Partition state, Query query) {

@@ -56,23 +56,25 @@ public final class Purges {
             Target.ofPatient(request.patient()),
             actor,
             new AccessOperation.PurgePatient(id, records, request.reference()))
-        .thenApply(outcome -> {
-          if (outcome.purge() == null) {
-            throw new ApiException(
-                ErrorCode.NOT_FOUND, "patient " + request.patient() + " does not exist");
-          }
-          return outcome.purge();
-        });
+        .thenApply(
+            outcome -> {
+              if (outcome.purge() == null) {
+                throw new ApiException(
+                    ErrorCode.NOT_FOUND, "patient " + request.patient() + " does not exist");
+              }
+              return outcome.purge();
+            });
   }
 
   CompletableFuture<AdminService.PurgeStatus> getStatus(String id) {
     return readPurge(id)
-        .thenCompose(purge ->
-            listPendingNodes(purge)
-                .thenCombine(
-                    context.devices.listPendingDevices(
-                        purge.teams(), purge.patient(), purge.records()),
-                    (nodes, devices) -> new AdminService.PurgeStatus(purge, nodes, devices)));
+        .thenCompose(
+            purge ->
+                listPendingNodes(purge)
+                    .thenCombine(
+                        context.devices.listPendingDevices(
+                            purge.teams(), purge.patient(), purge.records()),
+                        (nodes, devices) -> new AdminService.PurgeStatus(purge, nodes, devices)));
   }
 
   /** Marks the purges first, so that a coordinator that takes over resumes the sweep. */
@@ -80,15 +82,19 @@ public final class Purges {
     return context
         .router
         .callAllLeaders(SweepPreparation.SELECT_PURGES, PartitionCall.EMPTY)
-        .thenCompose(selections ->
-            context
-                .router
-                .callLeader(
-                    SweepCoordinator.PARTITION, SweepCoordinator.REQUEST_SWEEP, PartitionCall.EMPTY)
-                .thenApply(_ ->
-                    selections.stream()
-                        .mapToLong(SweepPreparation.Selection::unerasedCount)
-                        .sum()));
+        .thenCompose(
+            selections ->
+                context
+                    .router
+                    .callLeader(
+                        SweepCoordinator.PARTITION,
+                        SweepCoordinator.REQUEST_SWEEP,
+                        PartitionCall.EMPTY)
+                    .thenApply(
+                        _ ->
+                            selections.stream()
+                                .mapToLong(SweepPreparation.Selection::unerasedCount)
+                                .sum()));
   }
 
   private CompletableFuture<List<Integer>> listPendingNodes(Purge purge) {
@@ -111,11 +117,12 @@ public final class Purges {
         partition < context.view.getPartitionCount()
             ? context.router.callLeader(partition, READ, new Query(id))
             : completedFuture(new Answer(null));
-    return lookup.thenApply(answer -> {
-      if (answer.purge == null) {
-        throw new ApiException(ErrorCode.NOT_FOUND, "purge " + id + " does not exist");
-      }
-      return answer.purge;
-    });
+    return lookup.thenApply(
+        answer -> {
+          if (answer.purge == null) {
+            throw new ApiException(ErrorCode.NOT_FOUND, "purge " + id + " does not exist");
+          }
+          return answer.purge;
+        });
   }
 }

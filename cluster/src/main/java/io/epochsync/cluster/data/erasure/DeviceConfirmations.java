@@ -90,20 +90,22 @@ public final class DeviceConfirmations {
             team ->
                 context.router.callLeader(
                     team.partition(), LIST_PENDING, new Query(team.name(), patient, records)))
-        .thenApply(answers ->
-            answers.stream()
-                .flatMap(answer -> answer.devices.stream())
-                .map(sync ->
-                    new AdminService.PendingDevice(
-                        sync.team(),
-                        sync.reader().user(),
-                        sync.reader().device(),
-                        sync.timeMillis()))
-                .sorted(
-                    Comparator.comparing(AdminService.PendingDevice::team)
-                        .thenComparing(AdminService.PendingDevice::user)
-                        .thenComparing(AdminService.PendingDevice::device))
-                .toList());
+        .thenApply(
+            answers ->
+                answers.stream()
+                    .flatMap(answer -> answer.devices.stream())
+                    .map(
+                        sync ->
+                            new AdminService.PendingDevice(
+                                sync.team(),
+                                sync.reader().user(),
+                                sync.reader().device(),
+                                sync.timeMillis()))
+                    .sorted(
+                        Comparator.comparing(AdminService.PendingDevice::team)
+                            .thenComparing(AdminService.PendingDevice::user)
+                            .thenComparing(AdminService.PendingDevice::device))
+                    .toList());
   }
 
   private void scheduleFlush(int partition, long delayMillis) {
@@ -147,9 +149,10 @@ public final class DeviceConfirmations {
     boolean includesDenied = query.records.isEmpty() && team.findCopy(query.patient) != null;
     return new Answer(
         team.getDeviceRegistry().getDevices().stream()
-            .filter(device ->
-                device.accessEpoch() < removalEpoch
-                    || (includesDenied && team.findDenial(device.reader()) != null))
+            .filter(
+                device ->
+                    device.accessEpoch() < removalEpoch
+                        || (includesDenied && team.findDenial(device.reader()) != null))
             .toList());
   }
 }

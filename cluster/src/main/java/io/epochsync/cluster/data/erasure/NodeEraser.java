@@ -99,12 +99,13 @@ public final class NodeEraser {
                 partitions,
                 partition -> awaitReplica(partition, sweep.partitions().get(partition).logIndex()))
             .thenCompose(_ -> runInSequence(affected, ReplicaErasure::scrubRows))
-            .thenCompose(_ ->
-                Futures.callAll(
-                    partitions,
-                    partition ->
-                        context.host.eraseLog(
-                            partition, sweep.partitions().get(partition).logIndex())))
+            .thenCompose(
+                _ ->
+                    Futures.callAll(
+                        partitions,
+                        partition ->
+                            context.host.eraseLog(
+                                partition, sweep.partitions().get(partition).logIndex())))
             .thenCompose(_ -> runInSequence(affected, ReplicaErasure::eraseFiles)),
         _ -> {
           isRunning = false;
@@ -121,13 +122,15 @@ public final class NodeEraser {
         .entrySet()
         .removeIf(entry -> !entry.getValue().isFor(sweep.partitions().get(entry.getKey())));
     List<ReplicaErasure> affected = new ArrayList<>();
-    context.replicas.forEach((partition, replica) -> {
-      Sweep.Task task = sweep.partitions().get(partition);
-      if (!task.teams().isEmpty()) {
-        affected.add(
-            erasures.computeIfAbsent(partition, _ -> new ReplicaErasure(context, replica, task)));
-      }
-    });
+    context.replicas.forEach(
+        (partition, replica) -> {
+          Sweep.Task task = sweep.partitions().get(partition);
+          if (!task.teams().isEmpty()) {
+            affected.add(
+                erasures.computeIfAbsent(
+                    partition, _ -> new ReplicaErasure(context, replica, task)));
+          }
+        });
     return affected;
   }
 

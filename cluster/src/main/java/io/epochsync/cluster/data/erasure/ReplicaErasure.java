@@ -71,10 +71,11 @@ final class ReplicaErasure {
     // A block that was truncated meanwhile is not rewritten, and only a checkpoint deletes its row.
     return completion
         .thenCompose(_ -> runThrottled(stateMachine::checkpoint))
-        .thenRun(() -> {
-          stateMachine.cancelExports();
-          isScrubbed = true;
-        });
+        .thenRun(
+            () -> {
+              stateMachine.cancelExports();
+              isScrubbed = true;
+            });
   }
 
   /** Removes what {@link #scrubRows} has deleted from the table files and from the cache. */
@@ -111,18 +112,19 @@ final class ReplicaErasure {
   private CompletableFuture<Void> runThrottled(Supplier<CompletableFuture<?>> job) {
     long startMillis = context.loop.getMonotonicMillis();
     return job.get()
-        .thenCompose(_ -> {
-          boolean isOverloaded =
-              context.changePages.isBusy()
-                  || context.resyncPages.isBusy()
-                  || context.bulkWrites.isBusy();
-          long pauseMillis =
-              (context.loop.getMonotonicMillis() - startMillis)
-                  * (isOverloaded ? OVERLOAD_PAUSE_FACTOR : PAUSE_FACTOR);
-          CompletableFuture<Void> pause = new CompletableFuture<>();
-          context.loop.schedule(
-              Math.min(pauseMillis, MAX_PAUSE_MILLIS), () -> pause.complete(null));
-          return pause;
-        });
+        .thenCompose(
+            _ -> {
+              boolean isOverloaded =
+                  context.changePages.isBusy()
+                      || context.resyncPages.isBusy()
+                      || context.bulkWrites.isBusy();
+              long pauseMillis =
+                  (context.loop.getMonotonicMillis() - startMillis)
+                      * (isOverloaded ? OVERLOAD_PAUSE_FACTOR : PAUSE_FACTOR);
+              CompletableFuture<Void> pause = new CompletableFuture<>();
+              context.loop.schedule(
+                  Math.min(pauseMillis, MAX_PAUSE_MILLIS), () -> pause.complete(null));
+              return pause;
+            });
   }
 }

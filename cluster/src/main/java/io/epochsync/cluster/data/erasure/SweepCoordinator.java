@@ -108,9 +108,10 @@ public final class SweepCoordinator {
   private PendingNodes listPendingNodes(PurgePosition purge) {
     return new PendingNodes(
         context.view.getNodes().stream()
-            .filter(node ->
-                !reports.containsKey(node)
-                    || reports.get(node).getPurgeCount(purge.partition) <= purge.sequence)
+            .filter(
+                node ->
+                    !reports.containsKey(node)
+                        || reports.get(node).getPurgeCount(purge.partition) <= purge.sequence)
             .toList());
   }
 
@@ -148,10 +149,11 @@ public final class SweepCoordinator {
     return context
         .router
         .callAllLeaders(SweepPreparation.READ_BACKLOG, PartitionCall.EMPTY)
-        .thenAccept(backlogs -> {
-          nextBacklogCheckMillis = nowMillis + BACKLOG_INTERVAL_MILLIS;
-          isSweepRequested |= backlogs.stream().anyMatch(this::isSweepDue);
-        });
+        .thenAccept(
+            backlogs -> {
+              nextBacklogCheckMillis = nowMillis + BACKLOG_INTERVAL_MILLIS;
+              isSweepRequested |= backlogs.stream().anyMatch(this::isSweepDue);
+            });
   }
 
   /** A purge time in the future comes from a wrong clock, and must not postpone the sweep. */
@@ -169,11 +171,12 @@ public final class SweepCoordinator {
     isSweepRequested = false;
     return SweepPreparation.prepareSweep(context, sweep)
         .whenComplete((_, failure) -> isSweepRequested |= failure != null)
-        .thenAccept(prepared -> {
-          LOG.info("Erasure sweep {} has started", prepared.id());
-          sweep = prepared;
-          sweepStartMillis = context.loop.getMonotonicMillis();
-        });
+        .thenAccept(
+            prepared -> {
+              LOG.info("Erasure sweep {} has started", prepared.id());
+              sweep = prepared;
+              sweepStartMillis = context.loop.getMonotonicMillis();
+            });
   }
 
   private CompletableFuture<Void> pollNodes() {
@@ -184,17 +187,18 @@ public final class SweepCoordinator {
     return context
         .view
         .synchronize()
-        .thenCompose(_ -> {
-          List<Integer> nodes = context.view.getNodes();
-          Map<Integer, NodeEraser.Report> answers = new HashMap<>();
-          return Futures.callAll(
-                  nodes,
-                  node ->
-                      pollNode(node, current)
-                          .thenAccept(report -> answers.put(node, report))
-                          .handle((_, _) -> node))
-              .thenCompose(_ -> evaluatePoll(current, nodes, answers));
-        });
+        .thenCompose(
+            _ -> {
+              List<Integer> nodes = context.view.getNodes();
+              Map<Integer, NodeEraser.Report> answers = new HashMap<>();
+              return Futures.callAll(
+                      nodes,
+                      node ->
+                          pollNode(node, current)
+                              .thenAccept(report -> answers.put(node, report))
+                              .handle((_, _) -> node))
+                  .thenCompose(_ -> evaluatePoll(current, nodes, answers));
+            });
   }
 
   private CompletableFuture<NodeEraser.Report> pollNode(int node, Sweep current) {
@@ -226,15 +230,17 @@ public final class SweepCoordinator {
     return Futures.callAll(
             IntStream.range(0, erasedPurgeCounts.length).boxed().toList(),
             partition -> markErased(partition, confirmed))
-        .thenRun(() -> {
-          if (confirmed.stream().allMatch(report -> report.completedSweepId() == current.id())) {
-            LOG.info(
-                "Erasure sweep {} has finished after {} ms",
-                current.id(),
-                context.loop.getMonotonicMillis() - sweepStartMillis);
-            sweep = null;
-          }
-        });
+        .thenRun(
+            () -> {
+              if (confirmed.stream()
+                  .allMatch(report -> report.completedSweepId() == current.id())) {
+                LOG.info(
+                    "Erasure sweep {} has finished after {} ms",
+                    current.id(),
+                    context.loop.getMonotonicMillis() - sweepStartMillis);
+                sweep = null;
+              }
+            });
   }
 
   private CompletableFuture<Void> markErased(int partition, List<NodeEraser.Report> confirmed) {

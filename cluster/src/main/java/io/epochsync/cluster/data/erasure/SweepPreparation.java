@@ -72,11 +72,12 @@ public final class SweepPreparation {
     return context
         .router
         .callAllLeaders(SELECT_PURGES, PartitionCall.EMPTY)
-        .thenCompose(selections ->
-            context
-                .router
-                .callAllLeaders(DRAIN_OUTBOXES, PartitionCall.EMPTY)
-                .thenApply(logIndexes -> assembleSweep(id, selections, logIndexes, previous)));
+        .thenCompose(
+            selections ->
+                context
+                    .router
+                    .callAllLeaders(DRAIN_OUTBOXES, PartitionCall.EMPTY)
+                    .thenApply(logIndexes -> assembleSweep(id, selections, logIndexes, previous)));
   }
 
   private static Sweep assembleSweep(

@@ -96,10 +96,11 @@ public final class LeaseGrantor {
     List<Integer> members = group.getMemberNodes();
     return group
         .propose(LogEntry.encode(loop.getWallMillis(), List.of()))
-        .thenRun(() -> {
-          committedMembers = members;
-          committedConfigurationMillis = configurationMillis;
-        });
+        .thenRun(
+            () -> {
+              committedMembers = members;
+              committedConfigurationMillis = configurationMillis;
+            });
   }
 
   private Grant recordGrant(int node) {
@@ -114,17 +115,18 @@ public final class LeaseGrantor {
   private CompletableFuture<PartitionCall.Empty> awaitFence() {
     return group
         .confirmLeadership()
-        .thenCompose(_ -> {
-          GateRequest request = new GateRequest(partition, getAppliedIndex());
-          expiries.values().removeIf(expiry -> expiry <= loop.getMonotonicMillis());
-          return Futures.callAll(
-              new TreeMap<>(expiries).entrySet(),
-              lease -> {
-                CompletableFuture<PartitionCall.Empty> clearance = completeAt(lease.getValue());
-                requestClearance(lease.getKey(), request, clearance);
-                return clearance;
-              });
-        })
+        .thenCompose(
+            _ -> {
+              GateRequest request = new GateRequest(partition, getAppliedIndex());
+              expiries.values().removeIf(expiry -> expiry <= loop.getMonotonicMillis());
+              return Futures.callAll(
+                  new TreeMap<>(expiries).entrySet(),
+                  lease -> {
+                    CompletableFuture<PartitionCall.Empty> clearance = completeAt(lease.getValue());
+                    requestClearance(lease.getKey(), request, clearance);
+                    return clearance;
+                  });
+            })
         .thenCompose(_ -> completeAt(formerMemberExpiry));
   }
 

@@ -49,8 +49,9 @@ public final class PatientIndexLoader {
             replica
                 .getState()
                 .getTeams()
-                .forEach(team ->
-                    remainingTeams.add(new Position(replica, replica.getState(), team, "")));
+                .forEach(
+                    team ->
+                        remainingTeams.add(new Position(replica, replica.getState(), team, "")));
           }
           runStep();
         });

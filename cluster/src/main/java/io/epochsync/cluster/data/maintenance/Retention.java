@@ -54,19 +54,23 @@ public final class Retention {
     return replica
         .getGroup()
         .confirmLeadership()
-        .thenCompose(_ ->
-            Futures.callAll(
-                replica.getState().getTeams(),
-                team -> {
-                  ToLongFunction<Store> search = team.getFeed().createHorizonSearch(beforeMillis);
-                  return replica
-                      .store
-                      .runJob(EventLoop.Priority.BULK_READ, search::applyAsLong)
-                      .thenCompose(offset ->
-                          offset > team.getFeed().getHorizon()
-                              ? commands.commit(new Command.Truncate(team.getName(), offset))
-                              : completedFuture(new CommandResult.Done()));
-                }))
+        .thenCompose(
+            _ ->
+                Futures.callAll(
+                    replica.getState().getTeams(),
+                    team -> {
+                      ToLongFunction<Store> search =
+                          team.getFeed().createHorizonSearch(beforeMillis);
+                      return replica
+                          .store
+                          .runJob(EventLoop.Priority.BULK_READ, search::applyAsLong)
+                          .thenCompose(
+                              offset ->
+                                  offset > team.getFeed().getHorizon()
+                                      ? commands.commit(
+                                          new Command.Truncate(team.getName(), offset))
+                                      : completedFuture(new CommandResult.Done()));
+                    }))
         .thenApply(_ -> PartitionCall.EMPTY);
   }
 }

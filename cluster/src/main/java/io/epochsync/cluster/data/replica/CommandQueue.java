@@ -94,12 +94,13 @@ public final class CommandQueue {
   private void scheduleFlush() {
     if (!isFlushScheduled && canPropose()) {
       isFlushScheduled = true;
-      context.loop.executeAfterBatch(() -> {
-        isFlushScheduled = false;
-        while (canPropose()) {
-          proposeEntry();
-        }
-      });
+      context.loop.executeAfterBatch(
+          () -> {
+            isFlushScheduled = false;
+            while (canPropose()) {
+              proposeEntry();
+            }
+          });
     }
   }
 

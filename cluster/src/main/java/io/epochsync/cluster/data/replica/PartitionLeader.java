@@ -55,10 +55,11 @@ public final class PartitionLeader {
   private CompletableFuture<CommandResult> execute(Command command) {
     return commands
         .commit(command)
-        .thenCompose(result ->
-            result instanceof CommandResult.Written written && !written.dependencies().isEmpty()
-                ? Futures.callAll(written.dependencies(), shipper::awaitDelivery)
-                    .thenApply(_ -> result)
-                : completedFuture(result));
+        .thenCompose(
+            result ->
+                result instanceof CommandResult.Written written && !written.dependencies().isEmpty()
+                    ? Futures.callAll(written.dependencies(), shipper::awaitDelivery)
+                        .thenApply(_ -> result)
+                    : completedFuture(result));
   }
 }

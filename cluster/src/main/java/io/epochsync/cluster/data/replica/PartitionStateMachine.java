@@ -70,11 +70,12 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     return store
         .runJob(
             EventLoop.Priority.MAINTENANCE, rows -> Partition.load(config, rows, cache, replica))
-        .thenAccept(loaded -> {
-          state = loaded;
-          durableIndex = loaded.getAppliedIndex();
-          replica.appliedIndex.advance(durableIndex);
-        });
+        .thenAccept(
+            loaded -> {
+              state = loaded;
+              durableIndex = loaded.getAppliedIndex();
+              replica.appliedIndex.advance(durableIndex);
+            });
   }
 
   /** Writes the changes up to now to the store, without syncing it, and returns their log index. */
@@ -88,15 +89,16 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
    */
   public CompletableFuture<Void> rewriteRows(
       Partition expectedState, Supplier<@Nullable Checkpoint> capture) {
-    return runExclusively(() -> {
-      if (!getState().equals(expectedState)) {
-        return Failures.createUnavailable("a snapshot has replaced the replica's state");
-      }
-      Checkpoint rows = capture.get();
-      return rows == null
-          ? completedFuture(null)
-          : store.runTask(rows::write).thenRun(rows::finish);
-    });
+    return runExclusively(
+        () -> {
+          if (!getState().equals(expectedState)) {
+            return Failures.createUnavailable("a snapshot has replaced the replica's state");
+          }
+          Checkpoint rows = capture.get();
+          return rows == null
+              ? completedFuture(null)
+              : store.runTask(rows::write).thenRun(rows::finish);
+        });
   }
 
   /** Returns whether the store may hold rows of a snapshot that is not installed yet. */
@@ -140,18 +142,23 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   @Override
   public CompletableFuture<Void> makeDurable() {
     return checkpoint()
-        .thenCompose(index ->
-            store.runTask(Store::sync).thenRun(() -> durableIndex = Math.max(durableIndex, index)));
+        .thenCompose(
+            index ->
+                store
+                    .runTask(Store::sync)
+                    .thenRun(() -> durableIndex = Math.max(durableIndex, index)));
   }
 
   @Override
   public CompletableFuture<SnapshotSource> openSnapshot() {
-    return runExclusively(() ->
-        writeCheckpoint()
-            .thenCompose(index ->
-                store
-                    .runJob(EventLoop.Priority.MAINTENANCE, Store::openExport)
-                    .<SnapshotSource>thenApply(export -> new Source(index, export))));
+    return runExclusively(
+        () ->
+            writeCheckpoint()
+                .thenCompose(
+                    index ->
+                        store
+                            .runJob(EventLoop.Priority.MAINTENANCE, Store::openExport)
+                            .<SnapshotSource>thenApply(export -> new Source(index, export))));
   }
 
   @Override
@@ -183,11 +190,12 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     Checkpoint checkpoint = getState().captureCheckpoint();
     return store
         .runTask(checkpoint::write)
-        .thenApply(_ -> {
-          checkpoint.finish();
-          checkpointingBytes = 0;
-          return index;
-        });
+        .thenApply(
+            _ -> {
+              checkpoint.finish();
+              checkpointingBytes = 0;
+              return index;
+            });
   }
 
   private CompletableFuture<Void> installSnapshot(Store.Import rows) {

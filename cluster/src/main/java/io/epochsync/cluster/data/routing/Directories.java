@@ -86,17 +86,18 @@ public final class Directories {
             group ->
                 router.callLeader(
                     group.getKey(), READ_PATIENTS, new PatientQuery(group.getValue())))
-        .thenApply(answers -> {
-          Map<String, PatientEntry> entries = new HashMap<>();
-          for (PatientAnswer answer : answers) {
-            for (Lookup lookup : answer.lookups) {
-              if (lookup.entry != null) {
-                entries.put(lookup.patient, lookup.entry);
+        .thenApply(
+            answers -> {
+              Map<String, PatientEntry> entries = new HashMap<>();
+              for (PatientAnswer answer : answers) {
+                for (Lookup lookup : answer.lookups) {
+                  if (lookup.entry != null) {
+                    entries.put(lookup.patient, lookup.entry);
+                  }
+                }
               }
-            }
-          }
-          return entries;
-        });
+              return entries;
+            });
   }
 
   /**
@@ -134,13 +135,15 @@ public final class Directories {
 
   private CompletableFuture<TeamRef> readHome(String patient) {
     return readPatients(List.of(patient))
-        .thenApply(entries -> {
-          PatientEntry entry = entries.get(patient);
-          if (entry == null || entry.isPurged()) {
-            throw new ApiException(ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
-          }
-          return entry.assignment().home();
-        });
+        .thenApply(
+            entries -> {
+              PatientEntry entry = entries.get(patient);
+              if (entry == null || entry.isPurged()) {
+                throw new ApiException(
+                    ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
+              }
+              return entry.assignment().home();
+            });
   }
 
   public CompletableFuture<UserEntry> readUser(String user) {

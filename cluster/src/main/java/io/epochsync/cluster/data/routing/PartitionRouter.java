@@ -74,15 +74,16 @@ public final class PartitionRouter {
           }
           return call.handler()
               .apply(replica, call.requestCodec().read(reader))
-              .handle((response, failure) -> {
-                if (failure != null) {
-                  throw new UnavailableException(
-                      String.valueOf(ApiCalls.toApiException(failure).getMessage()));
-                }
-                ByteWriter writer = new ByteWriter(64).writeEnum(Status.OK);
-                call.responseCodec().write(response, writer);
-                return writer.toByteArray();
-              });
+              .handle(
+                  (response, failure) -> {
+                    if (failure != null) {
+                      throw new UnavailableException(
+                          String.valueOf(ApiCalls.toApiException(failure).getMessage()));
+                    }
+                    ByteWriter writer = new ByteWriter(64).writeEnum(Status.OK);
+                    call.responseCodec().write(response, writer);
+                    return writer.toByteArray();
+                  });
         });
   }
 

@@ -36,15 +36,17 @@ public final class NodeSyncService implements SyncService {
             context
                 .directories
                 .readUser(caller.user())
-                .thenApply(user ->
-                    user.revokedDevices().contains(caller.device())
-                        ? List.of()
-                        : user.teams().stream()
-                            .sorted(Comparator.comparing(TeamRef::name))
-                            .map(team ->
-                                new TeamRoute(
-                                    team.name(), context.getReplicaUrls(team.partition())))
-                            .toList()));
+                .thenApply(
+                    user ->
+                        user.revokedDevices().contains(caller.device())
+                            ? List.of()
+                            : user.teams().stream()
+                                .sorted(Comparator.comparing(TeamRef::name))
+                                .map(
+                                    team ->
+                                        new TeamRoute(
+                                            team.name(), context.getReplicaUrls(team.partition())))
+                                .toList()));
   }
 
   @Override

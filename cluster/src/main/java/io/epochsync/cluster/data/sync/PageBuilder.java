@@ -53,26 +53,30 @@ final class PageBuilder {
         plan.isResync() ? EventLoop.Priority.BULK_READ : EventLoop.Priority.READ;
     CompletableFuture<Optional<BuiltPage>> page =
         Futures.callAll(plan.parts(), part -> loadFrame(part, priority))
-            .thenApply(frames ->
-                frames.stream().allMatch(Optional::isPresent)
-                    ? Optional.of(
-                        new BuiltPage(
-                            plan,
-                            frames.stream().map(Optional::orElseThrow).toList(),
-                            plan.cursor()))
-                    : Optional.empty());
+            .thenApply(
+                frames ->
+                    frames.stream().allMatch(Optional::isPresent)
+                        ? Optional.of(
+                            new BuiltPage(
+                                plan,
+                                frames.stream().map(Optional::orElseThrow).toList(),
+                                plan.cursor()))
+                        : Optional.empty());
     PagePlan.StateChunk chunk = plan.chunk();
     return chunk == null
         ? page
         : page.thenCombine(
             cutChunk(chunk, priority),
             (start, end) ->
-                start.flatMap(built ->
-                    end.map(cut ->
-                        new BuiltPage(
-                            plan,
-                            Lists.append(built.frames, cut.frame()),
-                            Objects.requireNonNullElse(cut.unfinishedCursor(), plan.cursor())))));
+                start.flatMap(
+                    built ->
+                        end.map(
+                            cut ->
+                                new BuiltPage(
+                                    plan,
+                                    Lists.append(built.frames, cut.frame()),
+                                    Objects.requireNonNullElse(
+                                        cut.unfinishedCursor(), plan.cursor())))));
   }
 
   private @Nullable Frame findFrame(PagePlan.Part part) {

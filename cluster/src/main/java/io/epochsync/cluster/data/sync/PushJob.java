@@ -130,11 +130,12 @@ final class PushJob {
             .add(queue);
       }
     }
-    byRoute.forEach((route, group) -> {
-      for (int start = 0; start < group.size(); ) {
-        start = sendCommand(route, group, start);
-      }
-    });
+    byRoute.forEach(
+        (route, group) -> {
+          for (int start = 0; start < group.size(); ) {
+            start = sendCommand(route, group, start);
+          }
+        });
     if (!unrouted.isEmpty()) {
       reroute(unrouted);
     }
@@ -210,8 +211,9 @@ final class PushJob {
                         user ->
                             dispatch(
                                 queues.stream()
-                                    .filter(queue ->
-                                        selectRoute(queue, patients.get(queue.patient), user))
+                                    .filter(
+                                        queue ->
+                                            selectRoute(queue, patients.get(queue.patient), user))
                                     .toList()))));
   }
 
