@@ -5,7 +5,6 @@ import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.NodeDataPlane;
-import io.epochsync.consensus.netty.BackgroundThreadFactory;
 import io.epochsync.consensus.netty.NettyEventLoop;
 import io.epochsync.consensus.netty.NettyNetwork;
 import io.epochsync.consensus.runtime.FileDisk;
@@ -19,6 +18,7 @@ import io.epochsync.storage.RocksStoreProvider;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -154,7 +154,8 @@ public final class Node implements AutoCloseable {
       throws IOException {
     ExecutorService workers =
         Executors.newFixedThreadPool(
-            config.threads().getHttpCount(), new BackgroundThreadFactory("http-worker"));
+            config.threads().getHttpCount(),
+            new DefaultThreadFactory("http-worker", true, Thread.MIN_PRIORITY));
     addResource(workers::shutdownNow);
     Services services =
         new Services(

@@ -68,7 +68,7 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
     @Option(
         names = "--server-memory-gib",
         paramLabel = "N",
-        description = "Memory for each server, half of it heap: 8, or less on a small machine.")
+        description = "Memory for each server, 11/16 of it heap: 8, or less on a small machine.")
     @Nullable Double serverMemoryGibibytes;
 
     @Option(
@@ -247,9 +247,9 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
         new ArrayList<>(
             List.of(
                 "-XX:+AlwaysPreTouch",
-                "-Xms" + memoryMebibytes / 2 + "m",
-                "-Xmx" + memoryMebibytes / 2 + "m",
-                "-XX:MaxDirectMemorySize=" + memoryMebibytes / 4 + "m"));
+                "-Xms" + memoryMebibytes * 11 / 16 + "m",
+                "-Xmx" + memoryMebibytes * 11 / 16 + "m",
+                "-XX:MaxDirectMemorySize=" + memoryMebibytes / 8 + "m"));
     if (options.serverCoreCount > 0) {
       // The servers load on all cores, but must size their thread pools for the pinned ones.
       jvmOptions.add("-XX:ActiveProcessorCount=" + options.serverCoreCount);

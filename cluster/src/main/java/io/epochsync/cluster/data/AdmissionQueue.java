@@ -9,6 +9,7 @@ import io.epochsync.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -22,7 +23,7 @@ public final class AdmissionQueue {
 
   private final EventLoop loop;
   private final String name;
-  private final long window;
+  private final LongSupplier window;
   private final long maxQueuedWeight;
   private final Deque<Runnable> queue = new ArrayDeque<>();
   private long runningWeight;
@@ -31,7 +32,7 @@ public final class AdmissionQueue {
   private boolean isPaused;
   private boolean isDrainScheduled;
 
-  AdmissionQueue(EventLoop loop, String name, long window, long maxQueuedWeight) {
+  AdmissionQueue(EventLoop loop, String name, LongSupplier window, long maxQueuedWeight) {
     this.loop = loop;
     this.name = name;
     this.window = window;
@@ -40,7 +41,7 @@ public final class AdmissionQueue {
 
   /** Returns whether a new task would have to wait. */
   public boolean isBusy() {
-    return isPaused || runningWeight >= window || !queue.isEmpty();
+    return isPaused || runningWeight >= window.getAsLong() || !queue.isEmpty();
   }
 
   boolean wasRecentlyBusy() {
@@ -96,7 +97,7 @@ public final class AdmissionQueue {
       loop.execute(
           () -> {
             isDrainScheduled = false;
-            while (!isPaused && runningWeight < window && !queue.isEmpty()) {
+            while (!isPaused && runningWeight < window.getAsLong() && !queue.isEmpty()) {
               queue.remove().run();
             }
           });

@@ -24,8 +24,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** What all partitions and requests of one node share. Owned by the event loop. */
 public final class DataContext {
-  /** About 10 ms of apply time, which is how long bulk writes can delay a live one. */
-  private static final int BULK_WRITE_WINDOW_BYTES = 192 << 10;
+  /** A live write commits behind this many bytes of bulk writes from each node. */
+  private static final int SHARED_WRITE_WINDOW_BYTES = 64 << 10;
+
+  /** Without live writes, larger batches cost less. */
+  private static final int EXCLUSIVE_WRITE_WINDOW_BYTES = 768 << 10;
+
+  private static final long LIVE_PUSH_MEMORY_MILLIS = 2_000;
 
   private static final int MAX_BUILDING_PAGES = 16;
   private static final int MAX_WAITING_PAGES = 200_000;
@@ -51,6 +56,8 @@ public final class DataContext {
   /** The pulls on this node that wait for news. */
   public int waitingPullCount;
 
+  private long lastLivePushMillis = Long.MIN_VALUE / 2;
+
   DataContext(EventLoop loop, RaftHost host, ClusterView view, DataPlaneConfig config) {
     this.loop = loop;
     this.host = host;
@@ -65,9 +72,11 @@ public final class DataContext {
             loop, router, hashes, view.getPartitionCount(), config.requestTimeoutMillis());
     builds = new SharedBuilds(config.cacheBytes());
     pageMemory = new PageMemory(config.pageBytes());
-    bulkWrites = new AdmissionQueue(loop, "writes", BULK_WRITE_WINDOW_BYTES, config.pushBytes());
-    changePages = new AdmissionQueue(loop, "pages", MAX_BUILDING_PAGES, MAX_WAITING_PAGES);
-    resyncPages = new AdmissionQueue(loop, "resync pages", MAX_BUILDING_PAGES, MAX_WAITING_PAGES);
+    bulkWrites =
+        new AdmissionQueue(loop, "writes", this::getBulkWriteWindowBytes, config.pushBytes());
+    changePages = new AdmissionQueue(loop, "pages", () -> MAX_BUILDING_PAGES, MAX_WAITING_PAGES);
+    resyncPages =
+        new AdmissionQueue(loop, "resync pages", () -> MAX_BUILDING_PAGES, MAX_WAITING_PAGES);
     devices = new DeviceConfirmations(this);
     eraser = new NodeEraser(this);
   }
@@ -87,6 +96,16 @@ public final class DataContext {
     return bulkWrites.wasRecentlyBusy()
         || changePages.wasRecentlyBusy()
         || resyncPages.wasRecentlyBusy();
+  }
+
+  public void recordLivePush() {
+    lastLivePushMillis = loop.getMonotonicMillis();
+  }
+
+  private long getBulkWriteWindowBytes() {
+    return loop.getMonotonicMillis() - lastLivePushMillis < LIVE_PUSH_MEMORY_MILLIS
+        ? SHARED_WRITE_WINDOW_BYTES
+        : EXCLUSIVE_WRITE_WINDOW_BYTES;
   }
 
   /** Returns the base URLs of the replicas of {@code partition}, leader first. */

@@ -16,7 +16,8 @@ final class WorkerPools {
 
   private final ExecutorService workers;
   private final ExecutorService maintenance =
-      Executors.newFixedThreadPool(MAINTENANCE_THREADS, new BackgroundThreadFactory("maintenance"));
+      Executors.newFixedThreadPool(
+          MAINTENANCE_THREADS, new DefaultThreadFactory("maintenance", true, Thread.MIN_PRIORITY));
   private final ExecutorService logWriter = createPool("log-write", 1);
   private final ExecutorService logReader = createPool("log-read", 1);
   private long nextSequence;
@@ -44,7 +45,7 @@ final class WorkerPools {
             0,
             TimeUnit.SECONDS,
             new PriorityBlockingQueue<>(),
-            new BackgroundThreadFactory("worker"));
+            new DefaultThreadFactory("worker", true, Thread.MIN_PRIORITY));
   }
 
   void execute(Priority priority, Runnable job) {

@@ -269,11 +269,11 @@ public record NodeConfig(
     }
 
     public int getWorkerCount() {
-      return workers == 0 ? Runtime.getRuntime().availableProcessors() : workers;
+      return resolveCount(workers);
     }
 
     private static int resolveCount(int count) {
-      return count > 0 ? count : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+      return count > 0 ? count : Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8);
     }
   }
 

@@ -85,7 +85,7 @@ public final class HttpServer implements AutoCloseable {
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
-            new DefaultThreadFactory("http"),
+            new DefaultThreadFactory("http", Thread.NORM_PRIORITY - 3),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     eventLoops.forEach(
         loop ->

@@ -5,6 +5,7 @@ import io.epochsync.server.config.ConfigException;
 import io.epochsync.server.config.NodeConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
@@ -175,6 +176,10 @@ public final class TlsContexts implements AutoCloseable {
             .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
             .ciphers(CIPHERS)
             .option(OpenSslContextOption.USE_TASKS, false)
+            // Compressing the certificate takes a tenth of a handshake.
+            .option(
+                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                OpenSslCertificateCompressionConfig.newBuilder().build())
             .build();
     if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
       // Session tickets resume sessions without state on the server.

@@ -52,9 +52,9 @@ public final class NodeSyncService implements SyncService {
   @Override
   public CompletableFuture<List<MutationResult>> push(Caller caller, List<Mutation> mutations) {
     long byteCount = estimateBytes(mutations);
+    boolean isBulk = CommandQueue.isBulkPush(mutations.size());
     // Live writes are still accepted when bulk pushes have used their budget.
-    long budgetBytes =
-        context.config.pushBytes() * (CommandQueue.isBulkPush(mutations.size()) ? 4 : 5) / 5;
+    long budgetBytes = context.config.pushBytes() * (isBulk ? 4 : 5) / 5;
     return ApiCalls.runOnLoop(
         context.loop,
         () -> {
@@ -64,6 +64,9 @@ public final class NodeSyncService implements SyncService {
                 "the node has " + pendingPushBytes + " bytes of unanswered pushes");
           }
           pendingPushBytes += byteCount;
+          if (!isBulk) {
+            context.recordLivePush();
+          }
           return new PushJob(context, caller, mutations)
               .run()
               .whenComplete((_, _) -> pendingPushBytes -= byteCount);
