@@ -28,15 +28,16 @@ bytes written and CPU time on 2 cores, from one run each, on a machine with othe
 | --- | --- | --- | --- |
 | Leveled, base level 512 MiB | 4,684 MiB, 22.3 s | 596 and 574 MiB | 5,885 MiB, 12.3 s |
 | The same, without a flush before each erasure | 4,132 MiB, 20.7 s | 545 and 518 MiB | 6,041 MiB, 12.8 s |
-| The second row, with files split by group | 4,514 MiB, 24.4 s | 532 and 527 MiB | 2,530 MiB, 6.7 s |
-| The third row, with base level 128 MiB | 7,254 MiB, 31.8 s | 37 and 40 MiB | 2,202 MiB, 7.7 s |
+| The first row, with files split by group | 4,672 MiB, 23.6 s | 543 and 536 MiB | 6,105 MiB, 12.3 s |
+| **The second row, with files split by group** | 4,514 MiB, 24.4 s | 532 and 527 MiB | 2,530 MiB, 6.7 s |
+| The fourth row, with base level 128 MiB | 7,254 MiB, 31.8 s | 37 and 40 MiB | 2,202 MiB, 7.7 s |
 | The second row, with universal compaction | 4,514 MiB, 25.2 s | 2,026 and 2,028 MiB | stopped after about 40 s |
 
 The first two rows load in the same way, so their 13% difference is the noise.
 
-- Splitting files by group cuts the bytes of a full erasure to 42%. It is on.
-- Wrong guess: the flush before each erasure was expected to be the main cost. Leaving it out gained nothing,
-  so it stays.
+- Splitting files by group and leaving out the flush together cut the bytes of a full erasure to 42%. Neither
+  gains anything alone. The flush was first put back because of the second row; the third row, measured after a
+  slow sweep on a real cluster, showed that this had cancelled the whole gain.
 - Wrong guess: with split files, erasing one group was expected to rewrite 32 MiB. It rewrites 530 MiB, because a
   level-0 file spans all groups and is merged with the whole base level first. The size of the base level bounds
   that cost, whatever the size of the database.

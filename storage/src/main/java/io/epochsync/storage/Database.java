@@ -195,10 +195,13 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Removes from all files the deleted and overwritten values of the keys with {@code prefix}. */
+  /**
+   * Removes from all files the deleted and overwritten values of the keys with {@code prefix}.
+   * RocksDB flushes first only if a memtable has such a key. A flush in every call would cost a
+   * merge of the whole base level each time.
+   */
   void erasePrefix(byte[] prefix) {
     quarantine.deleteFiles();
-    flush(batchCount.get());
     try (CompactRangeOptions options = new CompactRangeOptions()) {
       options.setBottommostLevelCompaction(
           CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
