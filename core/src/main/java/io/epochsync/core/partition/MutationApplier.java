@@ -186,23 +186,7 @@ final class MutationApplier {
     }
     index.addKey(keyHash);
     if (holdReason != null) {
-      HeldWrite held =
-          new HeldWrite(
-              mutation.key(),
-              context.author,
-              holdReason,
-              context.timeMillis,
-              mutation.operations().getByteCount());
-      copy.appendEntry(
-          new JournalEntry(
-              JournalEntry.Kind.HELD,
-              mutation.key(),
-              copy.getVersion(),
-              context.authorHash,
-              JournalEntry.NO_CONFLICTS,
-              mutation.operations(),
-              held));
-      partition.updateHeldListing(copy);
+      holdMutation(context, copy, mutation, holdReason);
       return MutationResult.refused(holdReason);
     }
     if (keyMillis != IdempotencyKeys.NO_TIMESTAMP) {
@@ -225,6 +209,26 @@ final class MutationApplier {
         copy.getVersion(),
         false,
         MutationCheck.listConflicts(mutation.operations(), check.conflicts()));
+  }
+
+  private void holdMutation(Context context, PatientCopy copy, Mutation mutation, Reason reason) {
+    HeldWrite held =
+        new HeldWrite(
+            mutation.key(),
+            context.author,
+            reason,
+            context.timeMillis,
+            mutation.operations().getByteCount());
+    copy.appendEntry(
+        new JournalEntry(
+            JournalEntry.Kind.HELD,
+            mutation.key(),
+            copy.getVersion(),
+            context.authorHash,
+            JournalEntry.NO_CONFLICTS,
+            mutation.operations(),
+            held));
+    partition.updateHeldListing(copy);
   }
 
   private MutationResult releaseHeldWrite(
@@ -293,6 +297,9 @@ final class MutationApplier {
   }
 
   private static @Nullable String findExceededHeldLimit(PatientCopy copy, Operations operations) {
+    if (copy.getHeldWrites().size() >= Limits.MAX_HELD_WRITES_PER_PATIENT) {
+      return "the patient has " + Limits.MAX_HELD_WRITES_PER_PATIENT + " held writes, the limit";
+    }
     return copy.getHeldBytes() + operations.getByteCount() > Limits.MAX_PATIENT_BYTES
         ? "the patient's held writes would exceed " + Limits.MAX_PATIENT_BYTES + " bytes"
         : null;
