@@ -246,11 +246,11 @@ final class Exchange {
         boolean isSlow =
             receivedBytes > Admission.SMALL_BODY_BYTES
                 || route.options().contains(Route.Option.RUNS_ON_WORKER);
+        // An exception must fail the future, whose completion releases the request.
         CompletableFuture<Response> result =
-            isSlow
-                ? completedFuture(request)
-                    .thenComposeAsync(handler::handleRequest, server.workers())
-                : handler.handleRequest(request);
+            completedFuture(request)
+                .thenComposeAsync(
+                    handler::handleRequest, isSlow ? server.workers() : Runnable::run);
         result.whenComplete(
             (response, failure) ->
                 connection.execute(

@@ -52,6 +52,17 @@ class OverloadTest {
   }
 
   @Test
+  void releasesTheRequestOfAHandlerThatThrows() throws Exception {
+    try (TestServer server = startServer("maxConnectionsPerDevice", 1);
+        RawConnection client = server.connect("tablet")) {
+      client.sendHead("GET /failing");
+      assertThat(client.readReply().getStatus()).isEqualTo(503);
+      server.waitForGauge("active.requests", 0);
+      assertThat(client.requestEcho("").getStatus()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void disconnectsAStalledReader() throws Exception {
     try (TestServer server =
             new TestServer(

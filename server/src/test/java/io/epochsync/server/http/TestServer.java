@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP server on a real socket, with routes that tests control: {@code POST /echo} returns its
- * body, {@code GET /large} returns 4 MiB, and {@code GET /gated} hands over its channel.
+ * body, {@code GET /large} returns 4 MiB, {@code GET /failing} throws, and {@code GET /gated} hands
+ * over its channel.
  */
 final class TestServer implements AutoCloseable {
   private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
@@ -60,6 +61,12 @@ final class TestServer implements AutoCloseable {
             Route.create(
                 "GET /large",
                 _ -> completedFuture(Response.createJson(() -> new byte[4 << 20])),
+                Permission.DEVICE),
+            Route.create(
+                "GET /failing",
+                _ -> {
+                  throw new IllegalStateException("injected failure");
+                },
                 Permission.DEVICE),
             Route.createGated(
                 "GET /gated", (_, channel) -> channels.add(channel), Permission.DEVICE));
