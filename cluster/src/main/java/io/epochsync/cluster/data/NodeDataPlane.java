@@ -85,6 +85,7 @@ public final class NodeDataPlane implements DataPlane {
             partition,
             new StoreJobs(
                 context.loop,
+                partition,
                 store,
                 corruption -> {
                   if (!opened.completeExceptionally(corruption)) {

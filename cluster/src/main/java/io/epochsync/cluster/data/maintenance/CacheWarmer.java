@@ -80,7 +80,8 @@ public final class CacheWarmer {
           context.loop,
           Futures.callAll(
               builds,
-              build -> context.builds.load(target.replica, build, EventLoop.Priority.BULK_READ)),
+              build ->
+                  context.builds.load(target.replica.store, build, EventLoop.Priority.BULK_READ)),
           _ -> context.loop.execute(() -> runStep(target, accessEpoch)),
           _ -> context.loop.execute(this::visitNextTeam));
     }

@@ -14,15 +14,18 @@ import java.util.function.Function;
 
 /** Runs the background jobs that use one replica's store. Owned by the event loop. */
 public final class StoreJobs {
+  public final int partition;
   private final EventLoop loop;
   private final Store store;
   private final Consumer<RuntimeException> corruptionHandler;
-  private final Map<Long, CompletableFuture<?>> running = new HashMap<>();
+  private final Map<Long, CompletableFuture<Void>> running = new HashMap<>();
   private long lastJobId;
   private boolean isClosed;
 
-  public StoreJobs(EventLoop loop, Store store, Consumer<RuntimeException> corruptionHandler) {
+  public StoreJobs(
+      EventLoop loop, int partition, Store store, Consumer<RuntimeException> corruptionHandler) {
     this.loop = loop;
+    this.partition = partition;
     this.store = store;
     this.corruptionHandler = corruptionHandler;
   }
@@ -34,7 +37,8 @@ public final class StoreJobs {
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     long jobId = ++lastJobId;
-    running.put(jobId, result);
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    running.put(jobId, end);
     loop.<Runnable>runInBackground(
         priority,
         () -> {
@@ -48,6 +52,7 @@ public final class StoreJobs {
         completion -> {
           running.remove(jobId);
           completion.run();
+          end.complete(null);
         });
     return result;
   }
@@ -63,13 +68,13 @@ public final class StoreJobs {
         .thenAccept(_ -> {});
   }
 
-  /** Completes when the jobs that are running now have ended. */
+  /** Completes when the jobs that are running now have ended, and their results have been used. */
   CompletableFuture<Void> awaitRunningJobs() {
-    return Futures.callAll(running.values(), job -> job.handle((_, _) -> true)).thenAccept(_ -> {});
+    return Futures.callAll(running.values(), end -> end).thenAccept(_ -> {});
   }
 
   /** Refuses further jobs, and completes when none is running. */
-  CompletableFuture<Void> close() {
+  public CompletableFuture<Void> close() {
     isClosed = true;
     return awaitRunningJobs();
   }

@@ -94,7 +94,7 @@ final class PageBuilder {
     return part instanceof PagePlan.SharedFrame shared
         ? context
             .builds
-            .load(replica, shared.payload(), priority)
+            .load(replica.store, shared.payload(), priority)
             .thenApply(payload -> payload.map(value -> createFrame(shared, value)))
         : completedFuture(Optional.ofNullable(findFrame(part)));
   }
@@ -103,7 +103,7 @@ final class PageBuilder {
       PagePlan.StateChunk chunk, EventLoop.Priority priority) {
     return context
         .builds
-        .load(replica, chunk.image(), priority)
+        .load(replica.store, chunk.image(), priority)
         .thenCompose(image -> replica.store.runJob(priority, _ -> image.map(chunk::cut)));
   }
 

@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.sync;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.replica.StoreJobs;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.team.BuildCache;
@@ -76,7 +77,7 @@ public final class SharedBuilds {
   /** Returns the value of {@code build}, or empty if its data was deleted while it was built. */
   @SuppressWarnings("unchecked") // Equal keys belong to builds of one type.
   public <T> CompletableFuture<Optional<SharedBuild.Stamped<T>>> load(
-      PartitionReplica replica, SharedBuild<T> build, EventLoop.Priority priority) {
+      StoreJobs jobs, SharedBuild<T> build, EventLoop.Priority priority) {
     SharedBuild.Stamped<T> current = findCurrent(build);
     if (current != null) {
       return completedFuture(Optional.of(current));
@@ -87,9 +88,7 @@ public final class SharedBuilds {
     }
     SharedBuild.Job<T> job = build.createJob(findAny(build));
     CompletableFuture<Optional<SharedBuild.Stamped<T>>> result =
-        replica
-            .store
-            .runJob(
+        jobs.runJob(
                 priority,
                 store ->
                     Optional.ofNullable(job.work().apply(store))
@@ -99,7 +98,7 @@ public final class SharedBuilds {
                   running.computeIfPresent(
                       build.getKey(), (_, latest) -> latest.stamp == job.stamp() ? null : latest);
                   if (failure == null) {
-                    value.ifPresent(stamped -> put(replica.partition, build, stamped));
+                    value.ifPresent(stamped -> put(jobs.partition, build, stamped));
                   }
                 });
     if (!result.isDone()) {

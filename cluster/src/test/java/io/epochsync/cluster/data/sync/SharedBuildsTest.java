@@ -1,0 +1,149 @@
+package io.epochsync.cluster.data.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.cluster.data.TestLoops;
+import io.epochsync.cluster.data.replica.StoreJobs;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.core.store.InMemoryStore;
+import io.epochsync.core.team.SharedBuild;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+final class SharedBuildsTest {
+  private static final int VALUE_BYTES = 10_000;
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final EventLoop loop = TestLoops.startLoop(scheduler);
+
+  /** It has room for two long-lived values. */
+  private final SharedBuilds builds = new SharedBuilds(3 * VALUE_BYTES);
+
+  private final List<String> startedJobs = new ArrayList<>();
+
+  private final class TestBuild implements SharedBuild<byte[]> {
+    private final String key;
+    private final long stamp;
+    private int partition;
+    private boolean isDeleted;
+
+    TestBuild(String key, long stamp) {
+      this.key = key;
+      this.stamp = stamp;
+    }
+
+    @Override
+    public Object getKey() {
+      return key;
+    }
+
+    @Override
+    public long getRequiredStamp() {
+      return stamp;
+    }
+
+    @Override
+    public boolean isShortLived() {
+      return key.startsWith("slice");
+    }
+
+    @Override
+    public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
+      startedJobs.add(key + "@" + stamp + (outdated == null ? "" : " from " + outdated.stamp()));
+      return new Job<>(stamp, _ -> isDeleted ? null : new byte[VALUE_BYTES]);
+    }
+  }
+
+  @Test
+  void concurrentAndLaterReadersShareOneJob() {
+    var first = startLoad(new TestBuild("block", 1));
+    byte[] second = loadValue(new TestBuild("block", 1));
+    assertThat(first.resultNow().orElseThrow().value()).isSameAs(second);
+    assertThat(loadValue(new TestBuild("block", 0))).isSameAs(second);
+    assertThat(startedJobs).containsExactly("block@1");
+  }
+
+  @Test
+  void outdatedValueIsNotServedButSeedsTheNextJob() {
+    loadValue(new TestBuild("block", 1));
+    TestBuild newer = new TestBuild("block", 2);
+    assertThat(builds.findCurrent(newer)).isNull();
+    assertThat(builds.isWorthPreparing(newer)).isTrue();
+    loadValue(newer);
+    assertThat(builds.isWorthPreparing(newer)).isFalse();
+    assertThat(startedJobs).containsExactly("block@1", "block@2 from 1");
+  }
+
+  @Test
+  void readerDoesNotJoinAJobThatStartedBeforeARemoval() {
+    startLoad(new TestBuild("block", 1));
+    var newer = startLoad(new TestBuild("block", 2));
+    assertThat(scheduler.awaitResult(newer, 1_000).orElseThrow().stamp()).isEqualTo(2);
+  }
+
+  @Test
+  void deletedDataIsEmptyAndIsNotCached() {
+    TestBuild deleted = new TestBuild("block", 1);
+    deleted.isDeleted = true;
+    assertThat(scheduler.awaitResult(startLoad(deleted), 1_000)).isEmpty();
+    assertThat(loadValue(new TestBuild("block", 1))).hasSize(VALUE_BYTES);
+  }
+
+  @Test
+  void leastRecentlyUsedValueIsEvicted() {
+    List.of("a", "b", "a", "c").forEach(key -> loadValue(new TestBuild(key, 1)));
+    assertThat(selectCachedKeys("a", "b", "c")).containsExactly("a", "c");
+  }
+
+  @Test
+  void shortLivedValuesEvictOnlyEachOther() {
+    loadValue(new TestBuild("block", 1));
+    List.of("slice1", "slice2", "slice3").forEach(key -> loadValue(new TestBuild(key, 1)));
+    assertThat(selectCachedKeys("block", "slice1", "slice2", "slice3"))
+        .containsExactly("block", "slice3");
+  }
+
+  @Test
+  void discardedPartitionFreesOnlyItsOwnValues() {
+    loadValue(new TestBuild("a", 1));
+    TestBuild discarded = new TestBuild("b", 1);
+    discarded.partition = 1;
+    loadValue(discarded);
+    builds.discardPartition(1);
+    loadValue(new TestBuild("c", 1));
+    assertThat(selectCachedKeys("a", "b", "c")).containsExactly("a", "c");
+  }
+
+  /** Such a value would keep the whole state of the closed replica reachable through its key. */
+  @Test
+  void jobThatRunsWhileItsReplicaClosesLeavesNoValue() {
+    StoreJobs store = createStore(0);
+    builds.load(store, new TestBuild("block", 1), EventLoop.Priority.READ);
+    scheduler.awaitResult(store.close().thenRun(() -> builds.discardPartition(0)), 1_000);
+    assertThat(selectCachedKeys("block")).isEmpty();
+  }
+
+  private StoreJobs createStore(int partition) {
+    return new StoreJobs(loop, partition, new InMemoryStore(), loop::halt);
+  }
+
+  private CompletableFuture<Optional<SharedBuild.Stamped<byte[]>>> startLoad(TestBuild build) {
+    return builds.load(createStore(build.partition), build, EventLoop.Priority.READ);
+  }
+
+  private byte[] loadValue(TestBuild build) {
+    return scheduler.awaitResult(startLoad(build), 1_000).orElseThrow().value();
+  }
+
+  private List<String> selectCachedKeys(String... keys) {
+    return Stream.of(keys)
+        .filter(key -> builds.findCurrent(new TestBuild(key, 1)) != null)
+        .toList();
+  }
+}
