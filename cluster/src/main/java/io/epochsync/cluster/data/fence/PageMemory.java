@@ -1,7 +1,6 @@
 package io.epochsync.cluster.data.fence;
 
 import io.epochsync.cluster.api.GatedResponse;
-import io.epochsync.cluster.api.Transmission;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -23,7 +22,7 @@ public final class PageMemory {
 
   private final long budgetBytes;
   private final IdentityHashMap<byte[], Integer> pinCounts = new IdentityHashMap<>();
-  private final SequencedMap<Transmission, Pin> pins = new LinkedHashMap<>();
+  private final SequencedMap<Object, Pin> pins = new LinkedHashMap<>();
   private long pinnedBytes;
 
   private record Pin(List<byte[]> payloads, Runnable abort) {}
@@ -40,7 +39,8 @@ public final class PageMemory {
         MAX_PAGE_BYTES);
   }
 
-  void pin(Transmission transmission, GatedResponse response, Runnable abort) {
+  /** Counts {@code response} until {@code owner} is unpinned, or until {@code abort} is run. */
+  void pin(Object owner, GatedResponse response, Runnable abort) {
     List<byte[]> payloads = new ArrayList<>();
     switch (response) {
       case GatedResponse.Frames page ->
@@ -56,15 +56,15 @@ public final class PageMemory {
       pinnedBytes += pinCounts.merge(payload, 1, Integer::sum) == 1 ? payload.length : 0;
     }
     while (pinnedBytes > budgetBytes && !pins.isEmpty()) {
-      Map.Entry<Transmission, Pin> oldest = pins.firstEntry();
+      Map.Entry<Object, Pin> oldest = pins.firstEntry();
       unpin(oldest.getKey());
       oldest.getValue().abort.run();
     }
-    pins.put(transmission, new Pin(payloads, abort));
+    pins.put(owner, new Pin(payloads, abort));
   }
 
-  void unpin(Transmission transmission) {
-    Pin pin = pins.remove(transmission);
+  void unpin(Object owner) {
+    Pin pin = pins.remove(owner);
     if (pin != null) {
       for (byte[] payload : pin.payloads) {
         if (pinCounts.computeIfPresent(payload, (_, count) -> count == 1 ? null : count - 1)
