@@ -51,7 +51,6 @@ public final class LocalCluster implements AutoCloseable {
 
   private final LocalClusterOptions options;
   private final SharedSecret secret;
-  private final SSLContext sslContext;
   private final HttpClient httpClient;
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
 
@@ -59,6 +58,7 @@ public final class LocalCluster implements AutoCloseable {
     this.options = options;
     Files.createDirectories(options.directory());
     secret = SharedSecret.readOrCreate(options.directory().resolve(SECRET_FILE));
+    SSLContext sslContext;
     try {
       sslContext = options.tls() ? createCertificates(options) : SSLContext.getDefault();
     } catch (GeneralSecurityException error) {
@@ -121,11 +121,6 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns the PEM certificate that clients must trust. It exists only if TLS is on. */
   public Path getAuthorityFile() {
     return options.directory().resolve("tls").resolve(TestAuthority.CERTIFICATE_FILE);
-  }
-
-  /** Returns a context that trusts this cluster's certificates. */
-  public SSLContext getSslContext() {
-    return sslContext;
   }
 
   /** Returns an HTTP/1.1 client that trusts this cluster's certificates. */

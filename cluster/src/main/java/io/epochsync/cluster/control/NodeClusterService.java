@@ -66,10 +66,7 @@ record NodeClusterService(
                     _ -> {
                       List<TeamRef> teams =
                           cache.getState().listTeams(after == null ? "" : after, limit + 1L);
-                      return teams.size() > limit
-                          ? new AdminService.Listing<>(
-                              teams.subList(0, limit), teams.get(limit - 1).name())
-                          : new AdminService.Listing<>(teams, null);
+                      return AdminService.Listing.cut(teams, limit, TeamRef::name);
                     }));
   }
 

@@ -114,7 +114,8 @@ public final class Directory {
 
   public void receiveReport(Target target, long timeMillis) {
     DirectoryEntry entry = Objects.requireNonNull(entries.get(target));
-    Progress progress = Objects.requireNonNull(entry.progress, "a report arrived for no operation");
+    Progress progress =
+        Objects.requireNonNull(entry.progress, () -> target + " has a report but no operation");
     int awaitedReports = progress.awaitedReports() - 1;
     TeamRef pendingHome = progress.pendingHome();
     if (awaitedReports == 0 && pendingHome != null) {

@@ -201,7 +201,7 @@ public final class PatientCopy extends Persistent {
       image =
           Objects.requireNonNull(
               createSnapshot().loadImage(storage.store, PatientImage.Scope.RECORDS_AND_LEDGER),
-              "the store lacks the image of a patient copy");
+              () -> "the store lacks the image of " + admission);
     }
     return image;
   }

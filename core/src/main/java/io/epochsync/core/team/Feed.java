@@ -150,7 +150,7 @@ public final class Feed extends Persistent {
   public ToLongFunction<Store> createHorizonSearch(long beforeMillis) {
     FeedBlock block =
         sealedBlocks.values().stream()
-            .filter(sealedBlocks -> sealedBlocks.getNewestCommitMillis() >= beforeMillis)
+            .filter(candidate -> candidate.getNewestCommitMillis() >= beforeMillis)
             .findFirst()
             .orElse(tail);
     long endOffset = block.getEndOffset();

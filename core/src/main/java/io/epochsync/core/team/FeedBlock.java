@@ -196,7 +196,9 @@ final class FeedBlock implements SharedBuild<byte[]> {
     checkpoint.addStep(
         (store, batch) -> {
           payload[0] =
-              Objects.requireNonNull(job.work().apply(store), "the store lacks a feed block");
+              Objects.requireNonNull(
+                  job.work().apply(store),
+                  () -> "the store lacks the block at offset " + startOffset + " of team " + team);
           batch.put(createPayloadKey(), payload[0]);
         });
     checkpoint.addCompletion(

@@ -2,9 +2,9 @@ package io.epochsync.cluster.control.state;
 
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftHost;
+import io.epochsync.core.model.Lists;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -120,12 +120,7 @@ public record Placement(
   }
 
   private static List<Member> append(List<Member> members, @Nullable Member member) {
-    if (member == null) {
-      return members;
-    }
-    List<Member> result = new ArrayList<>(members);
-    result.add(member);
-    return List.copyOf(result);
+    return member == null ? members : Lists.append(members, member);
   }
 
   static Placement readContent(ByteReader reader) {

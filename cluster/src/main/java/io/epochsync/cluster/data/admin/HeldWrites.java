@@ -22,6 +22,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The administrator's calls on held writes. Owned by the event loop. */
@@ -31,7 +33,9 @@ public final class HeldWrites {
           RpcTypes.LIST_HELD_WRITES, Query.class, Answer.class, HeldWrites::listInPartition);
 
   /** No identifier contains this character. */
-  private static final char POSITION_SEPARATOR = '~';
+  private static final String POSITION_SEPARATOR = "~";
+
+  private static final Pattern POSITION = Pattern.compile("(.*?)" + POSITION_SEPARATOR + "(.*)");
 
   private final DataContext context;
 
@@ -49,21 +53,11 @@ public final class HeldWrites {
   }
 
   /** Returns held writes in order of patient and key. */
-  CompletableFuture<AdminService.Listing<AdminService.HeldSummary>> list(
+  CompletableFuture<AdminService.Listing<AdminService.HeldSummary>> listWrites(
       @Nullable String team, @Nullable String patient, @Nullable String after, int limit) {
-    String position = after == null ? String.valueOf(POSITION_SEPARATOR) : after;
-    int separatorIndex = position.indexOf(POSITION_SEPARATOR);
-    if (separatorIndex < 0) {
-      throw new ApiException(
-          ErrorCode.INVALID_REQUEST, "after must be the next of an earlier response");
-    }
-    Query query =
-        new Query(
-            team,
-            patient,
-            position.substring(0, separatorIndex),
-            position.substring(separatorIndex + 1),
-            limit + 1);
+    MatchResult position =
+        MergedListing.parsePosition(POSITION, after == null ? POSITION_SEPARATOR : after);
+    Query query = new Query(team, patient, position.group(1), position.group(2), limit + 1);
     return context
         .router
         .callAllLeaders(LIST, query)
@@ -83,7 +77,7 @@ public final class HeldWrites {
             });
   }
 
-  CompletableFuture<MutationResult> resolve(
+  CompletableFuture<MutationResult> resolveWrite(
       String actor, String patient, String key, boolean release) {
     return context.directories.callHome(
         patient,
@@ -105,7 +99,7 @@ public final class HeldWrites {
                         }));
   }
 
-  static GatedResponse extract(PatientImage image, String patient, String key) {
+  static GatedResponse extractWrite(PatientImage image, String patient, String key) {
     HomeLedger.HeldMutation held = image.getLedger().findHeldMutation(key);
     if (held == null) {
       throw createNotFound(patient, key);

@@ -126,20 +126,20 @@ public final class NodeAdminService implements AdminService {
     return runOnLoop(
         () ->
             Futures.callAll(team == null ? List.<String>of() : List.of(team), context::requireTeam)
-                .thenCompose(_ -> heldWrites.list(team, patient, after, limit)));
+                .thenCompose(_ -> heldWrites.listWrites(team, patient, after, limit)));
   }
 
   @Override
   public void readHeldWrite(String patient, String key, ResponseChannel channel) {
     new PatientRead(
-            context, patient, channel, (_, image) -> HeldWrites.extract(image, patient, key))
+            context, patient, channel, (_, image) -> HeldWrites.extractWrite(image, patient, key))
         .start();
   }
 
   @Override
   public CompletableFuture<MutationResult> resolveHeldWrite(
       String actor, String patient, String key, boolean release) {
-    return runOnLoop(() -> heldWrites.resolve(actor, patient, key, release));
+    return runOnLoop(() -> heldWrites.resolveWrite(actor, patient, key, release));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.cursor.CursorExplanation;
@@ -12,8 +13,6 @@ import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.Member;
-import io.epochsync.protocol.ApiException;
-import io.epochsync.protocol.ErrorCode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -99,8 +98,7 @@ public final class NodeReportService implements ReportService {
                     entries -> {
                       PatientEntry entry = entries.get(patient);
                       if (entry == null) {
-                        throw new ApiException(
-                            ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
+                        throw Directories.createUnknownPatientError(patient);
                       }
                       return context.devices.listPendingDevices(
                           entry.getCurrentAndFormerTeams(), patient, List.of());

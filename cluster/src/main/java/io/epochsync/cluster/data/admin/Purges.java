@@ -7,6 +7,7 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.erasure.SweepPreparation;
+import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.Purge;
@@ -59,8 +60,7 @@ public final class Purges {
         .thenApply(
             outcome -> {
               if (outcome.purge() == null) {
-                throw new ApiException(
-                    ErrorCode.NOT_FOUND, "patient " + request.patient() + " does not exist");
+                throw Directories.createUnknownPatientError(request.patient());
               }
               return outcome.purge();
             });

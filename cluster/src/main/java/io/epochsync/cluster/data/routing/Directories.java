@@ -72,6 +72,10 @@ public final class Directories {
     this.partitionCount = partitionCount;
   }
 
+  public static ApiException createUnknownPatientError(String patient) {
+    return new ApiException(ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
+  }
+
   /** Returns the partition whose directory holds the patient or user {@code id}. */
   public int getPartition(String id) {
     return hashes.getDirectoryPartition(id, partitionCount);
@@ -139,8 +143,7 @@ public final class Directories {
             entries -> {
               PatientEntry entry = entries.get(patient);
               if (entry == null || entry.isPurged()) {
-                throw new ApiException(
-                    ErrorCode.NOT_FOUND, "patient " + patient + " does not exist");
+                throw createUnknownPatientError(patient);
               }
               return entry.assignment().home();
             });

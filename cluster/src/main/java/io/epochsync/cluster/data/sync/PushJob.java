@@ -96,7 +96,7 @@ final class PushJob {
     }
     for (PatientQueue queue : queues.values()) {
       TeamRef team = guessTeam(mutations.get(queue.headIndex));
-      queue.route = team == null ? null : WriteRoute.enter(caller, team);
+      queue.route = team == null ? null : WriteRoute.createDirectRoute(caller, team);
     }
     dispatch(queues.reversed().values());
     return completion;
@@ -247,7 +247,7 @@ final class PushJob {
       dispatch(List.of(queue));
       return;
     }
-    queue.route = WriteRoute.enter(caller, permittedTeam.get());
+    queue.route = WriteRoute.createDirectRoute(caller, permittedTeam.get());
     AccessOperation creation =
         new AccessOperation.CreatePatient(List.of(permittedTeam.get()), EMPTY_PATIENT);
     continueWith(

@@ -30,11 +30,11 @@ sealed interface WriteRoute {
     }
     Assignment assignment = patient.assignment();
     if (mayUseTeam(caller, user, assignment.home())) {
-      return enter(caller, assignment.home());
+      return createDirectRoute(caller, assignment.home());
     }
     for (TeamRef mirror : assignment.getMirrors()) {
       if (mayUseTeam(caller, user, mirror)) {
-        return enter(caller, mirror);
+        return createDirectRoute(caller, mirror);
       }
     }
     MutationResult.Reason reason =
@@ -45,7 +45,7 @@ sealed interface WriteRoute {
   }
 
   /** Returns the route on which {@code team} checks everything itself, so it can be a guess. */
-  static ToTeam enter(Caller caller, TeamRef team) {
+  static ToTeam createDirectRoute(Caller caller, TeamRef team) {
     return new ToTeam(
         team,
         caller.isAdministrator() ? new Authority.AsAdministrator() : new Authority.AsMember());
