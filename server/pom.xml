@@ -90,5 +90,10 @@
       <version>2.0.8</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochsync</groupId>
+      <artifactId>epochsync-core</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

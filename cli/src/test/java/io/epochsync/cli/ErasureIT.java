@@ -9,6 +9,7 @@ import io.epochsync.client.ClientConfig;
 import io.epochsync.client.Edit;
 import io.epochsync.client.SyncClient;
 import io.epochsync.client.sqlite.SqliteStorage;
+import io.epochsync.core.testing.Conditions;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Operation;
@@ -19,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -92,10 +92,12 @@ final class ErasureIT {
     assertThat(currentTablet.getPatient("p1").orElseThrow().records()).containsOnlyKeys("chart");
 
     String purge = purgeWhileANodeIsDown("purge patient p1", "chart");
-    waitUntil(() -> listPendingUsers(purge).equals(List.of("south-nurse")));
+    Conditions.waitUntil(
+        "only the offline tablet is pending",
+        () -> listPendingUsers(purge).equals(List.of("south-nurse")));
     syncTablets();
     assertOnlyMarkersOf();
-    waitUntil(() -> listPendingUsers(purge).isEmpty());
+    Conditions.waitUntil("no tablet is pending", () -> listPendingUsers(purge).isEmpty());
   }
 
   /** Imports, shares and reassigns patient p1, and leaves a held write and an overwritten value. */
@@ -130,7 +132,8 @@ final class ErasureIT {
     cluster.restartNode(STOPPED_NODE);
     writeMarkers(currentTablet, "logged");
     syncTablets();
-    waitUntil(
+    Conditions.waitUntil(
+        "the restarted node has logged the write",
         () ->
             MarkerScanner.findMarkers(cluster.getDataDirectory(STOPPED_NODE))
                 .contains("visit-logged"));
@@ -140,7 +143,8 @@ final class ErasureIT {
     cluster.killNode(STOPPED_NODE);
     String purge = admin.readJson(command).get("purge").asText();
     assertThat(admin.readJson("purge sweep").get("pendingPurges").asInt()).isEqualTo(1);
-    waitUntil(
+    Conditions.waitUntil(
+        "only the stopped node is pending",
         () -> readPurge(purge).get("pendingReplicas").toString().equals("[" + STOPPED_NODE + "]"));
     assertThat(readPurge(purge).get("status").asText()).isEqualTo("fenced");
     assertThat(MarkerScanner.findMarkers(cluster.getDataDirectory(0)))
@@ -149,7 +153,8 @@ final class ErasureIT {
         .containsAll(listMarkers(record));
 
     cluster.restartNode(STOPPED_NODE);
-    waitUntil(() -> readPurge(purge).get("status").asText().equals("erased"));
+    Conditions.waitUntil(
+        "the purge is erased", () -> readPurge(purge).get("status").asText().equals("erased"));
     return purge;
   }
 
@@ -221,12 +226,5 @@ final class ErasureIT {
     formerTablet.recheckHeldWrites();
     formerTablet.sync(SYNC_TIMEOUT).join();
     currentTablet.sync(SYNC_TIMEOUT).join();
-  }
-
-  /** Relies on the test's timeout. */
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    while (!condition.call()) {
-      Thread.sleep(100);
-    }
   }
 }

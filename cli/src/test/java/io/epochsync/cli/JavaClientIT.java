@@ -12,6 +12,7 @@ import io.epochsync.client.sqlite.SqliteStorage;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.MemoryStorage;
 import io.epochsync.client.wire.Problem;
+import io.epochsync.core.testing.Conditions;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Limits;
@@ -30,9 +31,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -146,7 +144,7 @@ final class JavaClientIT {
   }
 
   @Test
-  void erasesPurgedRecordFromFilesAndConfirmsIt() throws IOException {
+  void erasesPurgedRecordFromFilesAndConfirmsIt() throws Exception {
     second.write(
         Edit.of(patient, Operation.update("visit", Edit.createTextField("plan", "marker-queued"))));
     assertThat(readTabletFiles()).contains("marker-visit", "marker-queued");
@@ -155,7 +153,9 @@ final class JavaClientIT {
     assertThat(readTabletFiles()).doesNotContain("marker-");
     assertThat(readRecords(second)).containsOnlyKeys("chart");
     assertThat(listReasons(second)).containsExactly("purged");
-    waitUntil(() -> admin.runSuccessfully("purge show", purge).contains("pending devices: -"));
+    Conditions.waitUntil(
+        "no device is pending",
+        () -> admin.runSuccessfully("purge show", purge).contains("pending devices: -"));
   }
 
   @Test
@@ -177,16 +177,16 @@ final class JavaClientIT {
   }
 
   @Test
-  void followsNewPatientsAndRevocations() throws IOException {
+  void followsNewPatientsAndRevocations() throws Exception {
     first.startFollowing();
     second.startFollowing();
     first.write(Edit.of(patient + "-new", Operation.create("chart")).createPatientIn(team));
-    waitUntil(() -> second.listPatients(team).size() == 2);
+    Conditions.waitUntil("both patients have arrived", () -> second.listPatients(team).size() == 2);
     admin.runSuccessfully("device revoke", user, "second");
-    waitUntil(() -> second.listTeams().isEmpty());
+    Conditions.waitUntil("the revoked device has no team", () -> second.listTeams().isEmpty());
     assertThat(first.listTeams()).containsExactly(team);
     admin.runSuccessfully("team revoke", team, user);
-    waitUntil(() -> first.listTeams().isEmpty());
+    Conditions.waitUntil("the former member has no team", () -> first.listTeams().isEmpty());
     first.close();
     second.close();
     assertThat(readTabletFiles()).doesNotContain("marker-");
@@ -205,7 +205,9 @@ final class JavaClientIT {
         }
       }
       String expected = Long.toString(version);
-      waitUntil(() -> expected.equals(readRecords(second).get("chart").get("version")));
+      Conditions.waitUntil(
+          "the write has arrived",
+          () -> expected.equals(readRecords(second).get("chart").get("version")));
       cluster.restartNode(node);
     }
     syncClients(first, second);
@@ -214,7 +216,7 @@ final class JavaClientIT {
   }
 
   @Test
-  void refusesUntrustedCertificate() {
+  void refusesUntrustedCertificate() throws Exception {
     try (SyncClient client = SyncClient.open(createConfig("third"), new MemoryStorage())) {
       CompletableFuture<Problem> firstProblem = new CompletableFuture<>();
       client.addListener(
@@ -225,7 +227,7 @@ final class JavaClientIT {
             }
           });
       client.startFollowing();
-      waitUntil(firstProblem::isDone);
+      Conditions.waitUntil("a problem is reported", firstProblem::isDone);
       assertThat(firstProblem.join().detail()).contains("SSLHandshakeException");
     }
   }
@@ -288,14 +290,6 @@ final class JavaClientIT {
   private static void syncClients(SyncClient... clients) {
     for (SyncClient client : clients) {
       client.sync(SYNC_TIMEOUT).join();
-    }
-  }
-
-  private static void waitUntil(BooleanSupplier condition) {
-    Instant deadline = Instant.now().plus(SYNC_TIMEOUT);
-    while (!condition.getAsBoolean()) {
-      assertThat(Instant.now()).as("time of an unmet condition").isBefore(deadline);
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
     }
   }
 }

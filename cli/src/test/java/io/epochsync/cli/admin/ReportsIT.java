@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.cli.LocalCluster;
 import io.epochsync.cli.LocalClusterOptions;
+import io.epochsync.core.testing.Conditions;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -166,14 +167,14 @@ final class ReportsIT {
     return listing.getValue();
   }
 
-  /** Relies on the test's timeout. */
   private static void waitUntilPendingUsersAre(String patient, String... users) throws Exception {
-    while (!admin
-        .readJson("patient pending-devices", patient)
-        .findValuesAsText("user")
-        .equals(List.of(users))) {
-      Thread.sleep(100);
-    }
+    Conditions.waitUntil(
+        "the pending users are " + List.of(users),
+        () ->
+            admin
+                .readJson("patient pending-devices", patient)
+                .findValuesAsText("user")
+                .equals(List.of(users)));
   }
 
   private static String pullCursor(Map<String, String> request) throws Exception {

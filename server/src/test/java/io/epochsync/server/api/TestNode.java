@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.epochsync.core.testing.Conditions;
 import io.epochsync.protocol.Frame;
-import io.epochsync.server.Conditions;
 import io.epochsync.server.Node;
 import io.epochsync.server.TestConfig;
 import io.epochsync.server.auth.SharedSecret;

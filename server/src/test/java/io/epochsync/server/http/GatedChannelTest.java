@@ -1,12 +1,13 @@
 package io.epochsync.server.http;
 
-import static io.epochsync.server.Conditions.waitUntil;
+import static io.epochsync.core.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission.Outcome;
+import io.epochsync.core.testing.Conditions;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Event;
@@ -15,7 +16,6 @@ import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
-import io.epochsync.server.Conditions;
 import io.epochsync.server.TestConfig;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,9 +3,9 @@ package io.epochsync.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.core.testing.Conditions;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Limits;
-import io.epochsync.server.Conditions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.epochsync.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.server.Conditions;
+import io.epochsync.core.testing.Conditions;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;

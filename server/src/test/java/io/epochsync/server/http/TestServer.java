@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.ResponseChannel;
-import io.epochsync.server.Conditions;
+import io.epochsync.core.testing.Conditions;
 import io.epochsync.server.TestConfig;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.auth.Permission;

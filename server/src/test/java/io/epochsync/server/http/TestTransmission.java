@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.Transmission;
+import io.epochsync.core.testing.Conditions;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
-import io.epochsync.server.Conditions;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;

@@ -2,7 +2,7 @@ package io.epochsync.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.server.Conditions;
+import io.epochsync.core.testing.Conditions;
 import io.epochsync.server.TestConfig;
 import java.nio.file.Path;
 import java.util.Arrays;

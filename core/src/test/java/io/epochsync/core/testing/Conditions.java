@@ -1,4 +1,4 @@
-package io.epochsync.server;
+package io.epochsync.core.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,9 +6,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 
-/** Waits for what other threads do. */
+/** Waits for what other threads and processes do. */
 public final class Conditions {
-  public static final Duration TIMEOUT = Duration.ofSeconds(60);
+  public static final Duration TIMEOUT = Duration.ofSeconds(150);
 
   private Conditions() {}
 
