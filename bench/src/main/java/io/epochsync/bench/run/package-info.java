@@ -1,0 +1,2 @@
+/** Runs the phases of a benchmark against a cluster. Start at {@link BenchmarkRun}. */
+package io.epochsync.bench.run;

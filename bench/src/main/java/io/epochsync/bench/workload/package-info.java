@@ -1,0 +1,2 @@
+/** Reads and validates workload files. */
+package io.epochsync.bench.workload;

@@ -1,0 +1,2 @@
+/** The {@code admin} subcommands, which call the administrator API. */
+package io.epochsync.cli.admin;

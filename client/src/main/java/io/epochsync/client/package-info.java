@@ -1,0 +1,2 @@
+/** The Java client. Applications start at {@link SyncClient}. */
+package io.epochsync.client;

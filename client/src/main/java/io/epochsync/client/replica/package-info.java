@@ -1,0 +1,2 @@
+/** Applies pages to the local copy of a team. */
+package io.epochsync.client.replica;

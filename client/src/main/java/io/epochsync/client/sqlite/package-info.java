@@ -1,0 +1,2 @@
+/** Keeps the client's data in SQLite. */
+package io.epochsync.client.sqlite;

@@ -1,0 +1,2 @@
+/** Encodes the client's requests and decodes their responses. */
+package io.epochsync.client.wire;

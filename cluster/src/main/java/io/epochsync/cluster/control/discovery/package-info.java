@@ -1,0 +1,2 @@
+/** Creates a cluster, or joins one through its seeds. */
+package io.epochsync.cluster.control.discovery;

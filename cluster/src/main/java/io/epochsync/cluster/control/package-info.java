@@ -1,0 +1,5 @@
+/**
+ * The control plane of one node: heartbeats, readiness and its view of the cluster. Start at {@link
+ * JoinedNode}.
+ */
+package io.epochsync.cluster.control;

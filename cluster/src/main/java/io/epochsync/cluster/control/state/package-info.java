@@ -1,0 +1,2 @@
+/** The cluster state, each node's cached copy of it, and the reports in heartbeats. */
+package io.epochsync.cluster.control.state;

@@ -1,0 +1,2 @@
+/** The calls of tablets: pushes ({@link PushJob}) and pulls ({@link PullSession}). */
+package io.epochsync.cluster.data.sync;

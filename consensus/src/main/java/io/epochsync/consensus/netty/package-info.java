@@ -1,0 +1,2 @@
+/** The event loop and the peer network on real threads and sockets. */
+package io.epochsync.consensus.netty;

@@ -1,0 +1,2 @@
+/** Encodes and batches the messages between nodes. */
+package io.epochsync.consensus.peer;

@@ -1,0 +1,2 @@
+/** Implements Raft groups with MicroRaft. Start at {@link MicroRaftHost}. */
+package io.epochsync.consensus.raft;

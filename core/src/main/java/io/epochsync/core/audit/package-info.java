@@ -1,0 +1,2 @@
+/** The record of who changed access, purged data or decided a held write. */
+package io.epochsync.core.audit;

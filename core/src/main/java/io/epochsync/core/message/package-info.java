@@ -1,0 +1,2 @@
+/** Messages between partitions, each applied once and in order. */
+package io.epochsync.core.message;

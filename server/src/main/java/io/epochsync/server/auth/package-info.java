@@ -1,0 +1,2 @@
+/** Verifies bearer tokens and derives their permissions. */
+package io.epochsync.server.auth;

@@ -1,0 +1,2 @@
+/** Reads and validates {@code node.yaml}. */
+package io.epochsync.server.config;

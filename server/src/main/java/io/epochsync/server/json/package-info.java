@@ -1,0 +1,2 @@
+/** Parses request bodies and encodes JSON responses. */
+package io.epochsync.server.json;

@@ -1,0 +1,2 @@
+/** Loads and reloads certificates, and generates them for tests. */
+package io.epochsync.server.tls;
