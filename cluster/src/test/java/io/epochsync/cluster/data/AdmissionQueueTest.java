@@ -17,7 +17,7 @@ final class AdmissionQueueTest {
 
   private final Scheduler scheduler = new Scheduler(1);
   private final AdmissionQueue queue =
-      new AdmissionQueue(TestLoops.startLoop(scheduler), "pages", WINDOW, MAX_QUEUED_WEIGHT);
+      new AdmissionQueue(TestLoops.startLoop(scheduler), "pages", () -> WINDOW, MAX_QUEUED_WEIGHT);
   private final Map<String, CompletableFuture<String>> startedTasks = new LinkedHashMap<>();
 
   @Test
