@@ -14,6 +14,7 @@ import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.RecordSet;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates patients in bulk. Their images are encoded in the background. */
 final class PatientImport {
+  /** A batch starts in one task of the event loop, and must finish within one request timeout. */
+  private static final int MAX_BATCH_PATIENTS = 2_000;
+
   private final DataContext context;
   private final String actor;
   private final List<AdminService.ImportedPatient> patients;
@@ -54,7 +58,21 @@ final class PatientImport {
                     .flatMap(Optional::stream)
                     .forEach(team -> teams.put(team.name(), team)))
         .thenCompose(_ -> encoding)
-        .thenCompose(encoded -> Futures.callAll(encoded, this::createPatient));
+        .thenCompose(encoded -> createRemainingPatients(encoded, new ArrayList<>(encoded.size())));
+  }
+
+  /** Creates the patients that have no element in {@code outcomes} yet, one batch at a time. */
+  private CompletableFuture<List<AdminService.ImportOutcome>> createRemainingPatients(
+      List<Encoded> encoded, List<AdminService.ImportOutcome> outcomes) {
+    int start = outcomes.size();
+    if (start == encoded.size()) {
+      return completedFuture(outcomes);
+    }
+    List<Encoded> batch =
+        encoded.subList(start, Math.min(encoded.size(), start + MAX_BATCH_PATIENTS));
+    return Futures.callAll(batch, this::createPatient)
+        .thenAccept(outcomes::addAll)
+        .thenCompose(_ -> createRemainingPatients(encoded, outcomes));
   }
 
   private static Encoded encode(AdminService.ImportedPatient patient) {

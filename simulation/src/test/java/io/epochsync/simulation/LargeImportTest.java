@@ -1,0 +1,38 @@
+package io.epochsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.ClusterShape;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class LargeImportTest {
+  /** With this heap, the queue of bulk writes holds fewer creations than the import has. */
+  private static final ClusterShape SMALL_HEAP =
+      new ClusterShape(3, 1, 3, 1 << 20, 4L << 20, 300_000);
+
+  private static final int PATIENT_COUNT = 12_000;
+
+  @Test
+  void importDoesNotOverloadItsOwnNode() {
+    Scenario scenario = new Scenario(SMALL_HEAP);
+    // The last line repeats the first patient.
+    List<AdminService.ImportedPatient> patients =
+        IntStream.rangeClosed(0, PATIENT_COUNT)
+            .mapToObj(
+                number ->
+                    new AdminService.ImportedPatient(
+                        "p" + number % PATIENT_COUNT, List.of("north"), Operations.EMPTY))
+            .toList();
+
+    List<AdminService.ImportOutcome> outcomes =
+        scenario.awaitResult(
+            scenario.leader.getProcess().getAdminService().importPatients("admin", patients));
+
+    assertThat(outcomes).hasSameSizeAs(patients).endsWith(AdminService.ImportOutcome.EXISTING);
+    assertThat(outcomes.subList(0, PATIENT_COUNT)).containsOnly(AdminService.ImportOutcome.CREATED);
+  }
+}
