@@ -71,3 +71,7 @@ All were found by reading the code against the protocol and the Java client, bef
 | No listener learned that a team had exceeded `maxOfflineDurationMillis`, so an open page kept showing it. | Each transaction reports changes of visibility, and a timer runs one at least every minute. |
 | Pages that were already buffered were applied after an abort. | The transport checks the signal before each batch. |
 | The client sent its token over plain HTTP to any host. | Plain HTTP is accepted only for loopback. |
+
+The browser test on 2 cores found one bug in the demo page: a change that arrived while a click was being rendered
+superseded that render and restored the old selection. The requested patient is now kept across renders, and a test
+forces the race.

@@ -21,6 +21,8 @@ export class Tablet {
   );
   private readonly noteInput = getElement('input', this.element) as HTMLInputElement;
   private selectedPatient: string | undefined;
+  /** The selection for the next render, which can supersede the one that a click started. */
+  private requestedPatient: string | undefined;
   private renderCount = 0;
 
   private constructor(
@@ -92,7 +94,8 @@ export class Tablet {
     }
   }
 
-  private async render(preferredPatient = this.selectedPatient): Promise<void> {
+  private async render(requestedPatient = this.requestedPatient): Promise<void> {
+    this.requestedPatient = requestedPatient;
     const { client } = this;
     const renderNumber = ++this.renderCount;
     const patients = await client.listPatients();
@@ -103,7 +106,8 @@ export class Tablet {
     if (renderNumber !== this.renderCount) {
       return;
     }
-    const selected = views.find(({ patient }) => patient === preferredPatient) ?? views[0];
+    const selected = views.find(({ patient }) => patient === requestedPatient) ?? views[0];
+    this.requestedPatient = selected?.patient;
     if (selected?.patient !== this.selectedPatient) {
       // A draft must never be saved to another patient.
       this.noteInput.value = '';

@@ -111,6 +111,18 @@ it('keeps a queued note across a reload, and shows its markup as text', async ()
   await north.getByLabel('Chart').getByText(note).waitFor();
 });
 
+it('keeps a selection that is made while a change is stored', async () => {
+  await selectPatient(south, 'p-103');
+  await north.getByLabel('Visit note').fill('Saved during the selection');
+  await north.getByRole('button', { name: 'p-104' }).evaluate((button) => {
+    button.closest('.tablet').querySelector('form').requestSubmit();
+    button.click();
+  });
+
+  await south.getByLabel('Chart').getByText('Saved during the selection').waitFor();
+  await waitForTexts(north.locator('[aria-current=true] code'), ['p-104']);
+});
+
 it('deletes a purged patient and its queued note', async () => {
   await setOnline(north, false);
   await writeNote(north, 'p-102', 'Written before the purge');
