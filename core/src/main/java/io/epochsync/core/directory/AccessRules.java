@@ -132,9 +132,6 @@ final class AccessRules {
     }
     TeamRef home = assignment.home();
     if (purge.records().isEmpty()) {
-      entry.patient =
-          new PatientEntry(
-              assignment, patient.formerTeams(), patient.sourceVersion(), purge.purge());
       sender.sendMessage(home.partition(), new Message.Evict(home.name(), entry.target.id(), true));
     } else {
       sender.sendMessage(

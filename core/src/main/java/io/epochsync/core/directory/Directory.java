@@ -177,6 +177,9 @@ public final class Directory {
       auditLog.append(AuditEvent.ofRequest(entry.target, request, timeMillis));
       if (request.operation() instanceof AccessOperation.PurgePatient operation) {
         purges.addPurge(entry, request.actor(), operation, timeMillis);
+        if (operation.records().isEmpty()) {
+          entry.patient = Objects.requireNonNull(entry.patient).withPurge(operation.purge());
+        }
       }
     }
     entry.queue = List.copyOf(entry.queue.subList(1, entry.queue.size()));

@@ -10,13 +10,18 @@ import org.jspecify.annotations.Nullable;
  * What the patient directory knows of a patient. It changes when an operation starts.
  *
  * @param assignment for a purged patient, its last assignment
- * @param purge the ID of the purge that erased the whole patient, or null
+ * @param purge the ID of the purge that erased the whole patient, or null. It is set only when that
+ *     purge finishes, because until then the home can apply a write that routing would reject.
  */
 public record PatientEntry(
     Assignment assignment,
     List<TeamRef> formerTeams,
     @Nullable Long sourceVersion,
     @Nullable String purge) {
+  PatientEntry withPurge(String id) {
+    return new PatientEntry(assignment, formerTeams, sourceVersion, id);
+  }
+
   public boolean isPurged() {
     return purge != null;
   }

@@ -239,6 +239,20 @@ final class AccessChangeTest {
         .isEqualTo(new Command.Deliver(0, sequence + 2, fragments.subList(1, 2)));
   }
 
+  /** Routing rejects writes on the directory's word, so the home must no longer apply any. */
+  @Test
+  void directoryReportsAPurgeOnlyAfterTheHomeHasAppliedIt() {
+    cluster.assignPatient("p1", NORTH);
+    Directory directory =
+        cluster.getLeader(cluster.getDirectoryPartition("p1")).getPartition().getDirectory();
+    cluster.startOperation(PATIENT, new AccessOperation.PurgePatient("purge", List.of(), null));
+    assertThat(pushVisit(NORTH, new Authority.AsAdministrator()))
+        .isInstanceOf(WriteOutcome.Decided.class);
+    assertThat(directory.findPatient("p1").isPurged()).isFalse();
+    cluster.deliverAll();
+    assertThat(directory.findPatient("p1").isPurged()).isTrue();
+  }
+
   private WriteOutcome pushVisit(TeamRef team, Authority authority) {
     return cluster.pushMutation(team, NURSE, authority, VISIT).outcomes().getFirst();
   }

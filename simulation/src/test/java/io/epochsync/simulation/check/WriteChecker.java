@@ -31,6 +31,7 @@ public final class WriteChecker {
     long version;
     boolean isHeld;
     boolean isDiscarded;
+    boolean isRejected;
 
     Write(Author author, Mutation mutation, long firstPushTime, int sequence) {
       this.author = author;
@@ -105,14 +106,16 @@ public final class WriteChecker {
       case HELD ->
           violations.require(
               write.isHeld, "I6: a write is reported as held without a commit", write);
-      case REJECTED ->
-          violations.require(
-              result.reason() == MutationResult.Reason.PURGED
-                  ? access.isPurgeStarted(patient, write.mutation.operations().decode())
-                  : write.isDiscarded,
-              "I6: a write is rejected without a purge or a discard",
-              write,
-              result);
+      case REJECTED -> {
+        write.isRejected = true;
+        violations.require(
+            result.reason() == MutationResult.Reason.PURGED
+                ? access.isPurgeStarted(patient, write.mutation.operations().decode())
+                : write.isDiscarded,
+            "I6: a write is rejected without a purge or a discard",
+            write,
+            result);
+      }
       case RETRY -> {}
     }
   }
@@ -189,6 +192,9 @@ public final class WriteChecker {
           "I4: a held key is not recognized",
           write,
           result);
+      // A repeat of a held write with a purged record is rejected, but its rest can be released.
+      violations.require(
+          isResolution || !write.isRejected, "I6: a write is applied after its rejection", write);
       assignVersion(write, result.version());
       if (!isResolution && !write.author.device().isEmpty()) {
         checkTabletWrite(write);

@@ -1,0 +1,76 @@
+# The deterministic simulation
+
+## Problem
+
+The promises fail only in rare interleavings: a revoke against a page in a send queue, a vote from a restored disk, a
+membership change across a partition. A fault test on real processes tries a few faults a minute and cannot repeat a
+failure. The simulation runs about a minute of cluster time in 0.35 CPU-seconds, and repeats it exactly.
+
+## Decisions
+
+**Threads become events.** A node has one state thread, so the simulation replaces the event loop and nothing finer.
+A background job runs at one random instant and its continuation at a later one. Data races between real threads are
+out of reach.
+
+**The log gives the order, and clients give the content.** A model built from acknowledgements alone has holes: a write
+whose response is lost and whose record is then purged never gets a version. Proxies around each state machine
+therefore report the version of each key. The checker compares that with every other replica and with each
+acknowledgement, and computes states from the submitted operations without production code.
+
+**Access is a period with two uncertain ends.** A grant or revoke takes effect between its call and its
+acknowledgement. A page records the periods that it depends on when it enters the socket, so a later grant of the same
+patient cannot excuse it. The price is that assignments of one patient do not overlap, except for repeats of one call.
+
+**Deliberate bugs are source patches**, compiled ahead of the class path. Switches would put the bugs in production
+code. Bytecode rewriting would survive more refactoring, but nobody could read what it changes.
+
+**Faults are aimed at leader events.** The first injector started faults only at random times. It passed 2,500 seeds
+in a row, which looked good until the deliberate bugs were tried. Two changes followed together: faults that start 30 to
+1,000 µs after an election, commit or membership change, and profiles that spend a seed on few kinds of faults.
+
+| Deliberate bug | Random times | Aimed, with profiles |
+| --- | --- | --- |
+| Acknowledging before fsync | 0 of 300 seeds | 4 of 600 |
+| No wait for the fence | 4 of 4 | found |
+| Stale lease grant | 3 of 4 | found |
+| No handoff barrier | 3 of 93 | found |
+| Keys left behind | not run | 5 of 8 |
+| No visibility filter | not run | 5 of 6 |
+| No restart guard | not run | 3 of 36 |
+| M1 removed | not run | 4 of 600 |
+| M2 removed | not run | found at seed 82 |
+
+Acknowledging before fsync is hard to expose because the restart guard hides it: a follower that has lost an entry
+learns of it from the leader's log. The leader's disk must be lost in the same instant.
+
+## Bugs found
+
+| Bug | Found by | Fix | Regression test |
+| --- | --- | --- | --- |
+| **A lost change in a split state.** A chunk's job could read changes from a checkpoint that were newer than the job's stamp. The next chunk, from another replica's cache, was then older than the state's version, and the client ignored the change that it lacked. | Reading the code, then a test | Images are stamped with the patient version, not the feed offset. | `ResyncTest.laterChunkIsNeverOlderThanTheFirst` |
+| **A tablet never finished its sync.** A refresh of the team list during the backoff discarded the replicas of a 421, so every attempt went to the same wrong node. It needs a refresh interval no longer than the backoff, and can keep a revoked team on the tablet. | Convergence, 8 of 200 seeds | A redirect survives until it has been tried. | `RouteRedirectTest` |
+| **A false `cursor_invalid`.** Key rotation waits until every node has stored the new key, but an old disk forgets it. The node served before its next heartbeat and demanded a team-wide resync. | I7, 1 of 200 seeds | A cursor with a newer key makes the node ask the controller first. | `RegressionTest.nodeWithAnOldDiskAcceptsACursorOfANewerKey` |
+| **A deadlock after a restart.** A replica with a store but no log waited for a leader before it rebuilt itself. The restart guard had just stopped counting voters without a log, so its peers waited for it. | Convergence, 56 of 2,210 seeds | Such a replica joins at once and keeps its store. | `RegressionTest.clusterRestartsAfterOneNodeHasLostItsLogButNotItsStore` |
+| **Purged values back in the log.** A delayed copy of an outbox delivery was committed after the sweep. The inbox ignored it, but the log kept it. | I11, 4 of 2,500 seeds | The leader drops applied fragments before it proposes a delivery. | `AccessChangeTest.delayedDeliveryEntersTheLogWithoutItsAppliedFragments` |
+| **Purged values in a store after `erased`.** A truncation during the scrub removed a block from the feed. The scrub skipped it, and its row was deleted only after the files had been erased. | I11, 1 of 15,000 seeds | The scrub ends with a checkpoint. | `RegressionTest.sweepErasesABlockThatIsTruncatedDuringTheScrub` |
+| **A rejected write was applied.** The directory marked a patient as purged when the purge started, so routing answered `purged`. The home had not heard of the purge, and applied a delayed copy of the same push after the device's later writes. | I5, 1 of 20,000 seeds | The marker is set when the purge finishes. A direct check of this rule was added. | `AccessChangeTest.directoryReportsAPurgeOnlyAfterTheHomeHasAppliedIt` |
+
+No seed has lost an acknowledged write, skipped a change or sent revoked data on unpatched code.
+
+## Wrong guesses and false alarms
+
+- Removing M2 passed 3,600 seeds. The bug needs a log that holds its own member's removal, and the control plane
+  transfers leadership before it removes a leader, so the running system cannot reach it. The patch now also lets a
+  leader remove itself. With M2 in place, that alone passes 1,500 seeds.
+- "The cluster does not settle" in 6% of the seeds was the harness waiting for nodes that it had removed. The first four
+  I11 failures were the disks of such nodes, which erasure does not cover.
+- The first check that no write is applied after its rejection failed 20 of 722 seeds. A repeat of a held write gets
+  `purged` once one of its records is purged, but an administrator can still release its other operations, as
+  designed. The check now covers pushes only.
+- The target was 0.2 CPU-seconds per seed. The profile is flat, with no method above 5%, so the cost stayed at 0.35.
+
+## Checks of the tests themselves
+
+Of the 63 cases of `FenceTest`, 40 fail without the wait for the fence, and 30 fail when the send gate neither aborts nor
+rechecks pages. Each test in `RegressionTest` fails without its fix. 150 seeds gave the same trace hashes in two processes
+with different thread counts and different identity hash codes.
