@@ -7,6 +7,9 @@ import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,9 +25,12 @@ public final class HomeLedger {
   private static final RecordCodec<Content> CODEC = RecordCodec.of(Content.class);
 
   final Map<String, RecordStatus> removedRecords = new TreeMap<>();
-  final Map<Long, FieldStamp> stamps = new TreeMap<>();
-  final Map<String, KeyOutcome> outcomes = new TreeMap<>();
+  private final Map<Long, FieldStamp> stamps = new TreeMap<>();
+  private final Map<String, KeyOutcome> outcomes = new TreeMap<>();
   private final Map<String, HeldMutation> heldMutations = new TreeMap<>();
+
+  /** Purged records that stamps and outcomes still name. One pass erases all before a read. */
+  private final Set<Long> unerasedRecordHashes = new HashSet<>();
 
   /** A held write and its operations. */
   public record HeldMutation(HeldWrite write, Operations operations) {}
@@ -43,6 +49,17 @@ public final class HomeLedger {
 
   public List<HeldWrite> listHeldWrites() {
     return heldMutations.values().stream().map(HeldMutation::write).toList();
+  }
+
+  Collection<FieldStamp> getStamps() {
+    erasePurgedHashes();
+    return stamps.values();
+  }
+
+  /** Returns the outcomes by key. */
+  Map<String, KeyOutcome> getOutcomes() {
+    erasePurgedHashes();
+    return outcomes;
   }
 
   List<String> listPurgedRecords() {
@@ -65,8 +82,8 @@ public final class HomeLedger {
             removedRecords.entrySet().stream()
                 .map(entry -> new RemovedRecord(entry.getKey(), entry.getValue()))
                 .toList(),
-            List.copyOf(stamps.values()),
-            outcomes.values().stream()
+            List.copyOf(getStamps()),
+            getOutcomes().values().stream()
                 .filter(outcome -> !outcome.isExpired(keyHorizonMillis))
                 .toList(),
             List.copyOf(heldMutations.values())),
@@ -123,13 +140,22 @@ public final class HomeLedger {
 
   private void eraseRecord(String record, long recordHash) {
     removedRecords.put(record, RecordStatus.PURGED);
-    stamps.values().removeIf(stamp -> stamp.recordHash() == recordHash);
-    outcomes.replaceAll(
-        (key, outcome) ->
-            outcome.recordHashes().contains(recordHash) ? outcome.eraseHashes() : outcome);
+    unerasedRecordHashes.add(recordHash);
     heldMutations.replaceAll(
         (key, held) ->
             new HeldMutation(held.write, held.operations.excludeRecords(Set.of(record))));
     heldMutations.values().removeIf(held -> held.operations.isEmpty());
+  }
+
+  private void erasePurgedHashes() {
+    if (!unerasedRecordHashes.isEmpty()) {
+      stamps.values().removeIf(stamp -> unerasedRecordHashes.contains(stamp.recordHash()));
+      outcomes.replaceAll(
+          (_, outcome) ->
+              Collections.disjoint(unerasedRecordHashes, outcome.recordHashes())
+                  ? outcome
+                  : outcome.eraseHashes());
+      unerasedRecordHashes.clear();
+    }
   }
 }

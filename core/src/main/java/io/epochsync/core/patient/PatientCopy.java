@@ -213,7 +213,7 @@ public final class PatientCopy extends Persistent {
     }
     KeyOutcome outcome = image == null ? content.findBufferedOutcome(key, storage) : null;
     if (outcome == null) {
-      outcome = getImage().getLedger().outcomes.get(key);
+      outcome = getImage().getLedger().getOutcomes().get(key);
     }
     return outcome == null || outcome.isExpired(keyHorizonMillis) ? null : outcome;
   }

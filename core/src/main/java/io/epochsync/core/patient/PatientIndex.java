@@ -32,18 +32,18 @@ public final class PatientIndex {
 
   public PatientIndex(PatientImage image, Hashes hashes) {
     HomeLedger ledger = image.getLedger();
-    keys = HashTable.create(ledger.outcomes.size() + 2, 1);
+    keys = HashTable.create(ledger.getOutcomes().size() + 2, 1);
     records =
         HashTable.create(
             image.getRecords().getRecordIds().size() + ledger.removedRecords.size() + 2, 1);
-    stamps = HashTable.create(ledger.stamps.size() + 2, STAMP_WIDTH);
-    ledger.outcomes.keySet().forEach(key -> addKey(hashes.hashText(key)));
+    stamps = HashTable.create(ledger.getStamps().size() + 2, STAMP_WIDTH);
+    ledger.getOutcomes().keySet().forEach(key -> addKey(hashes.hashText(key)));
     image
         .getRecords()
         .getRecordIds()
         .forEach(record -> setStatus(hashes.hashText(record), RecordStatus.LIVE));
     ledger.removedRecords.forEach((record, status) -> setStatus(hashes.hashText(record), status));
-    for (FieldStamp stamp : ledger.stamps.values()) {
+    for (FieldStamp stamp : ledger.getStamps()) {
       putStamp(
           findStamp(stamp.fieldHash()),
           stamp.fieldHash(),
