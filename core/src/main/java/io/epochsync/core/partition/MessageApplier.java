@@ -170,6 +170,7 @@ final class MessageApplier {
       partition.listener.onRemoval(
           team, team.purgeRecord(copy, record, purge.actor(), purge.timeMillis()));
     }
+    copy.dropPurgedHeldWrites();
     partition.updateHeldListing(copy);
     sendToMirrors(
         copy,

@@ -29,7 +29,9 @@ public final class HomeLedger {
   private final Map<String, KeyOutcome> outcomes = new TreeMap<>();
   private final Map<String, HeldMutation> heldMutations = new TreeMap<>();
 
-  /** Purged records that stamps and outcomes still name. One pass erases all before a read. */
+  /** Purged records that the maps above still name. One pass erases all before a read. */
+  private final Set<String> unerasedRecords = new HashSet<>();
+
   private final Set<Long> unerasedRecordHashes = new HashSet<>();
 
   /** A held write and its operations. */
@@ -44,21 +46,21 @@ public final class HomeLedger {
       List<HeldMutation> heldMutations) {}
 
   public @Nullable HeldMutation findHeldMutation(String key) {
-    return heldMutations.get(key);
+    return getHeldMutations().get(key);
   }
 
   public List<HeldWrite> listHeldWrites() {
-    return heldMutations.values().stream().map(HeldMutation::write).toList();
+    return getHeldMutations().values().stream().map(HeldMutation::write).toList();
   }
 
   Collection<FieldStamp> getStamps() {
-    erasePurgedHashes();
+    erasePurgedRecords();
     return stamps.values();
   }
 
   /** Returns the outcomes by key. */
   Map<String, KeyOutcome> getOutcomes() {
-    erasePurgedHashes();
+    erasePurgedRecords();
     return outcomes;
   }
 
@@ -86,7 +88,7 @@ public final class HomeLedger {
             getOutcomes().values().stream()
                 .filter(outcome -> !outcome.isExpired(keyHorizonMillis))
                 .toList(),
-            List.copyOf(heldMutations.values())),
+            List.copyOf(getHeldMutations().values())),
         writer);
   }
 
@@ -119,6 +121,11 @@ public final class HomeLedger {
     operation.unset().forEach(name -> stampField(entry, recordHash, name, hashes));
   }
 
+  private Map<String, HeldMutation> getHeldMutations() {
+    erasePurgedRecords();
+    return heldMutations;
+  }
+
   private void stampField(JournalEntry entry, long recordHash, String name, Hashes hashes) {
     long fieldHash = hashes.hashPair(recordHash, hashes.hashText(name));
     FieldStamp last = stamps.get(fieldHash);
@@ -141,13 +148,10 @@ public final class HomeLedger {
   private void eraseRecord(String record, long recordHash) {
     removedRecords.put(record, RecordStatus.PURGED);
     unerasedRecordHashes.add(recordHash);
-    heldMutations.replaceAll(
-        (key, held) ->
-            new HeldMutation(held.write, held.operations.excludeRecords(Set.of(record))));
-    heldMutations.values().removeIf(held -> held.operations.isEmpty());
+    unerasedRecords.add(record);
   }
 
-  private void erasePurgedHashes() {
+  private void erasePurgedRecords() {
     if (!unerasedRecordHashes.isEmpty()) {
       stamps.values().removeIf(stamp -> unerasedRecordHashes.contains(stamp.recordHash()));
       outcomes.replaceAll(
@@ -155,6 +159,11 @@ public final class HomeLedger {
               Collections.disjoint(unerasedRecordHashes, outcome.recordHashes())
                   ? outcome
                   : outcome.eraseHashes());
+      heldMutations.replaceAll(
+          (key, held) ->
+              new HeldMutation(held.write, held.operations.excludeRecords(unerasedRecords)));
+      heldMutations.values().removeIf(held -> held.operations.isEmpty());
+      unerasedRecords.clear();
       unerasedRecordHashes.clear();
     }
   }

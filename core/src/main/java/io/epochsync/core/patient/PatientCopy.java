@@ -258,11 +258,15 @@ public final class PatientCopy extends Persistent {
       purgeEndOffset = changeEndOffset;
       addPurgedRecord(entry.key());
       index = null;
-      if (heldWrites != null) {
-        setHeldWrites(getImage().getLedger().listHeldWrites());
-      }
     } else if (index != null) {
       index.applyOperations(entry.operations(), version, entry.authorHash(), storage.hashes);
+    }
+  }
+
+  /** Drops the held writes that purges have emptied. Call it after the last record of a purge. */
+  public void dropPurgedHeldWrites() {
+    if (heldWrites != null) {
+      setHeldWrites(getImage().getLedger().listHeldWrites());
     }
   }
 

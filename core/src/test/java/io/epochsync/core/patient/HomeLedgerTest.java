@@ -2,8 +2,10 @@ package io.epochsync.core.patient;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.Field;
+import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
@@ -24,6 +26,8 @@ final class HomeLedgerTest {
           "create-" + record,
           Operations.of(Operation.create(record, Field.of("pulse", "60"))));
     }
+    holdMutation("emptied", Operation.delete("first"), Operation.delete("last"));
+    holdMutation("shortened", Operation.delete("first"), Operation.delete("kept"));
     applyEntry(JournalEntry.Kind.RECORD_PURGED, "first", Operations.EMPTY);
     applyEntry(JournalEntry.Kind.RECORD_PURGED, "last", Operations.EMPTY);
   }
@@ -39,10 +43,38 @@ final class HomeLedgerTest {
   }
 
   @Test
-  void encodedLedgerHasNoHashOfAPurgedRecord() {
+  void encodedLedgerHasNothingOfAPurgedRecord() {
     HomeLedger stored = PatientImage.decode(image.encodeForStorage(0), SCOPE).getLedger();
     assertStampsErased(stored);
     assertOutcomesErased(stored);
+    assertHeldWritesErased(stored);
+  }
+
+  @Test
+  void heldWritesLoseTheirOperationsOnPurgedRecords() {
+    assertHeldWritesErased(image.getLedger());
+  }
+
+  private void holdMutation(String key, Operation... operations) {
+    HeldWrite held =
+        new HeldWrite(
+            key, new Author("nurse", "tablet"), MutationResult.Reason.ACCESS_REVOKED, 0, 0);
+    image.apply(
+        new JournalEntry(
+            JournalEntry.Kind.HELD,
+            key,
+            image.getVersion(),
+            0,
+            JournalEntry.NO_CONFLICTS,
+            Operations.of(operations),
+            held),
+        HASHES);
+  }
+
+  private static void assertHeldWritesErased(HomeLedger ledger) {
+    assertThat(ledger.findHeldMutation("shortened").operations())
+        .isEqualTo(Operations.of(Operation.delete("kept")));
+    assertThat(ledger.listHeldWrites()).extracting(HeldWrite::key).containsExactly("shortened");
   }
 
   private void applyEntry(JournalEntry.Kind kind, String key, Operations operations) {
@@ -57,7 +89,7 @@ final class HomeLedgerTest {
 
   private static void assertOutcomesErased(HomeLedger ledger) {
     assertThat(ledger.getOutcomes().values())
-        .hasSize(3)
+        .hasSize(5)
         .filteredOn(outcome -> outcome.contentHash() != 0 || !outcome.recordHashes().isEmpty())
         .extracting(KeyOutcome::key)
         .containsExactly("create-kept");
