@@ -7,7 +7,7 @@ import com.github.luben.zstd.ZstdException;
 
 /** Writes and reads compressed sections: a raw length, a compressed length and one zstd frame. */
 public final class Compression {
-  private static final int LEVEL = 3;
+  private static final int LEVEL = 1;
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true));
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =

@@ -6,15 +6,16 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Starts tasks in arrival order while the weight of the running ones is below a window, so that
- * bulk work waits here and not ahead of urgent work. A task that is slow, for example because its
+ * Starts tasks, oldest first, while the weight of the running ones is below a window, so that bulk
+ * work waits here and not ahead of urgent work. A task that is slow, for example because its
  * partition has no quorum, stops counting after a timeout. Owned by the event loop.
  */
 public final class AdmissionQueue {
@@ -25,12 +26,17 @@ public final class AdmissionQueue {
   private final String name;
   private final LongSupplier window;
   private final long maxQueuedWeight;
-  private final Deque<Runnable> queue = new ArrayDeque<>();
+  private final Queue<Waiter> queue =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Waiter::sinceMillis).thenComparingLong(Waiter::sequence));
+  private long lastSequence;
   private long runningWeight;
   private long queuedWeight;
   private long lastBusyMillis = Long.MIN_VALUE / 2;
   private boolean isPaused;
   private boolean isDrainScheduled;
+
+  private record Waiter(long sinceMillis, long sequence, Runnable start) {}
 
   AdmissionQueue(EventLoop loop, String name, LongSupplier window, long maxQueuedWeight) {
     this.loop = loop;
@@ -44,6 +50,10 @@ public final class AdmissionQueue {
     return isPaused || runningWeight >= window.getAsLong() || !queue.isEmpty();
   }
 
+  long getQueuedWeight() {
+    return queuedWeight;
+  }
+
   boolean wasRecentlyBusy() {
     return isBusy() || loop.getMonotonicMillis() - lastBusyMillis < RECENT_MILLIS;
   }
@@ -55,6 +65,12 @@ public final class AdmissionQueue {
 
   /** Returns the result of {@code task}, or fails with {@code OVERLOADED} if the queue is full. */
   public <T> CompletableFuture<T> submit(long weight, Supplier<CompletableFuture<T>> task) {
+    return submit(weight, loop.getMonotonicMillis(), task);
+  }
+
+  /** Queues {@code task} as if it had waited since {@code sinceMillis} on the monotonic clock. */
+  public <T> CompletableFuture<T> submit(
+      long weight, long sinceMillis, Supplier<CompletableFuture<T>> task) {
     if (!isBusy()) {
       return start(weight, task);
     }
@@ -66,10 +82,13 @@ public final class AdmissionQueue {
     queuedWeight += weight;
     lastBusyMillis = loop.getMonotonicMillis();
     queue.add(
-        () -> {
-          queuedWeight -= weight;
-          Futures.forwardResult(loop, start(weight, task), result);
-        });
+        new Waiter(
+            sinceMillis,
+            ++lastSequence,
+            () -> {
+              queuedWeight -= weight;
+              Futures.forwardResult(loop, start(weight, task), result);
+            }));
     return result;
   }
 
@@ -98,7 +117,7 @@ public final class AdmissionQueue {
           () -> {
             isDrainScheduled = false;
             while (!isPaused && runningWeight < window.getAsLong() && !queue.isEmpty()) {
-              queue.remove().run();
+              queue.remove().start.run();
             }
           });
     }

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 /** What all partitions and requests of one node share. Owned by the event loop. */
 public final class DataContext {
   /** A live write commits behind this many bytes of bulk writes from each node. */
-  private static final int SHARED_WRITE_WINDOW_BYTES = 64 << 10;
+  private static final int SHARED_WRITE_WINDOW_BYTES = 96 << 10;
 
   /** Without live writes, larger batches cost less. */
   private static final int EXCLUSIVE_WRITE_WINDOW_BYTES = 768 << 10;
@@ -96,6 +96,13 @@ public final class DataContext {
     return bulkWrites.wasRecentlyBusy()
         || changePages.wasRecentlyBusy()
         || resyncPages.wasRecentlyBusy();
+  }
+
+  /** Returns the number of pages that wait to be built or written. */
+  public long getBacklogPages() {
+    return pageMemory.getPageCount()
+        + changePages.getQueuedWeight()
+        + resyncPages.getQueuedWeight();
   }
 
   public void recordLivePush() {

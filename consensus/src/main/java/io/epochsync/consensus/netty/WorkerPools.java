@@ -66,6 +66,8 @@ final class WorkerPools {
   }
 
   private static ExecutorService createPool(String name, int threadCount) {
-    return Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true));
+    return Executors.newFixedThreadPool(
+        threadCount,
+        TimeSlices.applySlice(Duration.ofNanos(200_000), new DefaultThreadFactory(name, true)));
   }
 }

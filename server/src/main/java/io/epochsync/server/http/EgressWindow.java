@@ -22,6 +22,10 @@ final class EgressWindow {
   private static final long WINDOW_BYTES = 512 << 10;
   private static final long NEARBY_ROUND_TRIP_MICROS = 8_000;
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Bytes that stay unacknowledged for longer wait for a slow reader and not for the network. */
+  private static final long MAX_HOLD_ROUND_TRIPS = 30;
+
   private static final long POLL_MICROS = 700;
 
   private final EventExecutor executor;
@@ -83,7 +87,11 @@ final class EgressWindow {
                       ? SendQueue.findFlight(entry.getKey())
                       : null;
               // The acknowledgement of a last single segment can be delayed.
-              if (flight == null || flight.segmentCount() <= (flight.hasUnsentBytes() ? 0 : 1)) {
+              if (flight == null
+                  || nowNanos - sender.lastWriteNanos
+                      > TimeUnit.MICROSECONDS.toNanos(
+                          MAX_HOLD_ROUND_TRIPS * flight.minRoundTripMicros())
+                  || flight.segmentCount() <= (flight.hasUnsentBytes() ? 0 : 1)) {
                 return true;
               }
               queuedBytes +=

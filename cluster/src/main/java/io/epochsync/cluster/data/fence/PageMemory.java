@@ -31,6 +31,10 @@ public final class PageMemory {
     this.budgetBytes = budgetBytes;
   }
 
+  public int getPageCount() {
+    return pins.size();
+  }
+
   /** Returns the size of a page of a stream, which shrinks as half of the budget fills. */
   public int getTargetPageBytes() {
     return Math.clamp(

@@ -91,7 +91,7 @@ public final class PatientIndexLoader {
         visitedCount += copies.size();
       }
     }
-    context.loop.schedule(STEP_MILLIS, this::runStep);
+    context.loop.schedule(context.isUnderBulkLoad() ? 4 * STEP_MILLIS : STEP_MILLIS, this::runStep);
   }
 
   /** Returns background work whose results, run on the loop, install the missing indexes. */

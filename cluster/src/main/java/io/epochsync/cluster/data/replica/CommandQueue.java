@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
@@ -66,7 +67,11 @@ public final class CommandQueue {
   /** Returns about the encoded size of a bulk command, and 0 for any other. */
   private static int estimateBulkBytes(Command command) {
     int byteCount = 0;
-    if (command instanceof Command.Push push && isBulkPush(push.mutations().size())) {
+    // Forwarded and held writes have passed an admission queue on their first route.
+    if (command instanceof Command.Push push
+        && isBulkPush(push.mutations().size())
+        && !(push.authority() instanceof Authority.ViaMirror
+            || push.authority() instanceof Authority.Denied)) {
       for (Mutation mutation : push.mutations()) {
         byteCount += IDENTIFIER_BYTES + mutation.operations().getByteCount();
       }

@@ -22,10 +22,12 @@ public final class NodeSyncService implements SyncService {
   private static final int MUTATION_OVERHEAD_BYTES = 300;
 
   private final DataContext context;
+  private final ReaderSpill spill;
   private long pendingPushBytes;
 
   public NodeSyncService(DataContext context) {
     this.context = context;
+    spill = new ReaderSpill(context);
   }
 
   @Override
@@ -76,7 +78,7 @@ public final class NodeSyncService implements SyncService {
   @Override
   public void pull(
       Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel) {
-    context.loop.execute(() -> new Pull(caller, request, encoding, channel).start(context));
+    context.loop.execute(() -> new Pull(caller, request, encoding, channel).start(context, spill));
   }
 
   private static long estimateBytes(List<Mutation> mutations) {

@@ -47,6 +47,17 @@ final class PageBuilder {
     return plan.chunk() == null ? new BuiltPage(plan, frames, plan.cursor()) : null;
   }
 
+  /** Returns whether every part that is not cached is a short range of the feed. */
+  boolean lacksOnlySlices() {
+    return plan.chunk() == null
+        && plan.parts().stream()
+            .noneMatch(
+                part ->
+                    part instanceof PagePlan.SharedFrame shared
+                        && !shared.payload().isShortLived()
+                        && context.builds.findCurrent(shared.payload()) == null);
+  }
+
   /** Returns the page, or empty if some of its data was deleted meanwhile. */
   CompletableFuture<Optional<BuiltPage>> build() {
     EventLoop.Priority priority =

@@ -1,5 +1,7 @@
 package io.epochsync.cluster.data.sync;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.GatedResponse;
@@ -35,7 +37,7 @@ record Pull(
       };
 
   /** Finds the team's replica and starts a session on it. */
-  void start(DataContext context) {
+  void start(DataContext context, ReaderSpill spill) {
     StartPosition position = decodePosition(context.cursors);
     String text = request.cursor();
     if (position instanceof StartPosition.Invalid
@@ -45,14 +47,14 @@ record Pull(
       Futures.onComplete(
           context.loop,
           context.view.synchronize(),
-          _ -> startAt(context, decodePosition(context.cursors)),
-          failure -> channel.fail(ApiCalls.toApiException(failure)));
+          _ -> startAt(context, spill, decodePosition(context.cursors)),
+          this::fail);
     } else {
-      startAt(context, position);
+      startAt(context, spill, position);
     }
   }
 
-  private void startAt(DataContext context, StartPosition position) {
+  private void startAt(DataContext context, ReaderSpill spill, StartPosition position) {
     if (hasExpired(context) && !(position instanceof StartPosition.At)) {
       refuseExpiredToken();
       return;
@@ -65,9 +67,20 @@ record Pull(
             .thenApply(team -> team.map(found -> context.getReadableReplica(found.partition()))),
         replica ->
             replica.ifPresentOrElse(
-                found -> new PullSession(context, found, this, position).start(),
+                found ->
+                    Futures.onComplete(
+                        context.loop,
+                        isStream() && !request.follow()
+                            ? spill.admitReader(found)
+                            : completedFuture(found),
+                        _ -> new PullSession(context, found, this, position).start(),
+                        this::fail),
                 () -> deny(context, Event.RemoveReason.MEMBERSHIP_REVOKED, position)),
-        failure -> channel.fail(ApiCalls.toApiException(failure)));
+        this::fail);
+  }
+
+  void fail(Throwable failure) {
+    channel.fail(ApiCalls.toApiException(failure));
   }
 
   boolean isStream() {

@@ -3,7 +3,6 @@ package io.epochsync.cluster.data.sync;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.DataContext;
@@ -42,12 +41,16 @@ final class PullSession implements GatedTransmission.Sender {
   /** An idle stream gets an empty page this often, which proves that its replica is current. */
   private static final long HEARTBEAT_MILLIS = 15_000;
 
+  private static final long RESYNC_GROUPING_MILLIS = 120_000;
+  private static final long SMALL_BUILD_ADVANTAGE_MILLIS = 5_000;
+
   private final DataContext context;
   private final PartitionReplica replica;
   private final Partition state;
   private final Pull pull;
   private final Author reader;
   private final String teamName;
+  private final long startMillis;
   private final boolean isFollowing;
   private final Runnable waiter = this::advance;
   private StartPosition position;
@@ -69,7 +72,8 @@ final class PullSession implements GatedTransmission.Sender {
     reader = new Author(pull.caller().user(), pull.caller().device());
     teamName = pull.request().team();
     isFollowing = pull.request().follow() && pull.isStream();
-    quietUntilMillis = context.loop.getMonotonicMillis() + pull.request().waitSeconds() * 1000L;
+    startMillis = context.loop.getMonotonicMillis();
+    quietUntilMillis = startMillis + pull.request().waitSeconds() * 1000L;
   }
 
   /** Records the pull and sends its first page, once the replica is current. */
@@ -81,12 +85,12 @@ final class PullSession implements GatedTransmission.Sender {
           context.devices.recordPull(replica, teamName, reader, position);
           advance();
         },
-        this::fail);
+        pull::fail);
   }
 
   /** Continues when the replica has everything that is committed now, and a lease. */
   private void synchronize() {
-    Futures.onComplete(context.loop, replica.leases.acquire(), _ -> advance(), this::fail);
+    Futures.onComplete(context.loop, replica.leases.acquire(), _ -> advance(), pull::fail);
   }
 
   @Override
@@ -128,10 +132,26 @@ final class PullSession implements GatedTransmission.Sender {
     } else {
       Futures.onComplete(
           context.loop,
-          queue.submit(1, () -> buildPage(team)),
+          queue.submit(1, selectQueueTime(plan), () -> buildPage(team)),
           page -> page.ifPresentOrElse(this::sendPage, this::advance),
-          this::fail);
+          pull::fail);
     }
+  }
+
+  /**
+   * Returns the time by which a page is ordered in its queue. The resyncs of one team run together,
+   * so that its states are built once even if the cache cannot hold every team. A page that lacks
+   * only the feed's tail overtakes pages that need whole blocks.
+   */
+  private long selectQueueTime(PagePlan plan) {
+    long nowMillis = context.loop.getMonotonicMillis();
+    if (plan.isResync()) {
+      return startMillis
+          - Math.floorMod(startMillis - context.hashes.hashText(teamName), RESYNC_GROUPING_MILLIS);
+    }
+    return new PageBuilder(context, replica, plan).lacksOnlySlices()
+        ? nowMillis - SMALL_BUILD_ADVANTAGE_MILLIS
+        : nowMillis;
   }
 
   /** Returns the team if the pull can continue, and otherwise ends the pull. */
@@ -140,7 +160,7 @@ final class PullSession implements GatedTransmission.Sender {
       return null;
     }
     if (!replica.isServing(state)) {
-      fail(
+      pull.fail(
           new UnavailableException(
               "this replica of partition " + replica.partition + " has stopped serving"));
       return null;
@@ -220,9 +240,5 @@ final class PullSession implements GatedTransmission.Sender {
                 }
               });
     }
-  }
-
-  private void fail(Throwable failure) {
-    pull.channel().fail(ApiCalls.toApiException(failure));
   }
 }

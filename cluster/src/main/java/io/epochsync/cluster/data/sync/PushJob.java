@@ -59,7 +59,9 @@ final class PushJob {
   /** For each mutation, the index of its patient's next one, or -1. */
   private final int[] nextIndexes;
 
-  private final long deadlineMillis;
+  /** Counted from the first rerouting, because a push can wait long for admission before it. */
+  private long deadlineMillis = Long.MAX_VALUE;
+
   private final CompletableFuture<List<MutationResult>> completion = new CompletableFuture<>();
   private int undecidedCount;
 
@@ -83,7 +85,6 @@ final class PushJob {
     results = new MutationResult[mutations.size()];
     nextIndexes = new int[mutations.size()];
     undecidedCount = mutations.size();
-    deadlineMillis = context.loop.getMonotonicMillis() + context.config.requestTimeoutMillis();
   }
 
   CompletableFuture<List<MutationResult>> run() {
@@ -187,7 +188,9 @@ final class PushJob {
   }
 
   private void reroute(List<PatientQueue> queues) {
-    if (context.loop.getMonotonicMillis() >= deadlineMillis) {
+    long nowMillis = context.loop.getMonotonicMillis();
+    deadlineMillis = Math.min(deadlineMillis, nowMillis + context.config.requestTimeoutMillis());
+    if (nowMillis >= deadlineMillis) {
       answerWithRetry(queues);
       return;
     }
