@@ -1,0 +1,73 @@
+# Fault tests on real processes
+
+## Problem
+
+The simulation leaves out Netty, TLS, RocksDB, threads and real disks. The benchmark's checker needs a planned
+workload, in which two writers rarely meet. This test was written from the promises and the API manual, without
+reading the server's or the benchmark checker's logic, and it sees only what clients see.
+
+## Design
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Which order did writes take? | Versions give it, and each write stores its key in the chart, so any change names its write. Checking is linear. | A search for a linearization: the histories have millions of events. |
+| Who had access at a time? | Calls for one target are sequential. Each value is possible from the start of its call to the acknowledgement of the next. | Reading epochs from the server, which would trust the system under test. |
+| Whose clock? | One recorder process for each cluster. | Several recorders, whose clock error would widen every interval. |
+| Did an open stream leak? | A page that holds a write was built after that write began, which is exact. Other pages get a time bound. | Only a time bound: it cannot judge slow readers. |
+| Who injects faults? | The caller. | Built-in faults, which reach only local processes. |
+
+## Run 1: overlapping faults
+
+Four groups of 5 machines with 4 cores each ran a 3-replica and a 5-replica cluster, with TLS and 64 partitions. A
+fault began every 11 s. That was a wrong guess: two cold JVMs on a busy machine took 5 s to listen and 10 s or more
+to serve. Most faults therefore hit a degraded cluster, and 30 of the 52 planned disk faults were skipped to stay
+within a minority. 182 faults remained. Successive kills stopped 3-replica partitions for more than 10 s, which is
+the price of the restart guard. Seven of the eight histories had violations.
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| **Server bug.** A node with a corrupt table file exited at every start. With it down, the next restart of another node left two clusters unavailable (`recovery`). | Only corruption that a running replica found led to a rebuild. RocksDB is shared, and is opened before any replica. A damaged `CURRENT` or manifest did the same. | The node moves the store aside and rebuilds from its peers. Corruption that is found while running leaves a marker, so the next start verifies every block. `RocksStoreTest`, `FaultHistoryIT`. |
+| Tens of thousands of apparent leaks and gaps in those two clusters. | The recorder dropped an administrator's call that timed out. The examined cases were exactly the targets of such calls. | Unanswered calls are recorded as possibly effective. |
+| `complete_catch_up` in 7 histories: a tablet lacked writes that were acknowledged before its pull. | A reassignment away from its team was in progress. The home had ordered the writes after the loss, and the removal was still in its outbox. | The writes are not visible, so the check was wrong. It still requires every write from before that reassignment. This is now a documented limit. |
+| `write_authority`: two writes were delivered although all their attempts got `purged`. | Each was applied, its record was purged during a failover, and every answer came from a repeat. | A documented limit of `purged`. The check still refuses a write that began after the purge. |
+| `write_authority`: a held write was released after one of its records was purged. | The purge had erased that operation, and the release applied the other one. | The check was wrong. |
+| `true_reasons`: 5 times `tombstone_horizon_passed` after the last truncation was acknowledged. | A leader's clock was 40 s behind, while duplicates of that call were in flight. | Each attempt of a truncation is recorded. |
+| `fence`: 12 events, of which the 7 printed were in 3 pages that each took 1.6 to 1.9 s, in the first seconds and before any fault. | Presumably the cold recorder, which makes hundreds of TLS handshakes then. That history cannot prove it. | The bound stays at 250 ms. The recorder measures its own stalls, and only a measured stall excuses a page. |
+
+Deleting a corrupt store at once was rejected: a bug that made every node see corruption would destroy all copies.
+Keeping it for good would keep purged data. It is deleted by the next erasure, which needs a working majority.
+
+## Can the test fail?
+
+Four of the simulation's deliberate bugs were built into three local processes, for 30 s with three pauses each.
+
+| Bug | Violations |
+| --- | --- |
+| Keys left behind in a handoff | 114 |
+| No visibility filter | 484 |
+| No handoff barrier | 0 |
+| No wait for the fence | 0 |
+
+The last two need a race that short runs on loopback do not reach. Without the wait, a page is late by milliseconds,
+which the delivery bound hides. The evidence for the fence is therefore the simulation and `FenceTest`.
+
+## Run 2: 205 faults, no violation
+
+Commit `c1b7d52` ran on six groups of 5 machines with 6 cores, under the same load. A fault that restarts a node
+had 21 to 32 s, so that disk faults were no longer skipped as a rule: 5 of 210 faults were. Overlapping restarts
+were therefore covered mainly by run 1. [The results](../docs/guarantees.md#results) have the outages.
+
+- All 12 corrupt stores were rebuilt, all 8 corrupt logs were cut and refilled, and all 12 nodes with a full disk
+  resumed. No process exited by itself. Every damaged table was found at the start, so corruption that is first
+  found while running has only unit tests.
+- After a kill in an otherwise healthy cluster, writes resumed within 0.9 s and revokes within 3.6 s. The targets are 2 s
+  and 4 s. The median of 0.6 s is close to the client's own retry delay of 0.5 s.
+- A silent failure costs more: after pauses, writes took up to 2.1 s and revokes up to 5.8 s.
+- The recorders were stalled for 5 to 12 s of 595 s. For the rest, the 250 ms bound applied in full.
+- One group had all three outages that outlasted their fault's interval, and the slowest restart after a full power loss
+  (24 s against 8 to 12 s). After a partition had been healed, one of its machines could not reach two others for about
+  45 s. That outlasted restarts of the processes on both sides, and ended within two seconds in both independent
+  clusters. The test network is thus the likely cause, but no packet capture confirms it. A kill in that time stopped
+  3-replica partitions for more than 22 s, because a restarted replica needs both of its peers.
+
+Not tested on real machines: clock drift, suspended virtual machines, replica moves, `confirm-disk`, and key expiry.
