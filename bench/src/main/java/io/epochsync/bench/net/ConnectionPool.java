@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keep-alive connections over one {@link Link}, with a limit for each node. Thread-safe. Its
@@ -23,7 +24,11 @@ public final class ConnectionPool implements AutoCloseable {
   private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
-  private record Node(URI url, Semaphore permits, Queue<Connection> idleConnections) {}
+  private record Node(
+      URI url,
+      Semaphore permits,
+      Queue<Connection> idleConnections,
+      AtomicLong connectFailureMicros) {}
 
   public ConnectionPool(Connector connector, Link link, int maxConnectionsPerNode) {
     this.connector = connector;
@@ -48,8 +53,13 @@ public final class ConnectionPool implements AutoCloseable {
   /** Waits for a connection to {@code baseUrl}, and makes one exchange on it. */
   public Response exchange(String baseUrl, Request request) {
     Node node = getNode(baseUrl);
+    long connectDeadlineMicros = clock.getMicros() + 1000L * Connector.CONNECT_TIMEOUT_MILLIS;
     node.permits.acquireUninterruptibly();
     try {
+      // Real clients share no connections, so their attempts on a lost node time out concurrently.
+      if (node.connectFailureMicros.get() > connectDeadlineMicros) {
+        return Response.createFailure("the node accepts no connection", clock.getMicros());
+      }
       clock.sleepUntil(link.getOutageEndMicros());
       Connection connection = node.idleConnections.poll();
       while (connection != null && !connection.isOpen()) {
@@ -90,7 +100,8 @@ public final class ConnectionPool implements AutoCloseable {
             new Node(
                 URI.create(baseUrl),
                 new Semaphore(maxConnectionsPerNode, true),
-                new ConcurrentLinkedQueue<>()));
+                new ConcurrentLinkedQueue<>(),
+                new AtomicLong()));
   }
 
   private Response exchangeOnNewConnection(Node node, Request request) {
@@ -99,6 +110,7 @@ public final class ConnectionPool implements AutoCloseable {
     ChannelFuture connected =
         connector.connect(node.url, link, this::closeChannels).awaitUninterruptibly();
     if (!connected.isSuccess()) {
+      node.connectFailureMicros.set(clock.getMicros());
       return Response.createFailure(String.valueOf(connected.cause()), clock.getMicros());
     }
     Channel channel = connected.channel();

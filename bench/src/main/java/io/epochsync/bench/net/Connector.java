@@ -1,5 +1,6 @@
 package io.epochsync.bench.net;
 
+import io.epochsync.client.runtime.HttpTransport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -33,7 +34,9 @@ import org.jspecify.annotations.Nullable;
  * verifies the certificate, as a tablet does after hours offline. Thread-safe.
  */
 public final class Connector implements AutoCloseable {
-  private static final int CONNECT_TIMEOUT_MILLIS = 30_000;
+  static final int CONNECT_TIMEOUT_MILLIS = 1000 * HttpTransport.CONNECT_TIMEOUT_SECONDS;
+
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 30_000;
   private static final int MAX_READ_BYTES = 256 << 10;
   private static final int LIMITED_READ_BYTES = 16 << 10;
   private static final int LIMITED_RECEIVE_BUFFER_BYTES = 128 << 10;
@@ -102,7 +105,7 @@ public final class Connector implements AutoCloseable {
                 channel.pipeline().addLast(new LinkHandler(link, clock, dropConnections));
                 if (usesTls) {
                   SslHandler handler = sslContext.newHandler(channel.alloc(), url.getHost(), port);
-                  handler.setHandshakeTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+                  handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
                   channel.pipeline().addLast(handler);
                 }
                 channel

@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A transport on OkHttp with one daemon thread for each open request. Thread-safe. */
 public final class HttpTransport implements Transport {
+  /** How long a node may take to accept a TCP connection. */
+  public static final int CONNECT_TIMEOUT_SECONDS = 5;
+
   private static final MediaType JSON = MediaType.get("application/json");
   private static final int READ_BUFFER_BYTES = 16 << 10;
-  private static final int CONNECT_TIMEOUT_SECONDS = 5;
 
   private final OkHttpClient httpClient;
   private final ExecutorService executor =
