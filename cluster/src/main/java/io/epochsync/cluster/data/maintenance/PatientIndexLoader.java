@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /**
  * Walks over the node's patient copies in small steps. Below the memory budget it builds missing
@@ -26,6 +27,7 @@ public final class PatientIndexLoader {
   private static final long STEP_MILLIS = 100;
   private static final long PASS_INTERVAL_MILLIS = 2_000;
   private static final int COPIES_PER_STEP = 1024;
+  private static final int LOADS_PER_JOB = 128;
 
   private final DataContext context;
   private final Deque<Position> remainingTeams = new ArrayDeque<>();
@@ -78,11 +80,14 @@ public final class PatientIndexLoader {
         if (!loads.isEmpty()) {
           Futures.onComplete(
               context.loop,
-              position.replica.store.runJob(
-                  EventLoop.Priority.MAINTENANCE,
-                  store -> loads.stream().map(load -> load.apply(store)).toList()),
+              Futures.callAll(
+                  loads.stream().gather(Gatherers.windowFixed(LOADS_PER_JOB)).toList(),
+                  batch ->
+                      position.replica.store.runJob(
+                          EventLoop.Priority.MAINTENANCE,
+                          store -> batch.stream().map(load -> load.apply(store)).toList())),
               offers -> {
-                offers.forEach(Runnable::run);
+                offers.stream().flatMap(List::stream).forEach(Runnable::run);
                 runStep();
               },
               _ -> context.loop.schedule(STEP_MILLIS, this::runStep));
