@@ -46,7 +46,13 @@ public final class DataContext {
   public final Directories directories;
   public final SharedBuilds builds;
   public final PageMemory pageMemory;
+
+  /** Where bulk pushes wait, at the node that received them. */
+  public final AdmissionQueue bulkPushes;
+
+  /** Where bulk commands wait, at their leader. */
   public final AdmissionQueue bulkWrites;
+
   public final AdmissionQueue changePages;
   public final AdmissionQueue resyncPages;
   public final DeviceConfirmations devices;
@@ -72,6 +78,8 @@ public final class DataContext {
             loop, router, hashes, view.getPartitionCount(), config.requestTimeoutMillis());
     builds = new SharedBuilds(config.cacheBytes());
     pageMemory = new PageMemory(config.pageBytes());
+    bulkPushes =
+        new AdmissionQueue(loop, "pushes", this::getBulkWriteWindowBytes, config.pushBytes());
     bulkWrites =
         new AdmissionQueue(loop, "writes", this::getBulkWriteWindowBytes, config.pushBytes());
     changePages = new AdmissionQueue(loop, "pages", () -> MAX_BUILDING_PAGES, MAX_WAITING_PAGES);
@@ -93,7 +101,8 @@ public final class DataContext {
 
   /** Returns whether bulk writes or pages have recently had to wait, so that other work should. */
   public boolean isUnderBulkLoad() {
-    return bulkWrites.wasRecentlyBusy()
+    return bulkPushes.wasRecentlyBusy()
+        || bulkWrites.wasRecentlyBusy()
         || changePages.wasRecentlyBusy()
         || resyncPages.wasRecentlyBusy();
   }

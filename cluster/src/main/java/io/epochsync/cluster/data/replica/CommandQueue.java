@@ -65,7 +65,7 @@ public final class CommandQueue {
   }
 
   /** Returns about the encoded size of a bulk command, and 0 for any other. */
-  private static int estimateBulkBytes(Command command) {
+  public static int estimateBulkBytes(Command command) {
     int byteCount = 0;
     // Forwarded and held writes have passed an admission queue on their first route.
     if (command instanceof Command.Push push

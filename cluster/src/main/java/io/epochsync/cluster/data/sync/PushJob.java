@@ -1,10 +1,12 @@
 package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.replica.CommandQueue;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.runtime.Futures;
@@ -35,6 +37,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,10 @@ final class PushJob {
   private static final int MAX_COMMAND_MUTATIONS = 512;
   private static final int MAX_COMMAND_BYTES = 256 << 10;
   private static final long MAX_REROUTE_DELAY_MILLIS = 100;
+
+  /** Less than the 30 s after which a client repeats an unanswered request. */
+  private static final long MAX_ADMISSION_WAIT_MILLIS = 25_000;
+
   private static final byte[] EMPTY_PATIENT = PatientImage.encodeNewPatient(Operations.EMPTY);
 
   private final DataContext context;
@@ -64,6 +71,7 @@ final class PushJob {
 
   private final CompletableFuture<List<MutationResult>> completion = new CompletableFuture<>();
   private int undecidedCount;
+  private boolean isAdmitted;
 
   /** The undecided mutations of one patient. */
   private static final class PatientQueue {
@@ -166,13 +174,42 @@ final class PushJob {
             batch);
     continueWith(
         sent,
-        context.router.callLeader(route.team().partition(), PartitionLeader.EXECUTE, push),
+        admitCommand(
+            push,
+            () ->
+                context.router.callLeader(route.team().partition(), PartitionLeader.EXECUTE, push)),
         result -> {
           Iterator<WriteOutcome> outcomes = ((CommandResult.Written) result).outcomes().iterator();
           sent.forEach(queue -> receiveOutcomes(queue, outcomes));
           dispatch(sent);
         });
     return end;
+  }
+
+  /**
+   * Delays the first bulk commands of this push until the node admits them. A long wait at a remote
+   * leader would instead make the router time out and queue further copies there.
+   */
+  private CompletableFuture<CommandResult> admitCommand(
+      Command push, Supplier<CompletableFuture<CommandResult>> sender) {
+    int bulkBytes = CommandQueue.estimateBulkBytes(push);
+    if (isAdmitted || bulkBytes == 0) {
+      return sender.get();
+    }
+    long queuedMillis = context.loop.getMonotonicMillis();
+    return context.bulkPushes.submit(
+        bulkBytes,
+        () -> {
+          long nowMillis = context.loop.getMonotonicMillis();
+          if (nowMillis - queuedMillis > MAX_ADMISSION_WAIT_MILLIS) {
+            return failedFuture(
+                new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "the push waited " + (nowMillis - queuedMillis) + " ms for admission"));
+          }
+          isAdmitted = true;
+          return sender.get();
+        });
   }
 
   private void receiveOutcomes(PatientQueue queue, Iterator<WriteOutcome> outcomes) {
