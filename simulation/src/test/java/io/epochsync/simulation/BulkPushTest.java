@@ -1,0 +1,56 @@
+package io.epochsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.client.Edit;
+import io.epochsync.consensus.simulated.SimulatedNetwork;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class BulkPushTest {
+  private static final int PUSH_COUNT = 60;
+  private static final int MUTATIONS_PER_PUSH = 10;
+
+  /** The pushes need several times as long as a forwarded request waits for its first answer. */
+  @Test
+  void forwardedPushesThatWaitForAdmissionAreExecutedOnce() {
+    Scenario scenario = new Scenario(1);
+    IntStream.range(0, PUSH_COUNT).forEach(index -> scenario.importPatient("p" + index, "north"));
+    scenario
+        .cluster
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(100_000, 0, 0, 0, 0));
+
+    List<CompletableFuture<List<MutationResult>>> pushes =
+        IntStream.range(0, PUSH_COUNT)
+            .mapToObj(
+                index ->
+                    scenario.cluster.pushMutations(
+                        scenario.otherNode, Scenario.NURSE, createMutations("p" + index)))
+            .toList();
+
+    assertThat(pushes.stream().flatMap(push -> scenario.awaitResult(push).stream()))
+        .hasSize(PUSH_COUNT * MUTATIONS_PER_PUSH)
+        .allMatch(result -> result.status() == MutationResult.Status.APPLIED)
+        .noneMatch(MutationResult::duplicate);
+  }
+
+  private static List<Mutation> createMutations(String patient) {
+    return IntStream.range(0, MUTATIONS_PER_PUSH)
+        .mapToObj(
+            index ->
+                Mutation.of(
+                    patient + "-" + index,
+                    patient,
+                    Operations.of(
+                        Operation.create(
+                            "visit" + index, Edit.createTextField("note", "x".repeat(10_000))))))
+        .toList();
+  }
+}
