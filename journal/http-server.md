@@ -149,6 +149,8 @@ compiler used most of the rest.
 | The egress window counted stalled readers, whose acknowledgements are late. Another tablet waited 42.8 s behind 10,000 of them, against 0.09 s without the window. | Repeating the overload run | Bytes beyond a reader's receive window do not count: 0.11 s. |
 | TLS contexts were not released on close. | The tests with Netty's leak detection on every object | Released. |
 
-The egress fix is complete only for readers with small receive buffers (4 KiB). With Linux's default buffers, 10,000 readers
+That egress fix was complete only for readers with small receive buffers (4 KiB). With Linux's default buffers, 10,000 readers
 that stall within 20 s still delayed the first pull after them by 13.6 s. Counting a sender for 15 ms instead of 100 ms reduced
-that to 2.0 s, but has not been tried on a real network, where the window is needed.
+that to 2.0 s. Counting it for at most 30 of its own round trips, which was kept, reduced it to 0.08 to 0.12 s for both buffer
+sizes and for JSON. Round trips on loopback take microseconds, so this says little about distant readers that stall; they can
+count for the full 100 ms, with a lower weight, and were not tested.
