@@ -70,7 +70,20 @@ public final class BacklogLoader {
       Connector liveConnector,
       GeneratorMesh mesh,
       @Nullable CursorFile cursorFile) {
-    try (ConnectionPool pool = context.createSharedPool(bulkConnector, CONNECTION_COUNT)) {
+    return new MeasuredLoad(
+        context,
+        loadTablets(context, bulkConnector, mesh, cursorFile),
+        bulkConnector,
+        liveConnector);
+  }
+
+  /** Loads the backlog and returns the tablets that took their cursors during it. */
+  static List<Tablet> loadTablets(
+      LoadContext context,
+      Connector connector,
+      GeneratorMesh mesh,
+      @Nullable CursorFile cursorFile) {
+    try (ConnectionPool pool = context.createSharedPool(connector, CONNECTION_COUNT)) {
       BacklogLoader loader = new BacklogLoader(context, pool, mesh, cursorFile);
       if (loader.isRestored) {
         loader.restoreSlices();
@@ -81,7 +94,7 @@ public final class BacklogLoader {
         loader.administrator.truncateHistory(loader.horizonTime);
       }
       mesh.awaitBarrier();
-      return new MeasuredLoad(context, List.copyOf(loader.tablets), bulkConnector, liveConnector);
+      return List.copyOf(loader.tablets);
     }
   }
 

@@ -67,6 +67,13 @@ public final class LoadContext {
     this.tokenIssuer = tokenIssuer;
   }
 
+  /** Creates a context with the tokens and routes of {@code base}, and separate evidence. */
+  LoadContext(LoadContext base, EvidenceRecorder recorder) {
+    this(base.plan, base.clock, base.tally, recorder, base.urls, base.tokenIssuer);
+    tokens.putAll(base.tokens);
+    replicasByTeam.putAll(base.replicasByTeam);
+  }
+
   /** Returns the cause of the latest retry since the previous call, or null if there was none. */
   public @Nullable String takeRetryCause() {
     return lastRetryCause.getAndSet(null);

@@ -1,5 +1,7 @@
 package io.epochsync.bench.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochsync.bench.evidence.SyncClaim;
 import io.epochsync.bench.net.ConnectionPool;
 import io.epochsync.bench.plan.PlannedWrite;
@@ -27,6 +29,11 @@ final class Tablet {
     for (int team : plan.cursorTeams()) {
       pulls.put(team, TeamPull.startAtCursor(context, plan, team, cursorByTeam.apply(team)));
     }
+  }
+
+  /** Returns the cursor of one of the plan's {@code cursorTeams}. */
+  String getCursor(int team) {
+    return requireNonNull(requireNonNull(pulls.get(team)).getCursor());
   }
 
   boolean isLive() {

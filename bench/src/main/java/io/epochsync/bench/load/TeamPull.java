@@ -10,6 +10,7 @@ import io.epochsync.bench.report.Violation;
 import io.epochsync.client.wire.PageReader;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
+import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
@@ -88,6 +89,32 @@ final class TeamPull implements Call {
           "a pull from the head of " + Names.formatTeam(team) + " returned events or no cursor");
     }
     return Objects.requireNonNull(pages.getLast().cursor());
+  }
+
+  /** Returns the body of the response to a pull from {@code cursor}. */
+  static byte[] fetchResponseBody(
+      LoadContext context, ConnectionPool pool, int tablet, int team, String cursor) {
+    ByteWriter body = new ByteWriter();
+    context.sendCall(
+        pool,
+        context.getReplicas(team),
+        () -> {
+          body.clear();
+          return createRequest(
+              new PullRequest(
+                  Names.formatTeam(team), cursor, false, Limits.DEFAULT_PAGE_BYTES, 0, false),
+              context.getToken(tablet),
+              input -> {
+                byte[] chunk = new byte[input.remaining()];
+                input.get(chunk);
+                body.writeRaw(chunk);
+              });
+        });
+    return body.toByteArray();
+  }
+
+  @Nullable String getCursor() {
+    return cursor;
   }
 
   boolean hasCursor() {

@@ -5,6 +5,7 @@ import io.epochsync.bench.net.GeneratorMesh;
 import io.epochsync.bench.report.Report;
 import io.epochsync.bench.run.BenchmarkRun;
 import io.epochsync.bench.run.RemoteCluster;
+import io.epochsync.bench.run.SaturationRun;
 import io.epochsync.bench.workload.Workload;
 import io.epochsync.bench.workload.WorkloadLoader;
 import io.epochsync.server.auth.SharedSecret;
@@ -51,6 +52,13 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--report", paramLabel = "FILE", description = "Where to write the JSON report.")
   private @Nullable Path reportFile;
 
+  @Option(
+      names = "--peer-data",
+      paramLabel = "DIR",
+      description =
+          "Instead of the storm, measure each kind of request at saturation, and write the figures and the data for bin/compare-peers to DIR.")
+  private @Nullable Path peerDataDirectory;
+
   @ArgGroup(exclusive = false, heading = "%nOn a cluster that the command starts:%n")
   private ManagedCluster.@Nullable Options managedOptions;
 
@@ -85,6 +93,9 @@ public final class BenchCommand implements Callable<Integer> {
       overrides.put("scale", scale.toString());
     }
     Workload workload = WorkloadLoader.parse(Files.readString(workloadFile), overrides);
+    if (peerDataDirectory != null) {
+      return measureSaturation(workload, peerDataDirectory);
+    }
     if (reportFile != null) {
       // An unwritable path fails now instead of after the run, and no earlier report stays behind.
       Files.writeString(reportFile, "");
@@ -102,6 +113,29 @@ public final class BenchCommand implements Callable<Integer> {
     }
     spec.commandLine().getOut().append(report.formatSummary()).flush();
     return report.getViolationCount() == 0 ? 0 : 1;
+  }
+
+  private int measureSaturation(Workload workload, Path outputDirectory)
+      throws IOException, InterruptedException {
+    if (remoteOptions != null || reportFile != null) {
+      throw new IllegalArgumentException("--peer-data cannot be combined with --urls or --report");
+    }
+    Files.createDirectories(outputDirectory);
+    PrintWriter progressOutput = spec.commandLine().getErr();
+    try (ManagedCluster cluster =
+        ManagedCluster.start(
+            Objects.requireNonNullElseGet(managedOptions, ManagedCluster.Options::new),
+            workload,
+            progressOutput)) {
+      long violationCount =
+          SaturationRun.runWorkload(
+              workload,
+              cluster,
+              new SecretTokenIssuer(cluster.getSecret()),
+              outputDirectory,
+              progressOutput);
+      return violationCount == 0 ? 0 : 1;
+    }
   }
 
   private Optional<Report> runOnManagedCluster(Workload workload)
