@@ -71,3 +71,23 @@ were therefore covered mainly by run 1. [The results](../docs/guarantees.md#resu
   3-replica partitions for more than 22 s, because a restarted replica needs both of its peers.
 
 Not tested on real machines: clock drift, suspended virtual machines, replica moves, `confirm-disk`, and key expiry.
+
+## Independent review of the corrections after run 1
+
+Someone who wrote neither the server nor the test judged each change to the test in `c1b7d52` against the promises and
+the API. **Two of them hid server bugs**, which run 2 therefore could not find. Both checks are restored as they were in
+run 1, and the two documented limits are gone.
+
+| Correction | Verdict | Change |
+| --- | --- | --- |
+| `complete_catch_up` excused the writes during a reassignment away from the team. | **Hid a server bug.** The tablet had neither the acknowledged write nor the removal, and was told that it was current. No single instant for the reassignment explains that. It lasted as long as the home could not reach the lost mirror. | A home that loses a mirror takes no write until the directory activates it, as a new home already did. It costs that patient one more message round trip, and its writes wait while a lost team is unreachable. `AccessChangeTest`. |
+| `write_authority` accepted a delivered write whose attempts all got `purged`. | **Hid a server bug.** `rejected` means "not stored", and only a client's repeat may get `purged` for an applied write. The node had turned its own unknown outcome into a rejection. | After an unanswered attempt between nodes, a rejection becomes `retry`, as do that patient's later results. The client's repeat gets `purged`. `RegressionTest`. |
+| `write_authority` accepts a release after a record purge. | A fault of the test. A purge erases its record from held writes, so the chart equals that after a release before the purge. Refusing would drop an offline write to another record. | A new case shows that `no_leaks` fails if the release restores the record. |
+| Unanswered administrator calls are recorded. | A fault of the test, and as strict: such a call still fails `recovery`, so no failing history passes. | None. |
+| Each attempt of a truncation is recorded. | A fault of the test: commit times are the leader's, so a duplicate can drop more. But the new code also repeated a call after an error that is not transient, which had been a violation. | Such an error is a violation again. |
+| `fence` excuses measured stalls of the recorder. | A sound idea, but looser than documented: the bound applied both before and after a stall, so a stall of 100 ms excused 600 ms. The cause of run 1's 12 events stays unproven. | The 250 ms count once, over the time outside stalls. A stall of either event loop still excuses the pages of both. |
+
+The simulation had the same gap as the first correction: I3 skipped a patient whose revocation had begun. It now covers
+every patient that the reader still holds. On the old server it fails at seed 91, and both regression tests fail too.
+Making a write's acknowledgement wait for the eviction's outbox position was the alternative. It needs new replicated
+state for each patient and waits for the same unreachable team.

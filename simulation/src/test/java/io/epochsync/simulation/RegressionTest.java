@@ -10,6 +10,7 @@ import io.epochsync.consensus.simulated.SimulatedDisk;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.cluster.ClusterShape;
@@ -17,9 +18,10 @@ import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Bugs that random seeds have found, each reduced to the steps that cause it. */
+/** Bugs that random seeds and fault tests have found, each reduced to the steps that cause it. */
 final class RegressionTest {
   private static final ClusterShape SMALL_LOG = new ClusterShape(3, 1, 3, 2048, 1L << 30, 300_000);
 
@@ -63,6 +65,25 @@ final class RegressionTest {
     assertThat(scenario.awaitResult(service.getPurge(purge)).purge().stage())
         .isEqualTo(Purge.Stage.ERASED);
     assertThat(node.scanStores()).isEmpty();
+  }
+
+  @Test
+  void appliedWriteGetsRetryIfAPurgePrecedesTheNodesOwnRepeat() {
+    SimulatedNode node = scenario.otherNode;
+    scenario.importPatient("p1", "north");
+    scenario.pullEvents(reader, scenario.leader);
+    scenario.scheduler.runFor(1_000);
+
+    scenario.cluster.getNetwork().blockLink(scenario.leader.getMachine(), node.getMachine());
+    CompletableFuture<MutationResult> firstAttempt = scenario.pushRecord(node, "p1", "visit");
+    scenario.scheduler.runFor(100);
+    assertThat(scenario.pullEvents(reader, scenario.leader)).containsExactly("change p1 v1");
+    scenario.awaitResult(scenario.administrator.purgePatient("p1", List.of("visit")));
+    scenario.cluster.getNetwork().unblockLinks();
+
+    assertThat(scenario.awaitResult(firstAttempt).status()).isEqualTo(MutationResult.Status.RETRY);
+    assertThat(scenario.awaitResult(scenario.pushRecord(node, "p1", "visit")).reason())
+        .isEqualTo(MutationResult.Reason.PURGED);
   }
 
   @Test

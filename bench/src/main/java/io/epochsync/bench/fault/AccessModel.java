@@ -1,7 +1,5 @@
 package io.epochsync.bench.fault;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochsync.bench.fault.HistoryEntry.Assignment;
 import io.epochsync.bench.fault.HistoryEntry.Device;
 import io.epochsync.bench.fault.HistoryEntry.DeviceRevocation;
@@ -13,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -97,17 +94,6 @@ final class AccessModel {
 
   boolean mayBeUnassigned(String patient, String team, Interval interval) {
     return getAssignments(patient).mayMatch(interval, assigned -> !assigned.contains(team));
-  }
-
-  /**
-   * Returns the start of the assignment that was in progress at {@code time}, if it drops {@code
-   * team}.
-   */
-  OptionalLong findPendingLoss(String patient, String team, long time) {
-    var call = requireNonNull(getAssignments(patient).updatesByStart.floorEntry(time));
-    return call.getValue().end >= time && !call.getValue().value.contains(team)
-        ? OptionalLong.of(call.getKey())
-        : OptionalLong.empty();
   }
 
   boolean mayBeMember(String user, String team, Interval interval) {

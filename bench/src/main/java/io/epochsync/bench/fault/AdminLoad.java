@@ -136,7 +136,11 @@ final class AdminLoad {
         createRequest(HttpMethod.POST, "truncate", Map.of("before", before.toString())),
         (_, start, response) -> {
           caller.recordEntry(new Truncation(start, response.receivedMicros()));
-          return response.problem() == null;
+          Problem problem = response.problem();
+          if (problem != null && !problem.isTransient()) {
+            throw new IllegalStateException("a truncation got " + problem);
+          }
+          return problem == null;
         });
   }
 

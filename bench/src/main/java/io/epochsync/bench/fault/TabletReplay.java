@@ -167,10 +167,7 @@ final class TabletReplay {
     Interval interval = new Interval(page.start(), page.end());
     for (String patient : access.listPatients()) {
       Copy copy = copies.get(patient);
-      // A write that is ordered after the team's loss of the patient is not visible to the team.
-      long visibleUntil =
-          access.findPendingLoss(patient, page.team(), page.start()).orElse(page.start());
-      long expected = writes.getLog(patient).getAcknowledgedVersion(visibleUntil);
+      long expected = writes.getLog(patient).getAcknowledgedVersion(page.start());
       boolean isComplete =
           copy == null
               ? access.mayBeUnassigned(patient, page.team(), interval)

@@ -3,9 +3,11 @@ package io.epochsync.bench.fault;
 import io.epochsync.bench.fault.AccessModel.Interval;
 import io.epochsync.bench.fault.HistoryEntry.PatientRead;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
+import io.epochsync.bench.fault.HistoryEntry.RecorderStall;
 import io.epochsync.bench.fault.HistoryEntry.RefusedPull;
 import io.epochsync.bench.fault.WriteModel.WriteTrace;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,21 +19,13 @@ import java.util.TreeMap;
 record VisibilityChecks(
     AccessModel access, WriteModel writes, Findings findings, Duration deliveryBound) {
   void checkHistory(History history) {
-    NavigableMap<Long, Long> stallStartsByEnd = new TreeMap<>();
-    history
-        .streamEntries(HistoryEntry.RecorderStall.class)
-        .forEach(stall -> stallStartsByEnd.merge(stall.end(), stall.start(), Math::min));
-    long earliestStart = HistoryEntry.NEVER;
-    for (Map.Entry<Long, Long> stall : stallStartsByEnd.descendingMap().entrySet()) {
-      earliestStart = Math.min(earliestStart, stall.getValue());
-      stall.setValue(earliestStart);
-    }
+    NavigableMap<Long, Long> stallEndsByStart = mergeStalls(history);
     history
         .streamEntries(ReceivedPage.class)
         .forEach(
             page -> {
               checkNoLeaks(page);
-              checkFence(page, stallStartsByEnd);
+              checkFence(page, stallEndsByStart);
             });
     history.streamEntries(PatientRead.class).forEach(this::checkNoLeaksInRead);
     history.streamEntries(RefusedPull.class).forEach(this::checkRefusal);
@@ -49,15 +43,36 @@ record VisibilityChecks(
     checkVisibleSince(Promise.NO_LEAKS, page, earliestBuildTime);
   }
 
-  /** A page that was read during a stall of the recorder may have arrived when the stall began. */
-  private void checkFence(ReceivedPage page, NavigableMap<Long, Long> stallStartsByEnd) {
+  /** Returns the disjoint intervals in which the recorder was stalled, as ends by start. */
+  private static NavigableMap<Long, Long> mergeStalls(History history) {
+    NavigableMap<Long, Long> endsByStart = new TreeMap<>();
+    history
+        .streamEntries(RecorderStall.class)
+        .sorted(Comparator.comparingLong(RecorderStall::start))
+        .forEach(
+            stall -> {
+              Map.Entry<Long, Long> last = endsByStart.lastEntry();
+              boolean overlaps = last != null && last.getValue() >= stall.start();
+              endsByStart.merge(
+                  overlaps ? endsByStart.lastKey() : stall.start(), stall.end(), Math::max);
+            });
+    return endsByStart;
+  }
+
+  /** The delivery bound counts only the time in which the recorder was not stalled. */
+  private void checkFence(ReceivedPage page, NavigableMap<Long, Long> stallEndsByStart) {
     if (page.isThrottled()) {
       return;
     }
-    long boundMicros = deliveryBound.toMillis() * 1000;
-    Map.Entry<Long, Long> stall = stallStartsByEnd.ceilingEntry(page.end() - boundMicros);
-    long arrivalTime = stall == null ? page.end() : Math.min(page.end(), stall.getValue());
-    checkVisibleSince(Promise.FENCE, page, arrivalTime - boundMicros);
+    long earliestArrival = page.end() - deliveryBound.toMillis() * 1000;
+    for (Map.Entry<Long, Long> stall :
+        stallEndsByStart.headMap(page.end(), false).descendingMap().entrySet()) {
+      if (stall.getValue() <= earliestArrival) {
+        break;
+      }
+      earliestArrival -= Math.min(stall.getValue(), page.end()) - stall.getKey();
+    }
+    checkVisibleSince(Promise.FENCE, page, earliestArrival);
   }
 
   private void checkNoLeaksInRead(PatientRead read) {

@@ -58,13 +58,9 @@ final class WriteModel {
 
     /** Returns whether it can have been applied without an acknowledgement. */
     boolean mayBeAppliedSilently() {
-      if (hasStatus(MutationResult.Status.HELD)) {
-        return mayBeReleased();
-      }
-      // A repeat gets PURGED after a purge, and a node repeats a push by itself after a failover.
-      return hasStatus(MutationResult.Status.RETRY)
-          || replies.stream()
-              .anyMatch(reply -> reply.outcome.reason() == MutationResult.Reason.PURGED);
+      return hasStatus(MutationResult.Status.HELD)
+          ? mayBeReleased()
+          : hasStatus(MutationResult.Status.RETRY);
     }
 
     @Override

@@ -222,21 +222,49 @@ final class PromiseCheckerTest {
   }
 
   @Test
-  void requiresOnlyTheWritesThatPrecedeAPendingLoss() {
+  void findsAPullWithNeitherAWriteNorThePendingRemoval() {
     long lossStart = script.advanceMillis(1);
     script.addAppliedPush(SECOND, 2);
-    script.addPull();
-    script.addCall((_, end) -> new Assignment(lossStart, end, PATIENT, List.of("south")));
-    assertViolations();
-  }
-
-  @Test
-  void findsAStalePullDuringAPendingLoss() {
-    script.addAppliedPush(SECOND, 2);
-    long lossStart = script.advanceMillis(1);
     script.addPull();
     script.addCall((_, end) -> new Assignment(lossStart, end, PATIENT, List.of("south")));
     assertViolations(Promise.COMPLETE_CATCH_UP);
+  }
+
+  @Test
+  void findsAnAppliedWriteWhoseOnlyAttemptWasRejected() {
+    long purgeStart = script.advanceMillis(1);
+    script.addRefusedPush(SECOND, Reason.PURGED);
+    script.addPull(createChange(2, SECOND));
+    script.addCall((_, end) -> new Purge(purgeStart, end, PATIENT, VISIT.record()));
+    assertViolations(Promise.WRITE_AUTHORITY);
+  }
+
+  @Test
+  void acceptsAReleaseAfterARecordPurgeOnlyWithoutThatRecord() {
+    script.addRefusedPush(SECOND, Reason.RECORD_DELETED);
+    addRemoval(Removal.RECORD_PURGE);
+    script.addCall(
+        (start, end) ->
+            new HeldDecision(start, end, SECOND.key(), true, new Outcome(null, 3, false)));
+    script.addRead(3, createWrite("first"), createWrite("second"));
+    assertViolations();
+    script.addRead(3, FIRST, SECOND);
+    assertViolations(Promise.NO_LEAKS);
+  }
+
+  @Test
+  void extendsTheDeliveryBoundOnlyByTheDurationOfAStall() {
+    script.addAppliedPush(SECOND, 2);
+    long streamStart = script.advanceMillis(1);
+    addRemoval(Removal.MEMBERSHIP);
+    long stallStart = script.advanceMillis(DELIVERY_BOUND.toMillis() * 3 / 4);
+    script.advanceMillis(1000);
+    // Two event loops report the same stall.
+    script.addCall((_, end) -> new HistoryEntry.RecorderStall(stallStart, end));
+    script.addCall((_, end) -> new HistoryEntry.RecorderStall(stallStart + 1, end));
+    script.advanceMillis(DELIVERY_BOUND.toMillis() * 3 / 4);
+    script.addStreamPage(streamStart, false, createChange(2, SECOND));
+    assertViolations(Promise.FENCE);
   }
 
   @Test

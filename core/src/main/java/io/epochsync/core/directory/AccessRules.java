@@ -97,8 +97,7 @@ final class AccessRules {
       entry.patient = new PatientEntry(old, patient.formerTeams(), sourceVersion, null);
       return leaveUnchanged(patient);
     }
-    boolean keepsHome = kept.contains(old.home());
-    TeamRef home = keepsHome ? old.home() : teams.getFirst();
+    TeamRef home = kept.contains(old.home()) ? old.home() : teams.getFirst();
     Assignment assignment = new Assignment(old.epoch() + 1, home, teams);
     entry.patient =
         new PatientEntry(
@@ -112,7 +111,7 @@ final class AccessRules {
     return Progress.await(
         AccessOutcome.of(AccessOutcome.Status.CHANGED, assignment.epoch()),
         teams.size() + lost.size(),
-        keepsHome ? null : home,
+        lost.isEmpty() ? null : home,
         lost);
   }
 

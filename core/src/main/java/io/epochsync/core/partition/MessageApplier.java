@@ -145,7 +145,12 @@ final class MessageApplier {
       partition.sendMessage(other.partition(), message);
     }
     if (assignment.home().equals(old.home())) {
-      home.setAssignment(PatientCopy.Role.HOME, assignment);
+      // Until a lost mirror has evicted its copy, it serves that copy as current, so writes wait.
+      home.setAssignment(
+          assignment.teams().containsAll(old.teams())
+              ? PatientCopy.Role.HOME
+              : PatientCopy.Role.PENDING_HOME,
+          assignment);
     } else {
       evictPatient(team, home, false);
     }

@@ -107,6 +107,24 @@ final class AccessChangeTest {
   }
 
   @Test
+  void homeWaitsUntilALostMirrorHasEvictedThePatient() {
+    cluster.assignPatient("p1", NORTH, EAST);
+    TestReader reader = cluster.createReader(EAST);
+    reader.pullAll();
+    cluster.startOperation(PATIENT, new AccessOperation.AssignPatient(List.of(NORTH), null));
+    cluster.deliverAllExcept(NORTH.partition(), EAST.partition());
+
+    assertThat(cluster.getTeam(NORTH).findCopy("p1").getAssignment().epoch()).isEqualTo(2);
+    assertThat(reader.pullAll()).isEmpty();
+    assertThat(pushVisit(NORTH, new Authority.AsAdministrator()))
+        .isInstanceOf(WriteOutcome.Reroute.class);
+
+    cluster.deliverAll();
+    assertThat(cluster.writeMutation(NORTH, NURSE, VISIT).version()).isEqualTo(1);
+    assertThat(describeEvents(reader.pullAll())).containsExactly("remove p1 ACCESS_REVOKED");
+  }
+
+  @Test
   void reassignmentFinishesOnlyAfterTheFenceOfEachLostTeam() {
     cluster.assignPatient("p1", NORTH, SOUTH, EAST);
     var outcome =

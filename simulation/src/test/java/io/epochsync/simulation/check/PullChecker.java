@@ -185,7 +185,9 @@ final class PullChecker implements ResponseChecker {
             "I8: an acknowledged removal is missing",
             patient);
       }
-      if (isCurrent && period.isCertainSince(requestTime) && !lifetime.isRevokeStarted()) {
+      if (isCurrent
+          && (state.versions.containsKey(patient)
+              || (period.isCertainSince(requestTime) && !lifetime.isRevokeStarted()))) {
         require(
             state.versions.getOrDefault(patient, -1L)
                 >= checkers.writes().getVersionAcknowledgedBefore(patient, requestTime),

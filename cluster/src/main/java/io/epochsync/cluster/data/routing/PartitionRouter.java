@@ -89,7 +89,13 @@ public final class PartitionRouter {
 
   public <Q, R> CompletableFuture<R> callLeader(
       int partition, PartitionCall<Q, R> call, Q request) {
-    Exchange<Q, R> exchange = new Exchange<>(partition, call, request);
+    return callLeader(partition, call, request, () -> {});
+  }
+
+  /** Runs {@code onUnknownOutcome} after each failed attempt that may have taken effect. */
+  public <Q, R> CompletableFuture<R> callLeader(
+      int partition, PartitionCall<Q, R> call, Q request, Runnable onUnknownOutcome) {
+    Exchange<Q, R> exchange = new Exchange<>(partition, call, request, onUnknownOutcome);
     exchange.attempt();
     return exchange.result;
   }
@@ -119,21 +125,26 @@ public final class PartitionRouter {
     private final int partition;
     private final PartitionCall<Q, R> call;
     private final Q request;
+    private final Runnable onUnknownOutcome;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final long startMillis = loop.getMonotonicMillis();
     private int attemptCount;
 
-    Exchange(int partition, PartitionCall<Q, R> call, Q request) {
+    Exchange(int partition, PartitionCall<Q, R> call, Q request, Runnable onUnknownOutcome) {
       this.partition = partition;
       this.call = call;
       this.request = request;
+      this.onUnknownOutcome = onUnknownOutcome;
     }
 
     void attempt() {
       PartitionReplica replica = replicas.get(partition);
       if (replica != null && replica.isLeader()) {
         Futures.onComplete(
-            loop, call.handler().apply(replica, request), result::complete, this::retry);
+            loop,
+            call.handler().apply(replica, request),
+            result::complete,
+            this::retryUnknownOutcome);
         return;
       }
       int leader = guessLeader(partition);
@@ -154,7 +165,7 @@ public final class PartitionRouter {
             if (leaderHints[partition] == node) {
               leaderHints[partition] = RaftGroup.NO_LEADER;
             }
-            retry(failure);
+            retryUnknownOutcome(failure);
           });
     }
 
@@ -166,6 +177,11 @@ public final class PartitionRouter {
         leaderHints[partition] = (int) reader.readSignedVarint();
         retry(new UnavailableException("partition " + partition + " has no reachable leader"));
       }
+    }
+
+    private void retryUnknownOutcome(Throwable failure) {
+      onUnknownOutcome.run();
+      retry(failure);
     }
 
     private void retry(Throwable failure) {

@@ -81,6 +81,12 @@ final class PushJob {
     int rerouteCount;
     WriteRoute.@Nullable ToTeam route;
 
+    /** Whether an attempt of a command got no answer, so that its mutations may be stored. */
+    boolean hasUnknownOutcome;
+
+    /** Whether a rejection became {@code retry}, which all later mutations must get too. */
+    boolean needsRetry;
+
     PatientQueue(String patient) {
       this.patient = patient;
     }
@@ -177,7 +183,11 @@ final class PushJob {
         admitCommand(
             push,
             () ->
-                context.router.callLeader(route.team().partition(), PartitionLeader.EXECUTE, push)),
+                context.router.callLeader(
+                    route.team().partition(),
+                    PartitionLeader.EXECUTE,
+                    push,
+                    () -> sent.forEach(queue -> queue.hasUnknownOutcome = true))),
         result -> {
           Iterator<WriteOutcome> outcomes = ((CommandResult.Written) result).outcomes().iterator();
           sent.forEach(queue -> receiveOutcomes(queue, outcomes));
@@ -324,7 +334,11 @@ final class PushJob {
   }
 
   private void decideHead(PatientQueue queue, MutationResult result) {
-    results[queue.headIndex] = result;
+    // A rejection means "not stored", but a purge can follow an attempt that stored the mutation.
+    queue.needsRetry |=
+        queue.hasUnknownOutcome && result.status() == MutationResult.Status.REJECTED;
+    results[queue.headIndex] =
+        queue.needsRetry ? MutationResult.refused(MutationResult.Reason.UNAVAILABLE) : result;
     queue.headIndex = nextIndexes[queue.headIndex];
     undecidedCount--;
   }
