@@ -149,6 +149,9 @@ public final class PatientCopy extends Persistent {
   }
 
   public ContentSnapshot createSnapshot() {
+    if (FoldPolicy.CURRENT == FoldPolicy.WRITE_RESIDENT && image != null) {
+      content.replaceImage(image, keyHorizonMillis);
+    }
     return content.createSnapshot(storage);
   }
 
@@ -272,10 +275,19 @@ public final class PatientCopy extends Persistent {
 
   /** Appends {@code entry} to the journal and updates the held writes. */
   public void appendEntry(JournalEntry entry) {
-    storage.changes.addBufferedBytes(content.append(entry, storage.journal));
+    if (FoldPolicy.CURRENT == FoldPolicy.WRITE_RESIDENT
+        || FoldPolicy.CURRENT == FoldPolicy.WRITE_ENCODED) {
+      storage.changes.addBufferedBytes(entry.operations().getByteCount() + entry.key().length());
+      getImage();
+    } else {
+      storage.changes.addBufferedBytes(content.append(entry, storage.journal));
+    }
     storage.changes.markDirty(this);
     if (image != null) {
       image.apply(entry, storage.hashes);
+      if (FoldPolicy.CURRENT == FoldPolicy.WRITE_ENCODED) {
+        content.replaceImage(image, keyHorizonMillis);
+      }
     }
     if (entry.held() != null) {
       addHeldWrite(entry.held());
@@ -299,6 +311,9 @@ public final class PatientCopy extends Persistent {
   @Override
   protected void captureRows(Checkpoint checkpoint) {
     if (!isEvicted) {
+      if (FoldPolicy.CURRENT == FoldPolicy.WRITE_RESIDENT && image != null) {
+        content.replaceImage(image, keyHorizonMillis);
+      }
       PatientContent.Header header = content.captureRows(checkpoint, keyHorizonMillis, storage);
       checkpoint.putRow(
           Table.PATIENT_HEADER.createKey(header.id()),

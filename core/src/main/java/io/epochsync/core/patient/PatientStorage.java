@@ -36,7 +36,8 @@ public final class PatientStorage {
   }
 
   void registerImage(PatientCopy copy) {
-    if (copiesWithImage.size() == CACHED_IMAGE_COUNT) {
+    if (FoldPolicy.CURRENT != FoldPolicy.WRITE_RESIDENT
+        && copiesWithImage.size() == CACHED_IMAGE_COUNT) {
       copiesWithImage.remove().releaseImage();
     }
     copiesWithImage.add(copy);
