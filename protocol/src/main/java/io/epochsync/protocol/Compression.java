@@ -15,12 +15,6 @@ public final class Compression {
 
   private Compression() {}
 
-  /** Sets the level and the dictionary, which may be empty, of the calling thread. */
-  public static void configureThread(int level, byte[] dictionary) {
-    COMPRESSOR.set(new ZstdCompressCtx().setLevel(level).setChecksum(true).loadDict(dictionary));
-    DECOMPRESSOR.set(new ZstdDecompressCtx().loadDict(dictionary));
-  }
-
   public static void writeSection(ByteWriter raw, ByteWriter output) {
     byte[] compressed = new byte[(int) Zstd.compressBound(raw.size())];
     int length =

@@ -32,7 +32,7 @@ public record DataPlaneConfig(
         heapBytes / 5,
         heapBytes / 8,
         heapBytes / 3,
-        Long.getLong("epochsync.checkpointBytes", heapBytes / 12),
+        heapBytes / 12,
         heapBytes / 16);
   }
 

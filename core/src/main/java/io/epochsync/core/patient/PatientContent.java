@@ -79,14 +79,6 @@ public final class PatientContent {
     return location.byteCount();
   }
 
-  void replaceImage(PatientImage image, long keyHorizonMillis) {
-    unstoredImage =
-        FoldPolicy.CURRENT == FoldPolicy.WRITE_RESIDENT
-            ? image.encodeForStorage(keyHorizonMillis)
-            : image.encodeForTransfer(PatientImage.Scope.RECORDS_AND_LEDGER, keyHorizonMillis);
-    recordBytesBound = image.getRecords().getByteCount();
-  }
-
   ContentSnapshot createSnapshot(PatientStorage storage) {
     List<JournalBuffer.Chunk> chunks = new ArrayList<>(2);
     if (flushingChunk != null) {
@@ -131,7 +123,6 @@ public final class PatientContent {
     }
     // The threshold depends on the ID so that patients with equal histories do not fold together.
     if (hasPurgedData
-        || FoldPolicy.CURRENT == FoldPolicy.CHECKPOINT
         || storedRowCount > MIN_ROWS_TO_FOLD + id % MIN_ROWS_TO_FOLD
         || storedJournalBytes > Math.max(MIN_BYTES_TO_FOLD, recordBytesBound - storedJournalBytes)
         || (unstoredImage != null && !PatientImage.isCompressed(unstoredImage))) {
@@ -142,9 +133,7 @@ public final class PatientContent {
     checkpoint.addCompletion(
         () -> {
           flushingChunk = null;
-          if (unstoredImage == snapshot.unstoredImage()) {
-            unstoredImage = null;
-          }
+          unstoredImage = null;
         });
     return new Header(id, entryCount, storedRowCount, storedJournalBytes, recordBytesBound);
   }

@@ -149,9 +149,6 @@ public final class PatientCopy extends Persistent {
   }
 
   public ContentSnapshot createSnapshot() {
-    if (FoldPolicy.CURRENT == FoldPolicy.WRITE_RESIDENT && image != null) {
-      content.replaceImage(image, keyHorizonMillis);
-    }
     return content.createSnapshot(storage);
   }
 
@@ -275,19 +272,10 @@ public final class PatientCopy extends Persistent {
 
   /** Appends {@code entry} to the journal and updates the held writes. */
   public void appendEntry(JournalEntry entry) {
-    if (FoldPolicy.CURRENT == FoldPolicy.WRITE_RESIDENT
-        || FoldPolicy.CURRENT == FoldPolicy.WRITE_ENCODED) {
-      storage.changes.addBufferedBytes(entry.operations().getByteCount() + entry.key().length());
-      getImage();
-    } else {
-      storage.changes.addBufferedBytes(content.append(entry, storage.journal));
-    }
+    storage.changes.addBufferedBytes(content.append(entry, storage.journal));
     storage.changes.markDirty(this);
     if (image != null) {
       image.apply(entry, storage.hashes);
-      if (FoldPolicy.CURRENT == FoldPolicy.WRITE_ENCODED) {
-        content.replaceImage(image, keyHorizonMillis);
-      }
     }
     if (entry.held() != null) {
       addHeldWrite(entry.held());
@@ -311,9 +299,6 @@ public final class PatientCopy extends Persistent {
   @Override
   protected void captureRows(Checkpoint checkpoint) {
     if (!isEvicted) {
-      if (FoldPolicy.CURRENT == FoldPolicy.WRITE_RESIDENT && image != null) {
-        content.replaceImage(image, keyHorizonMillis);
-      }
       PatientContent.Header header = content.captureRows(checkpoint, keyHorizonMillis, storage);
       checkpoint.putRow(
           Table.PATIENT_HEADER.createKey(header.id()),

@@ -36,8 +36,7 @@ public final class PatientStorage {
   }
 
   void registerImage(PatientCopy copy) {
-    if (FoldPolicy.CURRENT != FoldPolicy.WRITE_RESIDENT
-        && copiesWithImage.size() == CACHED_IMAGE_COUNT) {
+    if (copiesWithImage.size() == CACHED_IMAGE_COUNT) {
       copiesWithImage.remove().releaseImage();
     }
     copiesWithImage.add(copy);
