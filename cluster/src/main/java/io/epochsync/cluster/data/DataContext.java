@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 /** What all partitions and requests of one node share. Owned by the event loop. */
 public final class DataContext {
   /** A live write commits behind this many bytes of bulk writes from each node. */
-  private static final int SHARED_WRITE_WINDOW_BYTES = 96 << 10;
+  private static final int SHARED_WRITE_WINDOW_BYTES = 192 << 10;
 
   /** Without live writes, larger batches cost less. */
   private static final int EXCLUSIVE_WRITE_WINDOW_BYTES = 768 << 10;

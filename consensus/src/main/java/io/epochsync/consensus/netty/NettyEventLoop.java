@@ -60,9 +60,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public NettyEventLoop(int workerCount, Consumer<Throwable> haltHandler) {
     this.haltHandler = haltHandler;
     this.workers = new WorkerPools(workerCount);
-    this.thread =
-        TimeSlices.applySlice(Duration.ofNanos(500_000), new DefaultThreadFactory("state"))
-            .newThread(this::runIterations);
+    this.thread = new DefaultThreadFactory("state").newThread(this::runIterations);
     this.ioLoop =
         new ManualIoEventLoop(
             thread, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {

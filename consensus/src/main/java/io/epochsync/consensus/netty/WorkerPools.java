@@ -66,8 +66,6 @@ final class WorkerPools {
   }
 
   private static ExecutorService createPool(String name, int threadCount) {
-    return Executors.newFixedThreadPool(
-        threadCount,
-        TimeSlices.applySlice(Duration.ofNanos(200_000), new DefaultThreadFactory(name, true)));
+    return Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true));
   }
 }

@@ -2,7 +2,6 @@ package io.epochsync.server.http;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochsync.consensus.netty.TimeSlices;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.Address;
 import io.epochsync.server.config.NodeConfig;
@@ -27,7 +26,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,8 +85,7 @@ public final class HttpServer implements AutoCloseable {
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
-            TimeSlices.applySlice(
-                Duration.ofMillis(1), new DefaultThreadFactory("http", Thread.NORM_PRIORITY - 3)),
+            new DefaultThreadFactory("http"),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     eventLoops.forEach(
         loop ->

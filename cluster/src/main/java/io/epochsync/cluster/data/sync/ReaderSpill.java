@@ -16,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Sends readers from a leader with many unsent pages to a follower with few. A follower must build
- * the team's blocks again and accept another connection, so it takes a reader only while it has
- * less than a third of the leader's backlog. Owned by the event loop.
+ * the team's blocks again and accept another connection, so it takes a reader only while none of
+ * its own work waits and it has less than a third of the leader's backlog. Owned by the event loop.
  */
 final class ReaderSpill {
   private static final int MIN_BACKLOG_PAGES = 200;
@@ -77,6 +77,7 @@ final class ReaderSpill {
     PartitionReplica replica = context.replicas.get(offer.partition);
     if (replica == null
         || !replica.isServing()
+        || context.isUnderBulkLoad()
         || (context.getBacklogPages() + arrivingReaderCount) * MIN_BACKLOG_RATIO
             >= offer.backlogPages) {
       return failedFuture(new UnavailableException("the follower has no capacity for a reader"));
