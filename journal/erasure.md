@@ -87,14 +87,21 @@ the machine and its disk.
 | 2 | | | 255 s | 107 ms | 227 ms |
 | 3 | 0.0625, 1 | otherwise idle at the start | 81 s | 36 ms | 39 ms |
 | 3 | | | 63 s | 28 ms | 38 ms |
+| 4 | 0.125, 2 | no other work assigned | 67 s | 22 ms | **90 ms** |
 
 Every run had zero violations and no team-wide resync. The target is at most twice the p99.
 
+- **The target is missed at scale 0.125.** Run 4 is the least disturbed run at that scale: its p99 was 17 ms after
+  the sweep, and 45 to 143 ms in the 10-second windows of the sweep. Each node used 1.2 of its 2 cores (0.8 before)
+  and wrote 9.1 to 10.3 GiB, together about 440 MiB/s to the one disk that also takes the logs' fsyncs. Run 3 wrote
+  130 to 180 MiB/s and met the target, so the disk is the likely cause. That is not verified.
+- The pause limits a sweep's share of time, not its bytes per second. The next step is a rate limit on flushes and
+  compactions during a sweep, which used 67 s of its hour. It has not been tried.
 - Runs 1 and 2 each miss it once, and their p99 without a sweep varies by a factor of 10 or more between 10-second windows.
   They show that a sweep slows down on busy cores, where compaction has the lowest priority.
 - Run 1 flushed before each partition's compaction; see [storage-engine.md](storage-engine.md). Its `write_bytes`
   suggested 27 GiB per sweep, but that counter also grew by 100 MiB/s without a sweep. By `wchar`, run 2 wrote 6.6 to
   9.0 GiB per node for a store of 3.9 GiB.
 - In runs 2 and 3, write p99 reached 2.5 and 3.7 s during the first batch of purge calls, before any sweep. During the
-  second batch of run 3 it was 58 ms. The cause was not found.
+  second batch of run 3 it was 58 ms, and during the only batch of run 4, 64 ms. The cause was not found.
 - Not measured: a sweep at full customer size, during a storm, or with other pause factors.
