@@ -25,7 +25,7 @@ final class BulkPushTest {
     scenario
         .cluster
         .getNetwork()
-        .setConditions(new SimulatedNetwork.Conditions(100_000, 0, 0, 0, 0));
+        .setConditions(new SimulatedNetwork.Conditions(200_000, 0, 0, 0, 0));
 
     List<CompletableFuture<List<MutationResult>>> pushes =
         IntStream.range(0, PUSH_COUNT)
@@ -50,7 +50,7 @@ final class BulkPushTest {
                     patient,
                     Operations.of(
                         Operation.create(
-                            "visit" + index, Edit.createTextField("note", "x".repeat(10_000))))))
+                            "visit" + index, Edit.createTextField("note", "x".repeat(25_000))))))
         .toList();
   }
 }
