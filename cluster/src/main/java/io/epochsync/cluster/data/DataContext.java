@@ -47,8 +47,8 @@ public final class DataContext {
   public final SharedBuilds builds;
   public final PageMemory pageMemory;
 
-  /** Where bulk pushes wait, at the node that received them. */
-  public final AdmissionQueue bulkPushes;
+  /** Where bulk pushes for a leader on another node wait. */
+  public final AdmissionQueue forwardedPushes;
 
   /** Where bulk commands wait, at their leader. */
   public final AdmissionQueue bulkWrites;
@@ -78,8 +78,9 @@ public final class DataContext {
             loop, router, hashes, view.getPartitionCount(), config.requestTimeoutMillis());
     builds = new SharedBuilds(config.cacheBytes());
     pageMemory = new PageMemory(config.pageBytes());
-    bulkPushes =
-        new AdmissionQueue(loop, "pushes", this::getBulkWriteWindowBytes, config.pushBytes());
+    forwardedPushes =
+        new AdmissionQueue(
+            loop, "forwarded pushes", this::getBulkWriteWindowBytes, config.pushBytes());
     bulkWrites =
         new AdmissionQueue(loop, "writes", this::getBulkWriteWindowBytes, config.pushBytes());
     changePages = new AdmissionQueue(loop, "pages", () -> MAX_BUILDING_PAGES, MAX_WAITING_PAGES);
@@ -101,7 +102,7 @@ public final class DataContext {
 
   /** Returns whether bulk writes or pages have recently had to wait, so that other work should. */
   public boolean isUnderBulkLoad() {
-    return bulkPushes.wasRecentlyBusy()
+    return forwardedPushes.wasRecentlyBusy()
         || bulkWrites.wasRecentlyBusy()
         || changePages.wasRecentlyBusy()
         || resyncPages.wasRecentlyBusy();

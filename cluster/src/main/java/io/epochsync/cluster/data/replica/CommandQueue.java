@@ -52,8 +52,11 @@ public final class CommandQueue {
 
   public CompletableFuture<CommandResult> commit(Command command) {
     int bulkBytes = estimateBulkBytes(command);
+    // A push has already waited for admission at the node that received it.
+    long sinceMillis =
+        command instanceof Command.Push ? Long.MIN_VALUE : context.loop.getMonotonicMillis();
     return bulkBytes > 0
-        ? context.bulkWrites.submit(bulkBytes, () -> enqueue(command))
+        ? context.bulkWrites.submit(bulkBytes, sinceMillis, () -> enqueue(command))
         : enqueue(command);
   }
 

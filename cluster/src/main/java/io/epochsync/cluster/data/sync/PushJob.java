@@ -180,14 +180,7 @@ final class PushJob {
             batch);
     continueWith(
         sent,
-        admitCommand(
-            push,
-            () ->
-                context.router.callLeader(
-                    route.team().partition(),
-                    PartitionLeader.EXECUTE,
-                    push,
-                    () -> sent.forEach(queue -> queue.hasUnknownOutcome = true))),
+        executeCommand(route.team().partition(), push, sent),
         result -> {
           Iterator<WriteOutcome> outcomes = ((CommandResult.Written) result).outcomes().iterator();
           sent.forEach(queue -> receiveOutcomes(queue, outcomes));
@@ -200,26 +193,37 @@ final class PushJob {
    * Delays the first bulk commands of this push until the node admits them. A long wait at a remote
    * leader would instead make the router time out and queue further copies there.
    */
-  private CompletableFuture<CommandResult> admitCommand(
-      Command push, Supplier<CompletableFuture<CommandResult>> sender) {
+  private CompletableFuture<CommandResult> executeCommand(
+      int partition, Command push, List<PatientQueue> queues) {
     int bulkBytes = CommandQueue.estimateBulkBytes(push);
     if (isAdmitted || bulkBytes == 0) {
-      return sender.get();
+      return context.router.callLeader(
+          partition,
+          PartitionLeader.EXECUTE,
+          push,
+          () -> queues.forEach(queue -> queue.hasUnknownOutcome = true));
     }
     long queuedMillis = context.loop.getMonotonicMillis();
-    return context.bulkPushes.submit(
-        bulkBytes,
+    Supplier<CompletableFuture<CommandResult>> task =
         () -> {
-          long nowMillis = context.loop.getMonotonicMillis();
-          if (nowMillis - queuedMillis > MAX_ADMISSION_WAIT_MILLIS) {
+          long waitMillis = context.loop.getMonotonicMillis() - queuedMillis;
+          if (waitMillis > MAX_ADMISSION_WAIT_MILLIS) {
             return failedFuture(
                 new ApiException(
-                    ErrorCode.OVERLOADED,
-                    "the push waited " + (nowMillis - queuedMillis) + " ms for admission"));
+                    ErrorCode.OVERLOADED, "the push waited " + waitMillis + " ms for admission"));
           }
           isAdmitted = true;
-          return sender.get();
-        });
+          return executeCommand(partition, push, queues);
+        };
+    PartitionReplica replica = context.replicas.get(partition);
+    if (replica == null || !replica.isLeader()) {
+      return context.forwardedPushes.submit(bulkBytes, task);
+    }
+    // The leader counts the command itself until its commit. The result also waits for the mirrors.
+    return context
+        .bulkWrites
+        .submit(bulkBytes, () -> completedFuture(task.get()))
+        .thenCompose(result -> result);
   }
 
   private void receiveOutcomes(PatientQueue queue, Iterator<WriteOutcome> outcomes) {
