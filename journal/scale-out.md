@@ -1,0 +1,88 @@
+# Running on many machines
+
+## Problem
+
+Everything had been tuned over loopback, where a packet costs almost nothing and a commit takes a few milliseconds.
+These runs looked for what separate machines change. [docs/scaling.md](../docs/scaling.md) describes the machines.
+Each row is one run, and builds changed between rows, so a difference is rarely the effect of one change alone.
+
+## Storms
+
+"Short" is a tenth of the reference backlog. "Restored" means new processes on a saved copy of the data. Every run that
+finished had zero violations.
+
+| # | Scale, backlog | Servers × cores | Build and conditions | Catch-up p99, s | Live write p99, s | Queued writes/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.25, short | 6 × 2 | Bulk write window of 192 KiB | 55.3 | 1.9 | 31,000 |
+| 2 | 1, short | 12 × 4 | 192 KiB | 55.7 | 2.0 | 72,000 |
+| 3 | 1, full | 24 × 2 | 192 KiB | stopped at 79 s, 44% current | | |
+| 4 | 0.25, short | 3 × 4 | 64 KiB; restored, patient indexes not loaded | stopped at 148 s, 72% current | | |
+| 5 | 0.25, short | 3 × 4 | As 4, with admission at the receiving node and parallel index loading | 88.4 | 4.9 | 12,000 |
+| 6 | 0.25, short | 3 × 4 | As 5, 256 KiB, indexes loaded | 25.6 | 1.8 | 40,000 |
+| 7 | 1, short | 12 × 4 | As 5, 512 KiB | 40.8 | 4.9 | 103,000 |
+| 8 | 1, full | 12 × 4 | As 7 | stopped: seven disks were full | | |
+| 9 | 0.25, short | 3 × 4 | Window proportional to commit latency; a sweep was due | 35.6 | 2.8 | 29,000 |
+| 10 | 1, short | 12 × 4 | As 9 | 64.9 | 1.5 | 61,000 |
+| 11 | 0.25, short | 3 × 4 | As 9, admission released at the commit, sweeps disabled | 25.1 | 2.2 | 55,000 |
+| 12 | 1, short | 12 × 4 | As 11, with paced peer frames | 33.8 | 9.7 | 178,000 |
+| 13 | 1, full | 12 × 4 | As 11 | 68.9 | 10.6 | 159,000 |
+| 14 | 3, short | 36 × 4 | The build of 11; all servers were killed and restarted during the backlog | 42.4 | 15.5 | 435,000 |
+| 15 | 1, 14 hours | 200 × 1 | The build of 11 | 24.9 | 8.1 | 126,000 |
+| 16 | 1, full | 12 × 4 | As 13 with a fixed window of 96 KiB; one server killed at 3 s | 88.9 | 4.0 | 48,000 |
+| 17 | 1, 14 hours | 200 × 1 | As 15 with 18 million records; ten servers killed and restarted at least twice | 68.0 | 21.3 | 32,000 |
+
+Loading scale 1 with the full backlog took 22 minutes on 12 × 4 cores and 30 minutes on 24 × 2.
+
+## Bugs found
+
+- **Congestion collapse of bulk pushes.** In run 4, one generator had 297 queued writes answered in 20 s. A forwarded
+  push timed out after 1.5 s in its leader's admission queue, and the router queued it twice more. The tablet then got
+  `retry` and moved to a follower, which forwarded it again. A push now waits at the node that received it, and is
+  refused after 25 s there. `BulkPushTest` fails without that. Its first version passed either way, because its queue
+  drained before the timeout.
+- **The first fix held admission too long,** until the mirrors had the writes, so servers were partly idle while tablets
+  waited (runs 5 to 10). It is now released at the commit.
+- **The heap shrank.** G1 reduced an idle 4 GB heap to 70 MB, and later paused for 4.8 s to grow and touch it again.
+  Nodes now run with `MaxHeapFreeRatio=100`.
+- **Patient indexes loaded on one thread.** A minute after a restart, 44% of the state thread's samples were index
+  loads for writes. All four maintenance threads now load them.
+- **The generator queued for a lost machine.** Its connect timeout was 30 s instead of the client's 5 s, and writes took
+  turns to time out on a shared pool, so the growth run reported write latencies of up to 301 s. They now fail together.
+  That run was not repeated.
+
+## Options that were dropped, and wrong guesses
+
+| Option | Result |
+| --- | --- |
+| Many small servers, to have more state threads | The process got 1.05 of 2 cores, and the compiler and collector took about 45% of that (runs 1 and 3). |
+| A bulk window of 4 KiB per millisecond of commit latency | A larger window lengthens commits, which enlarges the window. Queues drained in 22 s, but live writes had a median of up to 3.6 s (runs 12 and 13). |
+| At most 1,400 peer frames/s per node, and 6 ms between syncs | With followers at scale 0.3, live write p99 went from 369 to 383 ms and propagation p99 from 765 to 1,005 ms. Run 12 has no control. |
+| 20,000 instead of 40,000 wake-ups/s for followers | At scale 0.3 on 9 × 4 cores: 14% less CPU, live write p99 from 562 to 369 ms, propagation p99 from 712 to 765 ms. One pair of runs did not justify another default. |
+| Saving the data with hard links | An erasure sweep, due 15 minutes after the backlog's first purge, rewrote the files while the links retained the old ones (run 8). |
+
+## What limits the design
+
+These are extrapolations from the measured costs.
+
+**At 1,000 machines:**
+
+- Messages between partitions stop sharing frames. A node's mirrors and directories are on any other node, so each such
+  message becomes its own packet. Under the same load per node, one of 3 servers sent about 4,500 packets/s and one of
+  12 about 7,400. From scale 1 to 3, queued writes per server fell from 14,900/s to 12,100/s.
+- The slowest machine sets the tail. From 12 to 36 servers the median catch-up rose by 4% and the p99 by 26%.
+- A team is served by its three replicas only. With 200 one-core servers, a first download took up to 97 s while the
+  processes used about a third of the cores. 2,000 teams cannot load 1,000 machines evenly.
+- The controller is a smaller limit. 200 nodes formed and balanced, and their status has 321 KB. Its planning pause at
+  1,000 nodes is about 55 ms while replicas move ([placement.md](placement.md)).
+
+**At ten times the customer:**
+
+- CPU: the reference storm cost 2,040 CPU-seconds with the live load, so ten times that in 30 s needs up to 680
+  cores that the processes really get.
+- Memory: a server with 750,000 patient replicas retained 5.2 GB of heap, or 7 KB each, so the cluster needs about 620 GB of
+  live heap. A patient whose index is not in memory is read from disk on the state thread.
+- One state thread per node used 0.5 to 0.65 cores at 2,100 live writes/s and a storm or reassignment wave. Larger
+  machines therefore help less than more machines.
+- Egress: 610 GB in 30 s is 20 GB/s, the static limit of 42 such servers.
+- Disk: 1.75 TB with three replicas, which a sweep rewrites if purges touched all of it.
+- 20,000 teams are a tenth of the controller's limit.
