@@ -1,12 +1,24 @@
 # The baseline
 
-The tag `baseline` is commit `e723186af24887f72401f52088f55282599244f0`, the untuned system. The two runs below were made
+The tag `baseline` is commit `e723186af24887f72401f52088f55282599244f0`, the untuned system.
+
+Three runs of the tag with `--scale 0.125 --tls --server-cores 2 --set duration_seconds=20`, on an idle machine with 32 cores,
+had zero violations and no team-wide resync caused by a reassignment:
+
+| Run | Catch-up p50, p99 | Live write p99 | Revoke, purge p99 | Server CPU |
+| --- | --- | --- | --- | --- |
+| 1 | 15.0, 25.0 s | 1,401 ms | 1,844, 1,962 ms | 202 s |
+| 2 | 16.1, 29.5 s | 2,480 ms | 2,791, 2,593 ms | 209 s |
+| 3 | 19.6, 33.7 s | 4,841 ms | 2,535, 2,836 ms | 241 s |
+
+## Earlier runs
+
+The two runs below were made
 on commits just before and just after it, not on the tag itself.
 
 Each is a single run of `workloads/shift-change.yaml` with 3 nodes, 64 partitions, 3 replicas and 4 GiB heaps, on 8 cores
 of a 32-core AMD EPYC virtual machine. Other work kept the machine's load average near 40 and could use the same cores.
-The timings are therefore too pessimistic to compute a speed-up from: for that, run the tag again, alternately with the
-later version.
+The timings are therefore too pessimistic to compute a speed-up from.
 
 | | Scale 0.05 | Scale 0.125 |
 | --- | --- | --- |

@@ -89,6 +89,9 @@ is a least-squares fit of the logarithms with a term for each machine. The stand
   the p99 at 21 s, while live writes still had a p99 of 815 ms. No window tried, from 64 to 256 KiB, came near 100 ms, so the choice
   favors the catch-up.
 
+The factorial test ran on `0a9bac2`, which held a push's admission until its mirrors had it. `ef8e634` releases it at the commit, so
+the same window now admits more, and 192 KiB may be more than is needed.
+
 ## Other workloads
 
 Scale 0.0625 on three one-core servers with 4 GiB each, one 8-core machine per run. The same reference workload gave 20 and 31 s on two
