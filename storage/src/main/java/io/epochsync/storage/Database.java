@@ -332,11 +332,11 @@ final class Database implements AutoCloseable {
       return false;
     }
     // Incomplete and TryAgain occur while RocksDB resumes. The Java API has no code for a
-    // compaction that is refused for lack of space.
+    // compaction that is refused for lack of space, and reports it as Undefined without a message.
     return status.getSubCode() == Status.SubCode.NoSpace
         || status.getCode() == Status.Code.Incomplete
         || status.getCode() == Status.Code.TryAgain
-        || String.valueOf(error.getMessage()).contains("Compaction too large");
+        || status.getCode() == Status.Code.Undefined;
   }
 
   private static RuntimeException translateError(Path directory, RocksDBException error) {

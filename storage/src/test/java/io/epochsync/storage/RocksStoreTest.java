@@ -187,6 +187,7 @@ class RocksStoreTest extends StoreContract {
         store.sync();
       }
       assertThat(isOnDisk("overwritten-value")).isFalse();
+      assertCompactionWaitsForSpace(filler);
       crashAndRestart();
       assertThat(readRows(store).keySet())
           .containsExactly("before", "first0", "first1", "second0", "second1");
@@ -194,6 +195,21 @@ class RocksStoreTest extends StoreContract {
       provider.close();
       assertThat(runCommand("umount", "-l", mountPoint)).isTrue();
     }
+  }
+
+  /** Nothing is left to flush, so a compaction fails first, and RocksDB refuses its repeats. */
+  private void assertCompactionWaitsForSpace(Path filler) throws Exception {
+    for (String value : List.of("compacted-value", "2")) {
+      writeRows(store, "before", value);
+      store.sync();
+    }
+    long fillerBytes = Files.getFileStore(directory).getUsableSpace() - 500_000;
+    assertThat(runCommand("fallocate", "-l", "" + fillerBytes, filler.toString())).isTrue();
+    var erasure = CompletableFuture.runAsync(store::eraseDeletedRows);
+    assertThatThrownBy(() -> erasure.get(3, SECONDS)).isInstanceOf(TimeoutException.class);
+    Files.delete(filler);
+    erasure.get();
+    assertThat(isOnDisk("compacted-value")).isFalse();
   }
 
   private List<Path> listFiles(String suffix) {
