@@ -55,7 +55,7 @@ which the delivery bound hides. The evidence for the fence is therefore the simu
 
 Commit `c1b7d52` ran on six groups of 5 machines with 6 cores, under the same load. A fault that restarts a node
 had 21 to 32 s, so that disk faults were no longer skipped as a rule: 5 of 210 faults were. Overlapping restarts
-were therefore covered mainly by run 1. [The results](../docs/guarantees.md#results) have the outages.
+were therefore covered mainly by run 1.
 
 - All 12 corrupt stores were rebuilt, all 8 corrupt logs were cut and refilled, and all 12 nodes with a full disk
   resumed. No process exited by itself. Every damaged table was found at the start, so corruption that is first
@@ -91,3 +91,21 @@ The simulation had the same gap as the first correction: I3 skipped a patient wh
 every patient that the reader still holds. On the old server it fails at seed 91, and both regression tests fail too.
 Making a write's acknowledgement wait for the eviction's outbox position was the alternative. It needs new replicated
 state for each patient and waits for the same unreachable team.
+
+## Run 3: 206 faults, no violation, one process exit
+
+Commit `ef8e634` ran once, with the restored checks and the machine sizes, load and schedule of run 2. The recording
+took 650 s instead of 595 s, in case the network faults started late; they did by 2.3 s. Four of the 210 faults were
+disk faults that were skipped because full redundancy was not confirmed. [The results](../docs/guarantees.md#results)
+are those of this run.
+
+- All 12 histories passed. The two restored checks had failed in run 1, `complete_catch_up` in 7 of 8 histories.
+- **Server bug.** One of the 12 processes with a full disk exited. The disk filled during an erasure's compaction, and
+  RocksDB refused the repeat. The code recognized that refusal by the message "Compaction too large", but the Java API
+  reports it as `Undefined` without a message. The unit test had always failed a flush first. It now also fails a
+  compaction, which reproduced the error, and the store waits on that status code. No check of the histories sees an
+  exit of a minority; the fault schedule noticed it and restarted the process. The run was not repeated after this fix.
+- After all 30 kills, writes resumed within 0.8 s and revokes within 3.6 s. After pauses and partitions, writes took up to
+  2.1 s and revokes up to 7.0 s. A power loss of all nodes cost at most 12.3 s.
+- The outages of run 2 that outlasted their interval did not recur, so their cause stays unconfirmed.
+- The recorders were stalled for 4 to 14 s of 650 s.
