@@ -13,6 +13,7 @@ import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.ResponseDecoder;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Arrays;
@@ -154,6 +155,36 @@ final class Administrator {
         () ->
             createRequest(
                 HttpMethod.POST, PREFIX + "truncate", Map.of("before", before.toString())));
+  }
+
+  void startSweep() {
+    context.sendCall(
+        pool,
+        context.urls,
+        () -> createRequest(HttpMethod.POST, PREFIX + "erasure-sweeps", Map.of()));
+  }
+
+  /** The first page has only the newest purge, so that polling adds almost no load. */
+  boolean areAllPurgesErased() {
+    JsonNode page = listPurges("limit=1");
+    while (page.path("purges")
+        .valueStream()
+        .allMatch(purge -> purge.path("status").asText().equals("erased"))) {
+      if (!page.path("next").isTextual()) {
+        return true;
+      }
+      page =
+          listPurges(
+              "limit=1000&after="
+                  + URLEncoder.encode(page.path("next").asText(), StandardCharsets.UTF_8));
+    }
+    return false;
+  }
+
+  private JsonNode listPurges(String query) {
+    return parseJson(
+        context.sendCall(
+            pool, context.urls, () -> Request.createGet(PREFIX + "purges?" + query, token)));
   }
 
   private Request createRequest(HttpMethod method, String path, Map<String, ?> body) {

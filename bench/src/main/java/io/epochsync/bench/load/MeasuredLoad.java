@@ -69,6 +69,7 @@ public final class MeasuredLoad {
   private final ConnectionPool adminPool;
   private final ConnectionPool streamPool;
   private final Administrator administrator;
+  private final ErasurePeriod erasure;
   private final List<StormTablet> stormTablets;
   private final Semaphore finishedCatchUps = new Semaphore(0);
   private final LongAccumulator lastCatchUpMicros = new LongAccumulator(Math::max, 0);
@@ -117,6 +118,7 @@ public final class MeasuredLoad {
     adminPool = context.createSharedPool(liveConnector, ADMIN_CONNECTION_COUNT);
     streamPool = context.createSharedPool(bulkConnector, Integer.MAX_VALUE);
     administrator = new Administrator(context, adminPool);
+    erasure = new ErasurePeriod(context, administrator);
   }
 
   /**
@@ -149,7 +151,12 @@ public final class MeasuredLoad {
                     operation ->
                         operation.slice() == AccessOperation.MEASURED
                             && context.plan.getShard().ownsKey(operation.target())))
-        .forEach(operations -> scheduleOperation(operations, 0, new HashMap<>()));
+        .forEach(
+            operations -> {
+              operations.forEach(
+                  operation -> erasure.addOperation(operation, toRunMicros(operation.atSeconds())));
+              scheduleOperation(operations, 0, new HashMap<>());
+            });
     for (StormTablet storm : stormTablets) {
       long dueMicros = toRunMicros(storm.tablet.plan.delaySeconds());
       tasks.scheduleTask(dueMicros, () -> catchUp(storm, dueMicros));
@@ -176,6 +183,11 @@ public final class MeasuredLoad {
             ? toRunMicros(workload.durationSeconds())
             : mesh.findMaximum(lastCatchUpMicros.get());
     context.clock.sleepUntil(stormEndMicros);
+  }
+
+  /** Starts a sweep after the last purge of any process, and waits until all are erased. */
+  public void awaitErasure(GeneratorMesh mesh) throws InterruptedException {
+    erasure.awaitErasure(mesh);
   }
 
   /** Starts no further operation. */
@@ -205,6 +217,9 @@ public final class MeasuredLoad {
             latency.answeredMicros - latency.dueMicros);
       }
       if (latency.dueMicros >= stormStartMicros) {
+        if (latency.operation.equals(Metrics.LIVE_WRITE)) {
+          erasure.recordLiveWrite(latency.dueMicros, latency.answeredMicros);
+        }
         tally.recordValue(
             Metrics.RUN_LATENCY + latency.operation, latency.answeredMicros - latency.dueMicros);
         if (latency.dueMicros <= stormEndMicros) {
@@ -329,6 +344,7 @@ public final class MeasuredLoad {
           } finally {
             context.recorder.recordAccess(
                 new AccessOutcome(operation.id(), sentMicros, acknowledgedMicros));
+            erasure.finishOperation(operation);
           }
           latencies.add(new Latency(operation.action().name(), dueMicros, acknowledgedMicros));
           delaysById.put(operation.id(), acknowledgedMicros - plannedMicros);

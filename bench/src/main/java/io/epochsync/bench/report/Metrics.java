@@ -16,6 +16,14 @@ public final class Metrics {
 
   public static final int TIMELINE_INTERVAL_SECONDS = 5;
 
+  /** The time from the first measured purge until every purge is erased. */
+  public static final String ERASURE = "erasure";
+
+  /** The live writes' latencies from time 0 until {@link #ERASURE} starts. */
+  public static final String LIVE_WRITE_BEFORE_ERASURE = "liveWriteBeforeErasure";
+
+  public static final String LIVE_WRITE_DURING_ERASURE = "liveWriteDuringErasure";
+
   /** The operation name of live writes. Access operations are named after their actions. */
   public static final String LIVE_WRITE = "LIVE_WRITE";
 

@@ -28,6 +28,11 @@ public final class Report {
   private static final int MAX_GENERATOR_BUSY_PERCENT = 70;
   private static final int MAX_LOOP_LAG_MICROS = 250_000;
 
+  private static final String ERASURE_SUMMARY =
+      """
+      erasure            <erasure/seconds> s, live write p99 <erasure/liveWriteMillisBefore/p99> ms before and <erasure/liveWriteMillisDuring/p99> ms during
+      """;
+
   private final ObjectMapper mapper = new ObjectMapper();
   private final ObjectNode root = mapper.createObjectNode();
   private final Tally tally;
@@ -53,6 +58,9 @@ public final class Report {
     addHeadlines(usage.storm);
     addDistributions();
     addTimeline();
+    if (workload.awaitErasure()) {
+      addErasure();
+    }
     addCounts();
     addUsage(usage);
     ObjectNode phases = root.putObject("phaseSeconds");
@@ -84,7 +92,8 @@ public final class Report {
         generators         <generator/cpuSeconds> CPU s on <generator/cores> cores, <generator/busyPercent>% busy, event loop lag p99 <generator/bulkLoopLagMillis/p99> ms
         resyncs            <resyncsByReason>
         retries            <retriesByCause>
-        """)
+        """
+                        + (root.has("erasure") ? ERASURE_SUMMARY : ""))
                 .replaceAll(
                     match -> Matcher.quoteReplacement(formatValue(root.at("/" + match.group(1))))));
     root.path("warnings")
@@ -211,6 +220,15 @@ public final class Report {
             second ->
                 addDistribution(
                     timeline, second, Metrics.LIVE_WRITE_TIMELINE + second, MILLISECOND));
+  }
+
+  private void addErasure() {
+    ObjectNode erasure =
+        root.putObject("erasure").put("seconds", findPercentile(Metrics.ERASURE, 100, SECOND));
+    addDistribution(
+        erasure, "liveWriteMillisBefore", Metrics.LIVE_WRITE_BEFORE_ERASURE, MILLISECOND);
+    addDistribution(
+        erasure, "liveWriteMillisDuring", Metrics.LIVE_WRITE_DURING_ERASURE, MILLISECOND);
   }
 
   private void addCounts() {

@@ -309,6 +309,9 @@ public final class BenchmarkRun {
                 / Math.max(1, storm.seconds())
                 / cluster.getGeneratorCoreCount()));
     progress.startPhase("afterStorm", liveStatus);
+    if (workload.awaitErasure()) {
+      load.awaitErasure(mesh);
+    }
     clock.sleepUntil(stormStartMicros + RunClock.toMicros(workload.durationSeconds()));
     return new Report.Usage(storm, takeSample().subtract(start));
   }

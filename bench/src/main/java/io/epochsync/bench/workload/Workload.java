@@ -48,6 +48,7 @@ public record Workload(
     double livePollSeconds,
     double liveWritesPerSecond,
     List<AccessEvent> accessEvents,
+    boolean awaitErasure,
     List<Fault> faults) {
   private static final double MAX_COUNT = 1e12;
   private static final double MAX_VALUE_BYTES = 512 << 10;

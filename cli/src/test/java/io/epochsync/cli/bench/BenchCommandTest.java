@@ -105,6 +105,8 @@ class BenchCommandTest {
                       "report-" + index + ".json",
                       "--set",
                       "live_poll_seconds=0",
+                      "--set",
+                      "await_erasure=true",
                       "--urls=" + cluster.getClientUrl(0),
                       "--secret-file=" + options.directory().resolve(LocalCluster.SECRET_FILE),
                       "--authority-file=" + cluster.getAuthorityFile(),
@@ -115,6 +117,7 @@ class BenchCommandTest {
                       "--generator-index=" + index)));
       assertCompleteRun(reports.get(0));
       assertThat(reports.get(0).at("/propagationMillis/change/count").asLong()).isPositive();
+      assertThat(reports.get(0).at("/erasure/liveWriteMillisDuring/count").asLong()).isPositive();
       assertThat(reports.get(1).get("checked")).isEqualTo(reports.get(0).get("checked"));
     }
   }
