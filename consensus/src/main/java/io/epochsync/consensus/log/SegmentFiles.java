@@ -26,15 +26,23 @@ final class SegmentFiles {
 
   private static final int SMALL_BATCH_BYTES = 64 << 10;
 
+  /**
+   * Linux caches one write in folios of up to its size, and each later sync processes a whole
+   * folio. Small writes of zeros keep the folios small.
+   */
+  private static final int MAX_ZERO_WRITE_BYTES = 16 << 10;
+
   private final Disk disk;
   private final Map<Integer, Disk.File> files = new ConcurrentHashMap<>();
+  private final int preallocationBytes;
   private final byte[] zeros;
   private int writtenSegment;
   private long allocatedBytes;
 
   SegmentFiles(Disk disk, int segmentBytes) {
     this.disk = disk;
-    this.zeros = new byte[Math.min(MAX_PREALLOCATION_BYTES, segmentBytes / 4)];
+    preallocationBytes = Math.min(MAX_PREALLOCATION_BYTES, segmentBytes / 4);
+    zeros = new byte[Math.min(MAX_ZERO_WRITE_BYTES, preallocationBytes)];
   }
 
   static String getName(int segment) {
@@ -110,8 +118,11 @@ final class SegmentFiles {
 
   private long preallocate(Disk.File file, long offset) throws IOException {
     try {
-      file.write(offset, zeros, 0, zeros.length);
-      return offset + zeros.length;
+      long endOffset = offset;
+      for (; endOffset < offset + preallocationBytes; endOffset += zeros.length) {
+        file.write(endOffset, zeros, 0, zeros.length);
+      }
+      return endOffset;
     } catch (DiskFullException e) {
       return offset;
     }
