@@ -267,6 +267,7 @@ final class Database implements AutoCloseable {
    * therefore starts only after an empty write succeeds.
    */
   private void runUntilSpaceIsAvailable(NativeAction action) {
+    FullDiskDetector detector = new FullDiskDetector(this::hasSpaceForAnyCompaction);
     for (boolean isRetry = false; ; isRetry = true) {
       try {
         if (isRetry) {
@@ -278,7 +279,7 @@ final class Database implements AutoCloseable {
         }
         return;
       } catch (RocksDBException e) {
-        if (!isCausedByFullDisk(e)) {
+        if (!detector.isCausedByFullDisk(e)) {
           throw translateError(directory, e);
         }
         if (!isRetry) {
@@ -326,17 +327,13 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private static boolean isCausedByFullDisk(RocksDBException error) {
-    Status status = error.getStatus();
-    if (status == null) {
-      return false;
-    }
-    // Incomplete and TryAgain occur while RocksDB resumes. The Java API has no code for a
-    // compaction that is refused for lack of space, and reports it as Undefined without a message.
-    return status.getSubCode() == Status.SubCode.NoSpace
-        || status.getCode() == Status.Code.Incomplete
-        || status.getCode() == Status.Code.TryAgain
-        || status.getCode() == Status.Code.Undefined;
+  /** RocksDB demands twice a compaction's input and one memtable; no input exceeds all files. */
+  private boolean hasSpaceForAnyCompaction() {
+    long tableBytes =
+        listTableFiles(directory).stream()
+            .mapToLong(name -> directory.resolve(name).toFile().length())
+            .sum();
+    return directory.toFile().getUsableSpace() > 2 * tableBytes + Tuning.MEMTABLE_BYTES;
   }
 
   private static RuntimeException translateError(Path directory, RocksDBException error) {

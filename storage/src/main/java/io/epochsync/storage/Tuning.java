@@ -17,6 +17,7 @@ import org.rocksdb.SstPartitionerFixedPrefixFactory;
  */
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
+  static final long MEMTABLE_BYTES = 64 * MIB;
 
   private final Cache blockCache = new LRUCache(32 * MIB);
   private final SstPartitionerFixedPrefixFactory filePartitioner =
@@ -38,7 +39,7 @@ final class Tuning implements AutoCloseable {
 
     // Large values arrive compressed. Blob files mix groups, so erasing one would rewrite them all.
     options.setCompressionType(CompressionType.NO_COMPRESSION);
-    options.setWriteBufferSize(64 * MIB).setMaxWriteBufferNumber(3);
+    options.setWriteBufferSize(MEMTABLE_BYTES).setMaxWriteBufferNumber(3);
     options.setTargetFileSizeBase(32 * MIB);
     options.setMaxBytesForLevelBase(512 * MIB);
     options.setMaxCompactionBytes(1024 * MIB);
