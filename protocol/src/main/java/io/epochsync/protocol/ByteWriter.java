@@ -16,7 +16,12 @@ public final class ByteWriter {
   }
 
   public ByteWriter(int initialCapacity) {
-    buffer = new byte[initialCapacity];
+    this(new byte[initialCapacity]);
+  }
+
+  /** Overwrites {@code initialBuffer} from its start. */
+  ByteWriter(byte[] initialBuffer) {
+    buffer = initialBuffer;
   }
 
   public int size() {

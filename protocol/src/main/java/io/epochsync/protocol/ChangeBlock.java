@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,11 @@ public final class ChangeBlock {
   public static final int MAX_SPAN = 1 << 16;
 
   private static final int FORMAT_VERSION = 1;
+  private static final ScratchArray OLD_STRUCTURE = new ScratchArray();
+  private static final ScratchArray OLD_VALUES = new ScratchArray();
+  private static final ScratchArray NEW_STRUCTURE = new ScratchArray();
+  private static final ScratchArray NEW_VALUES = new ScratchArray();
+  private static final ScratchArray PAYLOAD = new ScratchArray();
 
   /** Decides what {@link #filter} keeps. */
   public interface Filter {
@@ -39,13 +45,14 @@ public final class ChangeBlock {
   private final ByteReader structure;
   private final ByteReader values;
 
-  private ChangeBlock(byte[] payload) {
+  private ChangeBlock(
+      byte[] payload, IntFunction<byte[]> structureAllocator, IntFunction<byte[]> valuesAllocator) {
     ByteReader reader = new ByteReader(payload);
     reader.readFormatVersion("block", FORMAT_VERSION);
     firstOffset = reader.readVarint();
     commitTimes = new long[reader.readBoundedInt(MAX_SPAN)];
-    structure = new ByteReader(Compression.readSection(reader, Limits.MAX_FRAME_BYTES));
-    values = new ByteReader(Compression.readSection(reader, Limits.MAX_FRAME_BYTES));
+    structure = Compression.readSection(reader, Limits.MAX_FRAME_BYTES, structureAllocator);
+    values = Compression.readSection(reader, Limits.MAX_FRAME_BYTES, valuesAllocator);
     long time = 0;
     for (int index = 0; index < commitTimes.length; index++) {
       time += structure.readSignedVarint();
@@ -57,7 +64,7 @@ public final class ChangeBlock {
   /** Encodes {@code changes}, which must be in ascending order of offset. */
   public static byte[] encode(List<Event.Change> changes) {
     long firstOffset = changes.isEmpty() ? 0 : changes.get(0).offset();
-    ByteWriter structure = new ByteWriter(changes.size() * 32 + 16);
+    ByteWriter structure = NEW_STRUCTURE.acquireWriter(changes.size() * 32 + 16);
     Map<String, Integer> userIndexes = new LinkedHashMap<>();
     Map<String, List<Event.Change>> changesByPatient = new HashMap<>(changes.size());
     long nextOffset = firstOffset;
@@ -75,7 +82,7 @@ public final class ChangeBlock {
       changesByPatient.computeIfAbsent(change.patient(), patient -> new ArrayList<>(4)).add(change);
     }
     structure.writeStrings(userIndexes.keySet());
-    ByteWriter values = new ByteWriter(byteCount);
+    ByteWriter values = NEW_VALUES.acquireWriter(byteCount);
     for (List<Event.Change> patientChanges : changesByPatient.values()) {
       writeRuns(patientChanges, firstOffset, userIndexes, structure, values);
     }
@@ -84,7 +91,7 @@ public final class ChangeBlock {
 
   /** Returns the changes of {@code payload} at or after {@code fromOffset}, in offset order. */
   public static List<Event.Change> decode(byte[] payload, long fromOffset) {
-    ChangeBlock block = new ChangeBlock(payload);
+    ChangeBlock block = new ChangeBlock(payload, byte[]::new, byte[]::new);
     Event.Change[] slots = new Event.Change[block.commitTimes.length];
     while (block.structure.hasRemaining()) {
       block.readRun(
@@ -111,11 +118,12 @@ public final class ChangeBlock {
    * Returns {@code payload} without what {@code filter} drops: the same array if that is nothing.
    */
   public static byte[] filter(byte[] payload, Filter filter) {
-    ChangeBlock block = new ChangeBlock(payload);
+    ChangeBlock block =
+        new ChangeBlock(payload, OLD_STRUCTURE::acquireArray, OLD_VALUES::acquireArray);
     byte[] oldStructure = block.structure.getArray();
     byte[] oldValues = block.values.getArray();
-    ByteWriter structure = new ByteWriter(oldStructure.length);
-    ByteWriter values = new ByteWriter(oldValues.length);
+    ByteWriter structure = NEW_STRUCTURE.acquireWriter(oldStructure.length);
+    ByteWriter values = NEW_VALUES.acquireWriter(oldValues.length);
     Map<String, Integer> userIndexes = new HashMap<>();
     for (String user : block.users) {
       userIndexes.put(user, userIndexes.size());
@@ -144,8 +152,9 @@ public final class ChangeBlock {
     if (structureCopied == 0) {
       return payload;
     }
-    structure.writeRaw(oldStructure, structureCopied, oldStructure.length - structureCopied);
-    values.writeRaw(oldValues, valuesCopied, oldValues.length - valuesCopied);
+    structure.writeRaw(
+        oldStructure, structureCopied, block.structure.getPosition() - structureCopied);
+    values.writeRaw(oldValues, valuesCopied, block.values.getPosition() - valuesCopied);
     return compress(block.firstOffset, block.commitTimes.length, structure, values);
   }
 
@@ -164,7 +173,7 @@ public final class ChangeBlock {
 
   private static byte[] compress(
       long firstOffset, int span, ByteWriter structure, ByteWriter values) {
-    ByteWriter output = new ByteWriter((structure.size() + values.size()) / 2 + 64);
+    ByteWriter output = PAYLOAD.acquireWriter((structure.size() + values.size()) / 2 + 64);
     output.writeByte(FORMAT_VERSION).writeVarint(firstOffset).writeVarint(span);
     Compression.writeSection(structure, output);
     Compression.writeSection(values, output);

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.util.function.IntFunction;
 
 /** Writes and reads compressed sections: a raw length, a compressed length and one zstd frame. */
 public final class Compression {
@@ -13,10 +14,12 @@ public final class Compression {
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
+  private static final ScratchArray COMPRESSED = new ScratchArray();
+
   private Compression() {}
 
   public static void writeSection(ByteWriter raw, ByteWriter output) {
-    byte[] compressed = new byte[(int) Zstd.compressBound(raw.size())];
+    byte[] compressed = COMPRESSED.acquireArray((int) Zstd.compressBound(raw.size()));
     int length =
         COMPRESSOR
             .get()
@@ -26,22 +29,27 @@ public final class Compression {
 
   /** Returns the next section's content, which must have at most {@code maxRawBytes} bytes. */
   public static byte[] readSection(ByteReader input, int maxRawBytes) {
-    byte[] raw = new byte[input.readBoundedInt(maxRawBytes)];
+    return readSection(input, maxRawBytes, byte[]::new).getArray();
+  }
+
+  /** Decompresses into an array from {@code allocator}, which may be longer than requested. */
+  static ByteReader readSection(ByteReader input, int maxRawBytes, IntFunction<byte[]> allocator) {
+    int rawLength = input.readBoundedInt(maxRawBytes);
+    byte[] raw = allocator.apply(rawLength);
     int length = input.readCount();
     int actualLength;
     try {
       actualLength =
           DECOMPRESSOR
               .get()
-              .decompressByteArray(
-                  raw, 0, raw.length, input.getArray(), input.skip(length), length);
+              .decompressByteArray(raw, 0, rawLength, input.getArray(), input.skip(length), length);
     } catch (ZstdException e) {
       throw new MalformedDataException("invalid zstd frame of " + length + " bytes", e);
     }
-    if (actualLength != raw.length) {
+    if (actualLength != rawLength) {
       throw new MalformedDataException(
-          "section has " + actualLength + " bytes, expected " + raw.length);
+          "section has " + actualLength + " bytes, expected " + rawLength);
     }
-    return raw;
+    return new ByteReader(raw, 0, rawLength);
   }
 }

@@ -7,12 +7,16 @@ import io.epochsync.protocol.PullRequest;
 import io.epochsync.protocol.TeamRoute;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The calls of tablets. Any thread may call them, with identifiers that are already validated.
  * Futures complete on the event loop and fail only with {@link ApiException}.
  */
 public interface SyncService {
+  /** A push with more mutations is a bulk push, which yields to smaller ones. */
+  int MAX_LIVE_MUTATIONS = 8;
+
   /** How the frames of a pull reach the client, which decides how page sizes are estimated. */
   enum PageEncoding {
     /** The response is one page. */
@@ -25,6 +29,14 @@ public interface SyncService {
 
   /** Returns one result for each mutation, in order. */
   CompletableFuture<List<MutationResult>> push(Caller caller, List<Mutation> mutations);
+
+  /**
+   * Starts {@code parseAndPush}, which must not block, when the node has capacity for a bulk push
+   * whose request has {@code bodyBytes}. A parsed push is hundreds of objects that the collector
+   * would copy while it waits.
+   */
+  <T> CompletableFuture<T> admitBulkPush(
+      int bodyBytes, Supplier<CompletableFuture<T>> parseAndPush);
 
   /** Sends {@link GatedResponse.Frames} to {@code channel}, or fails it. */
   void pull(Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel);

@@ -16,16 +16,16 @@ import java.util.function.Supplier;
 /**
  * Starts tasks, oldest first, while the weight of the running ones is below a window, so that bulk
  * work waits here and not ahead of urgent work. A task that is slow, for example because its
- * partition has no quorum, stops counting after a timeout. Owned by the event loop.
+ * partition has no quorum, stops counting after {@code maxHoldMillis}. Owned by the event loop.
  */
 public final class AdmissionQueue {
-  private static final long MAX_HOLD_MILLIS = 500;
   private static final long RECENT_MILLIS = 1_000;
 
   private final EventLoop loop;
   private final String name;
   private final LongSupplier window;
   private final long maxQueuedWeight;
+  private final long maxHoldMillis;
   private final Queue<Waiter> queue =
       new PriorityQueue<>(
           Comparator.comparingLong(Waiter::sinceMillis).thenComparingLong(Waiter::sequence));
@@ -38,7 +38,9 @@ public final class AdmissionQueue {
 
   private record Waiter(long sinceMillis, long sequence, Runnable start) {}
 
-  AdmissionQueue(EventLoop loop, String name, LongSupplier window, long maxQueuedWeight) {
+  AdmissionQueue(
+      EventLoop loop, String name, LongSupplier window, long maxQueuedWeight, long maxHoldMillis) {
+    this.maxHoldMillis = maxHoldMillis;
     this.loop = loop;
     this.name = name;
     this.window = window;
@@ -101,7 +103,7 @@ public final class AdmissionQueue {
           scheduleDrain();
         };
     runningWeight += weight;
-    EventLoop.Timer timer = loop.schedule(MAX_HOLD_MILLIS, release);
+    EventLoop.Timer timer = loop.schedule(maxHoldMillis, release);
     return task.get()
         .whenComplete(
             (_, _) -> {

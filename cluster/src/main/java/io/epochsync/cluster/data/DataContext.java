@@ -25,11 +25,16 @@ import java.util.concurrent.CompletableFuture;
 /** What all partitions and requests of one node share. Owned by the event loop. */
 public final class DataContext {
   /** A live write commits behind this many bytes of bulk writes from each node. */
-  private static final int SHARED_WRITE_WINDOW_BYTES = 192 << 10;
+  private static final int SHARED_WRITE_WINDOW_BYTES = 128 << 10;
 
   /** Without live writes, larger batches cost less. */
   private static final int EXCLUSIVE_WRITE_WINDOW_BYTES = 768 << 10;
 
+  /** The request bodies of the bulk pushes that are parsed and unanswered. */
+  private static final int PARSED_PUSH_WINDOW_BYTES = 1536 << 10;
+
+  private static final long MAX_PUSH_HOLD_MILLIS = 2_000;
+  private static final long MAX_HOLD_MILLIS = 500;
   private static final long LIVE_PUSH_MEMORY_MILLIS = 2_000;
 
   private static final int MAX_BUILDING_PAGES = 16;
@@ -46,6 +51,9 @@ public final class DataContext {
   public final Directories directories;
   public final SharedBuilds builds;
   public final PageMemory pageMemory;
+
+  /** Where bulk pushes wait before they are parsed, as one array each. */
+  public final AdmissionQueue bulkPushes;
 
   /** Where bulk pushes for a leader on another node wait. */
   public final AdmissionQueue forwardedPushes;
@@ -78,14 +86,17 @@ public final class DataContext {
             loop, router, hashes, view.getPartitionCount(), config.requestTimeoutMillis());
     builds = new SharedBuilds(config.cacheBytes());
     pageMemory = new PageMemory(config.pageBytes());
-    forwardedPushes =
+    bulkPushes =
         new AdmissionQueue(
-            loop, "forwarded pushes", this::getBulkWriteWindowBytes, config.pushBytes());
-    bulkWrites =
-        new AdmissionQueue(loop, "writes", this::getBulkWriteWindowBytes, config.pushBytes());
-    changePages = new AdmissionQueue(loop, "pages", () -> MAX_BUILDING_PAGES, MAX_WAITING_PAGES);
-    resyncPages =
-        new AdmissionQueue(loop, "resync pages", () -> MAX_BUILDING_PAGES, MAX_WAITING_PAGES);
+            loop,
+            "pushes",
+            () -> PARSED_PUSH_WINDOW_BYTES,
+            config.pushBytes(),
+            MAX_PUSH_HOLD_MILLIS);
+    forwardedPushes = createWriteQueue("forwarded pushes");
+    bulkWrites = createWriteQueue("writes");
+    changePages = createPageQueue("pages");
+    resyncPages = createPageQueue("resync pages");
     devices = new DeviceConfirmations(this);
     eraser = new NodeEraser(this);
   }
@@ -102,10 +113,15 @@ public final class DataContext {
 
   /** Returns whether bulk writes or pages have recently had to wait, so that other work should. */
   public boolean isUnderBulkLoad() {
-    return forwardedPushes.wasRecentlyBusy()
+    return hasWaitingCatchUps()
+        || forwardedPushes.wasRecentlyBusy()
         || bulkWrites.wasRecentlyBusy()
-        || changePages.wasRecentlyBusy()
         || resyncPages.wasRecentlyBusy();
+  }
+
+  /** Returns whether the pushes or changes of returning tablets have recently had to wait. */
+  public boolean hasWaitingCatchUps() {
+    return bulkPushes.wasRecentlyBusy() || changePages.wasRecentlyBusy();
   }
 
   /** Returns the number of pages that wait to be built or written. */
@@ -117,6 +133,16 @@ public final class DataContext {
 
   public void recordLivePush() {
     lastLivePushMillis = loop.getMonotonicMillis();
+  }
+
+  private AdmissionQueue createWriteQueue(String name) {
+    return new AdmissionQueue(
+        loop, name, this::getBulkWriteWindowBytes, config.pushBytes(), MAX_HOLD_MILLIS);
+  }
+
+  private AdmissionQueue createPageQueue(String name) {
+    return new AdmissionQueue(
+        loop, name, () -> MAX_BUILDING_PAGES, MAX_WAITING_PAGES, MAX_HOLD_MILLIS);
   }
 
   private long getBulkWriteWindowBytes() {

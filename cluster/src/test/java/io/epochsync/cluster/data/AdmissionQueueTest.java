@@ -14,10 +14,16 @@ import org.junit.jupiter.api.Test;
 final class AdmissionQueueTest {
   private static final int WINDOW = 10;
   private static final int MAX_QUEUED_WEIGHT = 20;
+  private static final int MAX_HOLD_MILLIS = 500;
 
   private final Scheduler scheduler = new Scheduler(1);
   private final AdmissionQueue queue =
-      new AdmissionQueue(TestLoops.startLoop(scheduler), "pages", () -> WINDOW, MAX_QUEUED_WEIGHT);
+      new AdmissionQueue(
+          TestLoops.startLoop(scheduler),
+          "pages",
+          () -> WINDOW,
+          MAX_QUEUED_WEIGHT,
+          MAX_HOLD_MILLIS);
   private final Map<String, CompletableFuture<String>> startedTasks = new LinkedHashMap<>();
 
   @Test

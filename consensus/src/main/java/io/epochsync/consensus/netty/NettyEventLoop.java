@@ -22,11 +22,12 @@ import java.util.random.RandomGenerator;
 /**
  * The production {@link EventLoop}. The state thread also owns the peer sockets, so a message needs
  * no hand-off between threads. One iteration reads the sockets, runs timers and urgent
- * continuations, runs queued tasks for one time slice, and flushes. A backlog of tasks therefore
- * delays neither heartbeats nor commits.
+ * continuations, runs queued tasks and then bulk tasks for one time slice each, and flushes. A
+ * backlog of tasks therefore delays neither heartbeats nor commits.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long TASK_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   /**
@@ -40,6 +41,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> bulkTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
   private final RandomGenerator random = new SecureRandom();
   private final AtomicBoolean isStopped = new AtomicBoolean();
@@ -66,7 +68,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             thread, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
           @Override
           protected boolean canBlock() {
-            return tasks.isEmpty() && urgentTasks.isEmpty();
+            return tasks.isEmpty() && urgentTasks.isEmpty() && bulkTasks.isEmpty();
           }
         };
     thread.start();
@@ -80,6 +82,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         ioLoop.wakeup();
       }
     }
+  }
+
+  @Override
+  public void executeBulk(Runnable task) {
+    bulkTasks.add(task);
   }
 
   @Override
@@ -98,7 +105,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     Queue<Runnable> queue =
         switch (priority) {
           case URGENT, LOG_WRITE, LOG_READ -> urgentTasks;
-          case READ, BULK_READ, MAINTENANCE -> tasks;
+          case READ, BULK_READ, MAINTENANCE -> bulkTasks;
         };
     workers.execute(
         priority,
@@ -107,7 +114,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                 () -> {
                   T result = job.get();
                   queue.add(() -> continuation.accept(result));
-                  ioLoop.wakeup();
+                  if (queue == urgentTasks || !isPolling) {
+                    ioLoop.wakeup();
+                  }
                 }));
   }
 
@@ -184,8 +193,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private void runIteration() {
     ioLoop.run(isPolling ? POLL_NANOS : 0, SLICE_NANOS);
-    runSlice(urgentTasks);
-    updatePolling(runSlice(tasks));
+    runSlice(urgentTasks, TASK_SLICE_NANOS);
+    updatePolling(runSlice(tasks, TASK_SLICE_NANOS) + runSlice(bulkTasks, SLICE_NANOS));
     while (!afterBatchTasks.isEmpty()) {
       runOrHalt(afterBatchTasks.remove());
     }
@@ -202,7 +211,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   /** Returns the number of tasks that ran. */
-  private int runSlice(Queue<Runnable> queue) {
+  private int runSlice(Queue<Runnable> queue, long sliceNanos) {
     if (queue.isEmpty()) {
       return 0;
     }
@@ -211,7 +220,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     do {
       runOrHalt(queue.remove());
       count++;
-    } while (!queue.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
+    } while (!queue.isEmpty() && System.nanoTime() - startNanos < sliceNanos);
     return count;
   }
 }

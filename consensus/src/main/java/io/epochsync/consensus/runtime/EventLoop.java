@@ -35,6 +35,14 @@ public interface EventLoop {
   void execute(Runnable task);
 
   /**
+   * Queues a {@code task} of a catch-up, which the tasks of {@link #execute} may overtake. Call it
+   * on the loop.
+   */
+  default void executeBulk(Runnable task) {
+    execute(task);
+  }
+
+  /**
    * Queues a short {@code task} that sends what other tasks have buffered. It runs when the queue
    * is empty or the current time slice ends, ahead of any backlog. Call it on the loop.
    */

@@ -67,9 +67,9 @@ public final class PagePlanner {
     member = Objects.requireNonNull(team.findMember(reader.user()));
   }
 
-  /** Returns what cursors from the horizon on share: sealed blocks and gained patients' states. */
-  public static List<SharedBuild<byte[]>> listCatchUpBuilds(Team team) {
-    List<SharedBuild<byte[]>> builds = new ArrayList<>(team.getFeed().listSealedBlocks());
+  /** Returns the states of the patients that cursors from the horizon on have gained. */
+  public static List<SharedBuild<byte[]>> listGainedStates(Team team) {
+    List<SharedBuild<byte[]>> builds = new ArrayList<>();
     for (PatientCopy copy : team.getCopiesAdmittedAfter(0).reversed()) {
       long admissionOffset = copy.getAdmission().offset();
       if (admissionOffset <= team.getFeed().getHorizon()) {

@@ -6,6 +6,7 @@ import io.epochsync.core.message.Message;
 import io.epochsync.core.message.MessageSender;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.AssignmentInterner;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Store;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ public final class Directory {
   private final AccessRules rules;
   private final Map<Target, DirectoryEntry> entries = new HashMap<>();
   private final Map<Target, PendingFence> pendingFences = new LinkedHashMap<>();
+  private final AssignmentInterner assignments = new AssignmentInterner();
   private final PurgeLedger purges;
   private final AuditLog auditLog;
 
@@ -67,6 +69,7 @@ public final class Directory {
               DirectoryEntry.ROW_CODEC,
               row -> {
                 DirectoryEntry entry = new DirectoryEntry(row);
+                internAssignment(entry);
                 entries.put(entry.target, entry);
                 if (entry.progress != null && entry.progress.awaitedReports() == 0) {
                   addPendingFence(entry, entry.progress);
@@ -184,7 +187,15 @@ public final class Directory {
     }
     entry.queue = List.copyOf(entry.queue.subList(1, entry.queue.size()));
     entry.progress = null;
+    internAssignment(entry);
     listener.onRequestFinished(request.id(), outcome);
+  }
+
+  private void internAssignment(DirectoryEntry entry) {
+    if (entry.patient != null) {
+      entry.patient =
+          entry.patient.withAssignment(assignments.internAssignment(entry.patient.assignment()));
+    }
   }
 
   private PendingFence addPendingFence(DirectoryEntry entry, Progress progress) {

@@ -187,7 +187,7 @@ final class MessageApplier {
   /** Does nothing unless {@code copy} is the home. */
   private void sendToMirrors(PatientCopy copy, Function<String, Message> messageFactory) {
     if (copy.getRole() == PatientCopy.Role.HOME) {
-      for (TeamRef mirror : copy.getAssignment().getMirrors()) {
+      for (TeamRef mirror : copy.getMirrors()) {
         partition.sendMessage(mirror.partition(), messageFactory.apply(mirror.name()));
       }
     }

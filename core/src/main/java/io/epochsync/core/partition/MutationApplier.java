@@ -145,7 +145,7 @@ final class MutationApplier {
     if (copy.getRole() != PatientCopy.Role.HOME) {
       return false;
     }
-    for (TeamRef mirror : copy.getAssignment().getMirrors()) {
+    for (TeamRef mirror : copy.getMirrors()) {
       Outbox outbox = partition.getOutbox(mirror.partition());
       if (outbox.getByteCount() > MAX_OUTBOX_BYTES) {
         return false;
@@ -271,7 +271,7 @@ final class MutationApplier {
 
   private void commitChange(Context context, PatientCopy copy, JournalEntry entry) {
     context.team.appendChange(copy, entry, context.author.user(), context.timeMillis);
-    for (TeamRef mirror : copy.getAssignment().getMirrors()) {
+    for (TeamRef mirror : copy.getMirrors()) {
       partition.sendMessage(
           mirror.partition(),
           new Message.Mirror(

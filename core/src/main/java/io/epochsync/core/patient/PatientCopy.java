@@ -2,6 +2,7 @@ package io.epochsync.core.patient;
 
 import io.epochsync.core.model.Invariants;
 import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Persistent;
 import io.epochsync.core.store.Table;
@@ -29,6 +30,7 @@ public final class PatientCopy extends Persistent {
   private PatientContent content;
   private Role role;
   private Assignment assignment;
+  private List<TeamRef> mirrors;
   private long version;
   private long changeEndOffset;
   private long purgeEndOffset;
@@ -71,8 +73,7 @@ public final class PatientCopy extends Persistent {
     this.storage = storage;
     admission = row.admission;
     content = new PatientContent(row.content);
-    role = row.role;
-    assignment = row.assignment;
+    updateAssignment(row.role, row.assignment);
     version = row.version;
     changeEndOffset = row.changeEndOffset;
     purgeEndOffset = row.purgeEndOffset;
@@ -85,8 +86,7 @@ public final class PatientCopy extends Persistent {
       PatientStorage storage, Admission admission, long contentId, Transfer transfer) {
     this.storage = storage;
     this.admission = admission;
-    role = transfer.role;
-    assignment = transfer.assignment;
+    updateAssignment(transfer.role, transfer.assignment);
     content = receiveContent(contentId, transfer);
   }
 
@@ -104,6 +104,10 @@ public final class PatientCopy extends Persistent {
 
   public Assignment getAssignment() {
     return assignment;
+  }
+
+  public List<TeamRef> getMirrors() {
+    return mirrors;
   }
 
   public long getVersion() {
@@ -155,7 +159,7 @@ public final class PatientCopy extends Persistent {
   /** Reads the objects that a write needs, and returns a number without meaning. */
   public long prefetchMembers() {
     return content.getEntryCount()
-        + assignment.teams().size()
+        + mirrors.size()
         + admission.patient.length()
         + (index == null ? 0 : index.getMemoryBytes());
   }
@@ -239,8 +243,7 @@ public final class PatientCopy extends Persistent {
   }
 
   public void setAssignment(Role newRole, Assignment newAssignment) {
-    role = newRole;
-    assignment = newAssignment;
+    updateAssignment(newRole, newAssignment);
     storage.changes.markDirty(this);
   }
 
@@ -328,6 +331,12 @@ public final class PatientCopy extends Persistent {
     storage.changes.addBufferedBytes(transfer.image.length);
     storage.changes.markDirty(this);
     return new PatientContent(contentId, transfer.image, received.getRecords().getByteCount());
+  }
+
+  private void updateAssignment(Role newRole, Assignment newAssignment) {
+    role = newRole;
+    assignment = storage.assignments.internAssignment(newAssignment);
+    mirrors = assignment.getMirrors();
   }
 
   private void deleteContent() {

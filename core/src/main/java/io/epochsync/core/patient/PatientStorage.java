@@ -16,6 +16,7 @@ public final class PatientStorage {
   final Store store;
   final Hashes hashes;
   final ChangeTracker changes;
+  final AssignmentInterner assignments = new AssignmentInterner();
   JournalBuffer journal = new JournalBuffer();
   private final Deque<PatientCopy> copiesWithImage = new ArrayDeque<>();
 

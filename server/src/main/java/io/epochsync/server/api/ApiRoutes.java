@@ -14,7 +14,7 @@ public final class ApiRoutes {
       Services services, PrometheusMeterRegistry registry, Executor workers) {
     List<Route> accessRoutes = new AccessRoutes(services.admin()).getRoutes();
     return Stream.of(
-            new SyncRoutes(services.sync(), registry).getRoutes(),
+            new SyncRoutes(services.sync(), registry, workers).getRoutes(),
             accessRoutes,
             List.of(Batch.createRoute(accessRoutes, workers)),
             new PatientRoutes(services.admin()).getRoutes(),

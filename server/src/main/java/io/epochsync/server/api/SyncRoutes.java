@@ -24,6 +24,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** The calls of tablets. */
@@ -31,10 +32,12 @@ final class SyncRoutes {
   private static final int MAX_WAIT_SECONDS = 300;
 
   private final Supplier<SyncService> service;
+  private final Executor workers;
   private final Map<MutationResult.Status, Counter> mutationCounters =
       new EnumMap<>(MutationResult.Status.class);
 
-  SyncRoutes(Supplier<SyncService> service, MeterRegistry registry) {
+  SyncRoutes(Supplier<SyncService> service, MeterRegistry registry, Executor workers) {
+    this.workers = workers;
     this.service = service;
     for (MutationResult.Status status : MutationResult.Status.values()) {
       mutationCounters.put(
@@ -58,7 +61,22 @@ final class SyncRoutes {
   }
 
   private CompletableFuture<Response> pushMutations(Request request) {
-    Push push = PushParser.parse(request.body());
+    return PushParser.parseIfShort(request.body(), SyncService.MAX_LIVE_MUTATIONS)
+        .map(push -> executePush(request, push))
+        .orElseGet(() -> pushInBulk(request));
+  }
+
+  private CompletableFuture<Response> pushInBulk(Request request) {
+    return service
+        .get()
+        .admitBulkPush(
+            request.body().length,
+            () ->
+                CompletableFuture.supplyAsync(() -> PushParser.parse(request.body()), workers)
+                    .thenCompose(push -> executePush(request, push)));
+  }
+
+  private CompletableFuture<Response> executePush(Request request, Push push) {
     CompletableFuture<List<MutationResult>> call =
         push.mutations().isEmpty()
             ? completedFuture(List.of())

@@ -12,6 +12,7 @@ import io.epochsync.protocol.Operations;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -25,27 +26,52 @@ public final class PushParser {
   private final JsonInput input;
   private final Push push = new Push(new ArrayList<>(), new ArrayList<>());
 
+  /** Leaves the document unfinished. It is frequent, so it has no stack trace. */
+  private static final class MutationLimitException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    MutationLimitException() {
+      super(null, null, false, false);
+    }
+  }
+
   private PushParser(JsonInput input) {
     this.input = input;
   }
 
   /** Returns the push, or throws {@link ApiException} if the whole request is refused. */
   public static Push parse(byte[] body) {
-    return JsonInput.readDocument(
-        ByteBuffer.wrap(body), "body", input -> new PushParser(input).readPush());
+    return parseIfShort(body, Limits.MAX_MUTATIONS_PER_PUSH)
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    ErrorCode.TOO_LARGE,
+                    "mutations has more than " + Limits.MAX_MUTATIONS_PER_PUSH + " elements"));
   }
 
-  private Push readPush() {
+  /** As {@link #parse}, but stops and returns empty after {@code maxMutations} if more follow. */
+  public static Optional<Push> parseIfShort(byte[] body, int maxMutations) {
+    try {
+      return Optional.of(readDocument(body, maxMutations));
+    } catch (MutationLimitException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Push readDocument(byte[] body, int maxMutations) {
+    return JsonInput.readDocument(
+        ByteBuffer.wrap(body), "body", input -> new PushParser(input).readPush(maxMutations));
+  }
+
+  private Push readPush(int maxMutations) {
     String name = input.isAt(JsonToken.START_OBJECT) ? input.nextMember(BODY_MEMBERS) : null;
     if ("mutations".equals(name)) {
       if (!input.isAt(JsonToken.START_ARRAY)) {
         throw JsonInput.createInvalid("mutations must be an array");
       }
       while (input.nextElement()) {
-        if (push.entries().size() == Limits.MAX_MUTATIONS_PER_PUSH) {
-          throw new ApiException(
-              ErrorCode.TOO_LARGE,
-              "mutations has more than " + Limits.MAX_MUTATIONS_PER_PUSH + " elements");
+        if (push.entries().size() == maxMutations) {
+          throw new MutationLimitException();
         }
         readMutation();
       }

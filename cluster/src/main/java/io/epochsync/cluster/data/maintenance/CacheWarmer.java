@@ -10,65 +10,117 @@ import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.Team;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
  * Builds, while no page waits, what returning tablets will need from the teams that this node
  * leads: blocks without removed patients, and the states of gained ones. A reassignment wave is
- * then paid for before the tablets reconnect. Owned by the event loop.
+ * then paid for before the tablets reconnect. Blocks wait for the end of a wave, because each
+ * further removal would make them stale again. Owned by the event loop.
  */
 public final class CacheWarmer {
-  private static final long PASS_INTERVAL_MILLIS = 1_000;
+  private static final long PASS_INTERVAL_MILLIS = 200;
   private static final long BUSY_DELAY_MILLIS = 100;
-  private static final int BUILDS_PER_STEP = 4;
+  private static final int BUILDS_PER_STEP = 32;
+
+  /** Unchanged teams are checked this often, because the cache can lose their entries. */
+  private static final long RECHECK_MILLIS = 30_000;
+
+  /** A wave lasts while access changes in more than this part of the teams per second. */
+  private static final double WAVE_TEAM_FRACTION_PER_SECOND = 0.15;
 
   private final DataContext context;
   private final Deque<Target> remainingTeams = new ArrayDeque<>();
   private final Deque<SharedBuild<byte[]>> remainingBuilds = new ArrayDeque<>();
+  private Map<Team, Target> targets = new LinkedHashMap<>();
+  private long lastPassMillis;
+  private boolean isInWave;
 
-  private record Target(PartitionReplica replica, Partition state, Team team) {}
+  /** A team, and its access epochs at the last pass and when its builds were last completed. */
+  private static final class Target {
+    final PartitionReplica replica;
+    final Partition state;
+    final Team team;
+    long observedEpoch;
+    long statesEpoch = -1;
+    long blocksEpoch = -1;
+    long completionMillis;
+
+    Target(PartitionReplica replica, Team team) {
+      this.replica = replica;
+      this.team = team;
+      state = replica.getState();
+      observedEpoch = team.getAccessEpoch();
+    }
+  }
 
   public CacheWarmer(DataContext context) {
     this.context = context;
   }
 
   public void schedule() {
-    context.loop.schedule(
-        PASS_INTERVAL_MILLIS,
-        () -> {
-          for (PartitionReplica replica : context.replicas.values()) {
-            if (replica.isLeader()) {
-              replica
-                  .getState()
-                  .getTeams()
-                  .forEach(
-                      team -> remainingTeams.add(new Target(replica, replica.getState(), team)));
-            }
-          }
-          visitNextTeam();
-        });
+    context.loop.schedule(PASS_INTERVAL_MILLIS, this::startPass);
+  }
+
+  private void startPass() {
+    updateTargets();
+    long nowMillis = context.loop.getMonotonicMillis();
+    int changedCount = 0;
+    for (Target target : targets.values()) {
+      changedCount += target.observedEpoch == target.team.getAccessEpoch() ? 0 : 1;
+      target.observedEpoch = target.team.getAccessEpoch();
+    }
+    double elapsedSeconds = Math.min(1, (nowMillis - lastPassMillis) / 1e3);
+    isInWave = changedCount > 1 + WAVE_TEAM_FRACTION_PER_SECOND * elapsedSeconds * targets.size();
+    lastPassMillis = nowMillis;
+    for (Target target : targets.values()) {
+      if (target.observedEpoch != (isInWave ? target.statesEpoch : target.blocksEpoch)
+          || nowMillis - target.completionMillis > RECHECK_MILLIS) {
+        remainingTeams.add(target);
+      }
+    }
+    visitNextTeam();
+  }
+
+  private void updateTargets() {
+    Map<Team, Target> previous = targets;
+    targets = new LinkedHashMap<>();
+    for (PartitionReplica replica : context.replicas.values()) {
+      if (replica.isLeader()) {
+        for (Team team : replica.getState().getTeams()) {
+          targets.put(team, previous.computeIfAbsent(team, _ -> new Target(replica, team)));
+        }
+      }
+    }
   }
 
   private void visitNextTeam() {
     Target target = remainingTeams.poll();
     if (target == null) {
       schedule();
-    } else {
-      remainingBuilds.clear();
-      PagePlanner.listCatchUpBuilds(target.team).stream()
-          .filter(context.builds::isWorthPreparing)
-          .forEach(remainingBuilds::add);
-      runStep(target, target.team.getAccessEpoch());
+      return;
     }
+    remainingBuilds.clear();
+    remainingBuilds.addAll(PagePlanner.listGainedStates(target.team));
+    if (!isInWave) {
+      remainingBuilds.addAll(target.team.getFeed().listSealedBlocks());
+    }
+    remainingBuilds.removeIf(build -> !context.builds.isWorthPreparing(build));
+    runStep(target, target.team.getAccessEpoch());
   }
 
   private void runStep(Target target, long accessEpoch) {
     // After another access change, the list can name a patient that has left.
-    if (remainingBuilds.isEmpty()
-        || target.team.getAccessEpoch() != accessEpoch
-        || !target.replica.isServing(target.state)) {
-      context.loop.execute(this::visitNextTeam);
+    if (target.team.getAccessEpoch() != accessEpoch || !target.replica.isServing(target.state)) {
+      context.loop.executeBulk(this::visitNextTeam);
+    } else if (remainingBuilds.isEmpty()) {
+      target.statesEpoch = accessEpoch;
+      target.blocksEpoch = isInWave ? -1 : accessEpoch;
+      target.completionMillis = context.loop.getMonotonicMillis();
+      context.loop.executeBulk(this::visitNextTeam);
     } else if (context.isUnderBulkLoad()) {
       context.loop.schedule(BUSY_DELAY_MILLIS, () -> runStep(target, accessEpoch));
     } else {
@@ -82,8 +134,8 @@ public final class CacheWarmer {
               builds,
               build ->
                   context.builds.load(target.replica.store, build, EventLoop.Priority.BULK_READ)),
-          _ -> context.loop.execute(() -> runStep(target, accessEpoch)),
-          _ -> context.loop.execute(this::visitNextTeam));
+          _ -> context.loop.executeBulk(() -> runStep(target, accessEpoch)),
+          _ -> context.loop.executeBulk(this::visitNextTeam));
     }
   }
 }

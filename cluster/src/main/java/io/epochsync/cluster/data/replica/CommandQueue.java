@@ -2,6 +2,7 @@ package io.epochsync.cluster.data.replica;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.Futures;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class CommandQueue {
   private static final int MAX_ENTRY_BYTES = 256 << 10;
   private static final int MAX_UNCOMMITTED_ENTRIES = 2;
-  private static final int MAX_LIVE_MUTATIONS = 8;
 
   /** The typical size of the IDs and the key that accompany record data. */
   private static final int IDENTIFIER_BYTES = 50;
@@ -47,16 +47,13 @@ public final class CommandQueue {
 
   /** Returns whether a push of {@code mutationCount} mutations yields to smaller ones. */
   public static boolean isBulkPush(int mutationCount) {
-    return mutationCount > MAX_LIVE_MUTATIONS;
+    return mutationCount > SyncService.MAX_LIVE_MUTATIONS;
   }
 
   public CompletableFuture<CommandResult> commit(Command command) {
     int bulkBytes = estimateBulkBytes(command);
-    // A push has already waited for admission at the node that received it.
-    long sinceMillis =
-        command instanceof Command.Push ? Long.MIN_VALUE : context.loop.getMonotonicMillis();
     return bulkBytes > 0
-        ? context.bulkWrites.submit(bulkBytes, sinceMillis, () -> enqueue(command))
+        ? context.bulkWrites.submit(bulkBytes, () -> enqueue(command))
         : enqueue(command);
   }
 

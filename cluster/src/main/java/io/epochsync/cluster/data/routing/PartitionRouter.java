@@ -114,6 +114,11 @@ public final class PartitionRouter {
     return nodes.contains(leader) ? Lists.union(List.of(leader), nodes) : nodes;
   }
 
+  public boolean isLeaderLocal(int partition) {
+    PartitionReplica replica = replicas.get(partition);
+    return replica != null && replica.isLeader();
+  }
+
   private int guessLeader(int partition) {
     PartitionReplica replica = replicas.get(partition);
     int leader = replica == null ? RaftGroup.NO_LEADER : replica.getLeaderNode();

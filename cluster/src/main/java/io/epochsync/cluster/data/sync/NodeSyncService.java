@@ -1,11 +1,14 @@
 package io.epochsync.cluster.data.sync;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.CommandQueue;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -16,10 +19,14 @@ import io.epochsync.protocol.TeamRoute;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Moves the calls of tablets onto the event loop, and bounds the memory of unanswered pushes. */
 public final class NodeSyncService implements SyncService {
   private static final int MUTATION_OVERHEAD_BYTES = 300;
+
+  /** Less than the 30 s after which a client repeats an unanswered request. */
+  private static final long MAX_ADMISSION_WAIT_MILLIS = 25_000;
 
   private final DataContext context;
   private final ReaderSpill spill;
@@ -73,6 +80,31 @@ public final class NodeSyncService implements SyncService {
               .run()
               .whenComplete((_, _) -> pendingPushBytes -= byteCount);
         });
+  }
+
+  @Override
+  public <T> CompletableFuture<T> admitBulkPush(
+      int bodyBytes, Supplier<CompletableFuture<T>> parseAndPush) {
+    long queuedMillis = context.loop.getMonotonicMillis();
+    return ApiCalls.runOnLoop(
+        context.loop,
+        () ->
+            context.bulkPushes.submit(bodyBytes, () -> startBulkPush(queuedMillis, parseAndPush)));
+  }
+
+  private <T> CompletableFuture<T> startBulkPush(
+      long queuedMillis, Supplier<CompletableFuture<T>> parseAndPush) {
+    long waitMillis = context.loop.getMonotonicMillis() - queuedMillis;
+    if (waitMillis > MAX_ADMISSION_WAIT_MILLIS) {
+      return failedFuture(
+          new ApiException(
+              ErrorCode.OVERLOADED, "the push waited " + waitMillis + " ms for admission"));
+    }
+    // A push that the parser refuses ends on the parser's thread.
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Futures.continueOnLoop(
+        context.loop, parseAndPush.get(), result::complete, result::completeExceptionally);
+    return result;
   }
 
   @Override

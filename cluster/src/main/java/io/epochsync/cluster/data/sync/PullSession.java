@@ -42,6 +42,8 @@ final class PullSession implements GatedTransmission.Sender {
   private static final long HEARTBEAT_MILLIS = 15_000;
 
   private static final long RESYNC_GROUPING_MILLIS = 120_000;
+  private static final long MAX_RESYNC_DEFERRAL_MILLIS = 15_000;
+  private static final long RESYNC_DEFERRAL_STEP_MILLIS = 200;
   private static final long SMALL_BUILD_ADVANTAGE_MILLIS = 5_000;
 
   private final DataContext context;
@@ -83,7 +85,7 @@ final class PullSession implements GatedTransmission.Sender {
         replica.leases.acquire(),
         _ -> {
           context.devices.recordPull(replica, teamName, reader, position);
-          advance();
+          context.loop.executeBulk(waiter);
         },
         pull::fail);
   }
@@ -99,7 +101,7 @@ final class PullSession implements GatedTransmission.Sender {
     position = new StartPosition.At(page.cursor);
     quietUntilMillis = context.loop.getMonotonicMillis() + (page.hasMore ? 0 : HEARTBEAT_MILLIS);
     if (!page.isLast) {
-      advance();
+      continueStream();
     } else if (quietTimer != null) {
       quietTimer.cancel();
     }
@@ -108,6 +110,24 @@ final class PullSession implements GatedTransmission.Sender {
   @Override
   public void onWithdrawn() {
     advance();
+  }
+
+  /** A resync costs as much as dozens of catch-ups, so after its first page it lets them pass. */
+  private void continueStream() {
+    if (requireNonNull(sentPage).cursor.scan() != null
+        && context.hasWaitingCatchUps()
+        && context.loop.getMonotonicMillis() - startMillis < MAX_RESYNC_DEFERRAL_MILLIS
+        && !hasUnsentRemovals()) {
+      context.loop.schedule(RESYNC_DEFERRAL_STEP_MILLIS, this::continueStream);
+    } else {
+      context.loop.executeBulk(waiter);
+    }
+  }
+
+  private boolean hasUnsentRemovals() {
+    Team team = requireNonNull(state.findTeam(teamName));
+    return team.findDenial(reader) != null
+        || team.getAccessLog().getLastEpoch() > requireNonNull(sentPage).cursor.accessEpoch();
   }
 
   private void advance() {

@@ -1,7 +1,6 @@
 package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
@@ -53,9 +52,6 @@ final class PushJob {
   private static final int MAX_COMMAND_BYTES = 256 << 10;
   private static final long MAX_REROUTE_DELAY_MILLIS = 100;
 
-  /** Less than the 30 s after which a client repeats an unanswered request. */
-  private static final long MAX_ADMISSION_WAIT_MILLIS = 25_000;
-
   private static final byte[] EMPTY_PATIENT = PatientImage.encodeNewPatient(Operations.EMPTY);
 
   private final DataContext context;
@@ -71,7 +67,6 @@ final class PushJob {
 
   private final CompletableFuture<List<MutationResult>> completion = new CompletableFuture<>();
   private int undecidedCount;
-  private boolean isAdmitted;
 
   /** The undecided mutations of one patient. */
   private static final class PatientQueue {
@@ -190,40 +185,22 @@ final class PushJob {
   }
 
   /**
-   * Delays the first bulk commands of this push until the node admits them. A long wait at a remote
-   * leader would instead make the router time out and queue further copies there.
+   * Delays a bulk command for a remote leader until this node admits it. A long wait at that leader
+   * would instead make the router time out and queue further copies there.
    */
   private CompletableFuture<CommandResult> executeCommand(
       int partition, Command push, List<PatientQueue> queues) {
+    Supplier<CompletableFuture<CommandResult>> call =
+        () ->
+            context.router.callLeader(
+                partition,
+                PartitionLeader.EXECUTE,
+                push,
+                () -> queues.forEach(queue -> queue.hasUnknownOutcome = true));
     int bulkBytes = CommandQueue.estimateBulkBytes(push);
-    if (isAdmitted || bulkBytes == 0) {
-      return context.router.callLeader(
-          partition,
-          PartitionLeader.EXECUTE,
-          push,
-          () -> queues.forEach(queue -> queue.hasUnknownOutcome = true));
-    }
-    long queuedMillis = context.loop.getMonotonicMillis();
-    Supplier<CompletableFuture<CommandResult>> task =
-        () -> {
-          long waitMillis = context.loop.getMonotonicMillis() - queuedMillis;
-          if (waitMillis > MAX_ADMISSION_WAIT_MILLIS) {
-            return failedFuture(
-                new ApiException(
-                    ErrorCode.OVERLOADED, "the push waited " + waitMillis + " ms for admission"));
-          }
-          isAdmitted = true;
-          return executeCommand(partition, push, queues);
-        };
-    PartitionReplica replica = context.replicas.get(partition);
-    if (replica == null || !replica.isLeader()) {
-      return context.forwardedPushes.submit(bulkBytes, task);
-    }
-    // The leader counts the command itself until its commit. The result also waits for the mirrors.
-    return context
-        .bulkWrites
-        .submit(bulkBytes, () -> completedFuture(task.get()))
-        .thenCompose(result -> result);
+    return bulkBytes == 0 || context.router.isLeaderLocal(partition)
+        ? call.get()
+        : context.forwardedPushes.submit(bulkBytes, call);
   }
 
   private void receiveOutcomes(PatientQueue queue, Iterator<WriteOutcome> outcomes) {

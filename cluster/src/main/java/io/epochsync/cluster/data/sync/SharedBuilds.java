@@ -29,14 +29,28 @@ public final class SharedBuilds {
   private final Region shortLived;
   private final Map<Object, Running> running = new HashMap<>();
 
-  private record Entry(int partition, SharedBuild.Stamped<?> value, long weight) {}
+  private static final class Entry {
+    final int partition;
+    final SharedBuild.Stamped<?> value;
+    final long weight;
+    boolean wasUsed;
+
+    Entry(int partition, SharedBuild.Stamped<?> value, long weight) {
+      this.partition = partition;
+      this.value = value;
+      this.weight = weight;
+    }
+  }
 
   private record Running(long stamp, CompletableFuture<?> result) {}
 
-  /** A least-recently-used map with a budget. It always keeps its newest entry. */
+  /**
+   * A map with a budget and second-chance eviction. It always keeps its newest entry. Unlike in an
+   * LRU list, a hit stores no reference that the collector must track.
+   */
   private static final class Region {
     final long budgetBytes;
-    final SequencedMap<Object, Entry> entries = new LinkedHashMap<>(1024, 0.75f, true);
+    final SequencedMap<Object, Entry> entries = new LinkedHashMap<>();
     long byteCount;
 
     Region(long budgetBytes) {
@@ -47,7 +61,13 @@ public final class SharedBuilds {
       remove(key);
       byteCount += entry.weight;
       while (byteCount > budgetBytes && !entries.isEmpty()) {
-        byteCount -= entries.pollFirstEntry().getValue().weight;
+        Map.Entry<Object, Entry> oldest = entries.pollFirstEntry();
+        if (oldest.getValue().wasUsed) {
+          oldest.getValue().wasUsed = false;
+          entries.put(oldest.getKey(), oldest.getValue());
+        } else {
+          byteCount -= oldest.getValue().weight;
+        }
       }
       entries.put(key, entry);
     }
@@ -59,7 +79,7 @@ public final class SharedBuilds {
 
     void removePartition(int partition) {
       entries.values().removeIf(entry -> entry.partition == partition);
-      byteCount = entries.values().stream().mapToLong(Entry::weight).sum();
+      byteCount = entries.values().stream().mapToLong(entry -> entry.weight).sum();
     }
   }
 
@@ -143,7 +163,11 @@ public final class SharedBuilds {
   @SuppressWarnings("unchecked") // Equal keys belong to builds of one type.
   private <T> SharedBuild.@Nullable Stamped<T> findAny(SharedBuild<T> build) {
     Entry entry = getRegion(build).entries.get(build.getKey());
-    return entry == null ? null : (SharedBuild.Stamped<T>) entry.value;
+    if (entry == null) {
+      return null;
+    }
+    entry.wasUsed = true;
+    return (SharedBuild.Stamped<T>) entry.value;
   }
 
   private <T> void put(int partition, SharedBuild<T> build, SharedBuild.Stamped<T> value) {
