@@ -39,6 +39,15 @@ export class ByteReader {
 
   /** Reads unsigned LEB128. The value must be from 0 to `maximum`. */
   readVarint(maximum = Number.MAX_SAFE_INTEGER): number {
+    const first = this.bytes[this.position] ?? 0x80;
+    if (first < 0x80 && first <= maximum && this.position < this.limit) {
+      this.position++;
+      return first;
+    }
+    return this.readLongVarint(maximum);
+  }
+
+  private readLongVarint(maximum: number): number {
     let value = 0;
     for (let index = 0, scale = 1; index < MAX_VARINT_BYTES; index++, scale *= 128) {
       const next = this.readByte();
@@ -98,8 +107,13 @@ export class ByteReader {
 
 /** A growable buffer that writes what `ByteReader` reads. */
 export class ByteWriter {
-  private buffer = new Uint8Array(64);
+  /** The first `size` bytes never change, even after a larger array has replaced this one. */
+  buffer: Uint8Array;
   size = 0;
+
+  constructor(initialCapacity = 64) {
+    this.buffer = new Uint8Array(initialCapacity);
+  }
 
   writeVarint(value: number): this {
     this.reserve(MAX_VARINT_BYTES);

@@ -8,8 +8,8 @@ export const MAX_PAGE_BYTES = 8 << 20;
 export const DEFAULT_PAGE_BYTES = 1 << 20;
 /** The largest frame payload, and the largest decompressed section of one. */
 export const MAX_FRAME_BYTES = 80 << 20;
-/** The largest number of offsets in one block. */
-export const MAX_BLOCK_SPAN = 1 << 16;
+/** The largest number of changes in one block. */
+export const MAX_CHANGES_PER_BLOCK = 1 << 16;
 
 const IDENTIFIER_PATTERN = /^[A-Za-z0-9][A-Za-z0-9._:@|-]{0,127}$/;
 

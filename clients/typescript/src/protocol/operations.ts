@@ -6,9 +6,9 @@ import { decodeUtf8 } from './utf8.js';
 /** The order of the elements is part of the binary format. */
 export const OPERATION_KINDS = ['create', 'update', 'delete'] as const;
 const KIND_MASK = 3;
-const HAS_UNSET_FLAG = 4;
-const SET_COUNT_SHIFT = 3;
-const MAX_INT32 = 0x7fffffff;
+export const HAS_UNSET_FLAG = 4;
+export const SET_COUNT_SHIFT = 3;
+export const MAX_INT32 = 0x7fffffff;
 
 export type OperationKind = (typeof OPERATION_KINDS)[number];
 
@@ -39,7 +39,7 @@ export interface EncodedValue {
  * order, with the quotes of a string value left out.
  */
 export class EncodedOperations {
-  private constructor(
+  constructor(
     private readonly structure: Uint8Array,
     private readonly structureStart: number,
     private readonly structureEnd: number,
@@ -49,7 +49,7 @@ export class EncodedOperations {
   ) {}
 
   /** Validates the next list of separate sections, and advances both readers past it. */
-  static scan(structure: ByteReader, values: ByteReader): EncodedOperations {
+  private static scan(structure: ByteReader, values: ByteReader): EncodedOperations {
     const structureStart = structure.position;
     const valuesStart = values.position;
     for (let remaining = structure.readCount(); remaining > 0; remaining--) {
@@ -148,7 +148,7 @@ export class EncodedOperations {
   }
 }
 
-function getKind(header: number): OperationKind {
+export function getKind(header: number): OperationKind {
   const kind = OPERATION_KINDS[header & KIND_MASK];
   if (kind === undefined) {
     throw new MalformedDataError(`unknown operation kind ${header & KIND_MASK}`);

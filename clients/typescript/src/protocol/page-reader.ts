@@ -1,9 +1,10 @@
 import { ZSTDDecoder } from 'zstddec';
 import { MalformedDataError } from '../errors.js';
+import { readChanges } from './block.js';
 import { ByteReader } from './bytes.js';
 import { REMOVE_REASONS, RESYNC_REASONS } from './events.js';
 import type { ChangeEvent, Notice, Page, PageEvent, StateEvent } from './events.js';
-import { MAX_BLOCK_SPAN, MAX_FRAME_BYTES } from './limits.js';
+import { MAX_CHANGES_PER_BLOCK, MAX_FRAME_BYTES } from './limits.js';
 import { EncodedOperations } from './operations.js';
 
 export const PAGES_MEDIA_TYPE = 'application/vnd.epochsync.pages';
@@ -146,45 +147,16 @@ function readState(reader: ByteReader): StateEvent {
 
 /** Returns the changes of a block that are at or after `fromOffset`, in offset order. */
 function readBlock(reader: ByteReader, fromOffset: number): ChangeEvent[] {
-  const firstOffset = reader.readVarint();
-  const span = reader.readVarint(MAX_BLOCK_SPAN);
-  const structure = readSection(reader);
-  const values = readSection(reader);
-  const commitTimes = new Float64Array(span);
-  for (let index = 0, time = 0; index < span; index++) {
-    time += structure.readSignedVarint();
-    commitTimes[index] = time;
-  }
-  const users = structure.readList(() => structure.readString());
-  const slots = new Array<ChangeEvent | undefined>(span);
-  while (structure.hasRemaining()) {
-    const patient = structure.readString();
-    let version = structure.readVarint();
-    for (let remaining = structure.readCount(), index = 0; remaining > 0; remaining--, index++) {
-      index += structure.readVarint(span - 1 - index);
-      if (slots[index]) {
-        throw new MalformedDataError(`block has two changes at offset ${firstOffset + index}`);
-      }
-      slots[index] = {
-        type: 'change',
-        patient,
-        version: version++,
-        user: structure.readElement(users),
-        committedAtMillis: commitTimes[index] ?? 0,
-        operations: EncodedOperations.scan(structure, values),
-      };
-    }
-  }
-  return slots.filter(
-    (change, index): change is ChangeEvent =>
-      change !== undefined && firstOffset + index >= fromOffset,
-  );
+  return readChanges(reader.readVarint(MAX_CHANGES_PER_BLOCK), readSection(reader), fromOffset);
 }
 
-/** Decompresses a section: a raw length, a compressed length and one zstd frame. */
+/** Reads a raw length, a compressed length, and zstd frames or, if that length is 0, raw bytes. */
 function readSection(reader: ByteReader): ByteReader {
   const rawLength = reader.readVarint(MAX_FRAME_BYTES);
   const frame = reader.readRaw(reader.readCount());
+  if (frame.length === 0) {
+    return new ByteReader(reader.bytes, reader.skip(rawLength), reader.position);
+  }
   // For a length of 0 the decoder would trust the length in the frame.
   const raw = rawLength === 0 ? new Uint8Array() : zstd.decode(frame, rawLength);
   if (raw.length !== rawLength) {

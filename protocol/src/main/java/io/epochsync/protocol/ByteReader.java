@@ -70,6 +70,11 @@ public final class ByteReader {
   }
 
   public long readVarint() {
+    // The case of one byte is kept small enough to be inlined.
+    return position < limit && buffer[position] >= 0 ? buffer[position++] : readLongVarint();
+  }
+
+  private long readLongVarint() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = buffer[skip(1)];

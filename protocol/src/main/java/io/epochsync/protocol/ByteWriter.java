@@ -53,6 +53,14 @@ public final class ByteWriter {
 
   /** Writes {@code value} as unsigned LEB128. */
   public ByteWriter writeVarint(long value) {
+    if ((value & ~0x7FL) != 0 || size == buffer.length) {
+      return writeLongVarint(value);
+    }
+    buffer[size++] = (byte) value;
+    return this;
+  }
+
+  private ByteWriter writeLongVarint(long value) {
     reserve(10);
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {

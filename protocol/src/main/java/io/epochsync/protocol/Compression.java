@@ -6,7 +6,10 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.util.function.IntFunction;
 
-/** Writes and reads compressed sections: a raw length, a compressed length and one zstd frame. */
+/**
+ * Writes and reads sections: a raw length, a compressed length and zstd frames. After a compressed
+ * length of 0, the raw bytes follow instead.
+ */
 public final class Compression {
   private static final int LEVEL = 1;
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
@@ -19,12 +22,27 @@ public final class Compression {
   private Compression() {}
 
   public static void writeSection(ByteWriter raw, ByteWriter output) {
-    byte[] compressed = COMPRESSED.acquireArray((int) Zstd.compressBound(raw.size()));
-    int length =
-        COMPRESSOR
-            .get()
-            .compressByteArray(compressed, 0, compressed.length, raw.getArray(), 0, raw.size());
+    writeSection(raw, new int[] {raw.size()}, output);
+  }
+
+  /** Writes a zstd frame up to each of {@code frameEnds}, the last of which is the raw size. */
+  static void writeSection(ByteWriter raw, int[] frameEnds, ByteWriter output) {
+    long bound = Zstd.compressBound(raw.size()) + frameEnds.length * Zstd.compressBound(0);
+    byte[] compressed = COMPRESSED.acquireArray((int) bound);
+    ZstdCompressCtx compressor = COMPRESSOR.get();
+    int length = 0;
+    int start = 0;
+    for (int end : frameEnds) {
+      length +=
+          compressor.compressByteArray(
+              compressed, length, compressed.length - length, raw.getArray(), start, end - start);
+      start = end;
+    }
     output.writeVarint(raw.size()).writeVarint(length).writeRaw(compressed, 0, length);
+  }
+
+  static void writeUncompressedSection(ByteWriter raw, ByteWriter output) {
+    output.writeVarint(raw.size()).writeVarint(0).writeRaw(raw);
   }
 
   /** Returns the next section's content, which must have at most {@code maxRawBytes} bytes. */
@@ -35,8 +53,11 @@ public final class Compression {
   /** Decompresses into an array from {@code allocator}, which may be longer than requested. */
   static ByteReader readSection(ByteReader input, int maxRawBytes, IntFunction<byte[]> allocator) {
     int rawLength = input.readBoundedInt(maxRawBytes);
-    byte[] raw = allocator.apply(rawLength);
     int length = input.readCount();
+    if (length == 0) {
+      return new ByteReader(input.readRaw(rawLength));
+    }
+    byte[] raw = allocator.apply(rawLength);
     int actualLength;
     try {
       actualLength =

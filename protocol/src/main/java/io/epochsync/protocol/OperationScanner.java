@@ -40,10 +40,7 @@ public final class OperationScanner {
     }
     remainingOperations--;
     int header = structure.readVarintAsInt();
-    if ((header & 3) >= KINDS.length) {
-      throw new MalformedDataException("unknown operation kind " + (header & 3));
-    }
-    kind = KINDS[header & 3];
+    kind = decodeKind(header);
     isUnsetCountPending = (header & Operations.HAS_UNSET_FLAG) != 0;
     remainingSetFields = header >>> Operations.SET_COUNT_SHIFT;
     recordLength = structure.readCount();
@@ -81,24 +78,31 @@ public final class OperationScanner {
     }
   }
 
-  void skipAll() {
-    while (nextOperation()) {
-      // nextOperation consumes both sections.
-    }
-  }
-
-  /** Like {@link #skipAll}, and requires that each value can be encoded again. */
+  /** Reads all operations, and requires that each value can be encoded again. */
   void validateAll() {
     while (nextOperation()) {
       while (nextField()) {
-        if (!isUnset && !isString && (valueLength == 0 || values.getArray()[valueStart] == '"')) {
-          throw new MalformedDataException(
-              "value at position "
-                  + valueStart
-                  + " is not tagged as a string, but is empty or starts with a quote");
+        if (!isUnset && !isString) {
+          validateNonString(values.getArray(), valueStart, valueLength);
         }
       }
     }
+  }
+
+  static void validateNonString(byte[] bytes, int start, int length) {
+    if (length == 0 || bytes[start] == '"') {
+      throw new MalformedDataException(
+          "value at position "
+              + start
+              + " is not tagged as a string, but is empty or starts with a quote");
+    }
+  }
+
+  static Operation.Kind decodeKind(int header) {
+    if ((header & 3) >= KINDS.length) {
+      throw new MalformedDataException("unknown operation kind " + (header & 3));
+    }
+    return KINDS[header & 3];
   }
 
   public Operation.Kind getKind() {

@@ -7,12 +7,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable list of operations in the binary encoding that logs, feeds and pages share.
+ * An immutable list of operations in the binary encoding that logs, journals and states share.
  *
- * <p>The encoding has two sections, which blocks compress separately. The structure is a count and,
- * for each operation, a header ({@code kind | hasUnset << 2 | setCount << 3}), the record ID, each
- * set field's name and value tag ({@code length << 1 | isString}), and, if {@code hasUnset}, a list
- * of names. The values are the JSON texts in order, with the quotes of a string value left out.
+ * <p>The encoding has two parts. The structure is a count and, for each operation, a header ({@code
+ * kind | hasUnset << 2 | setCount << 3}), the record ID, each set field's name and value tag
+ * ({@code length << 1 | isString}), and, if {@code hasUnset}, a list of names. The values are the
+ * JSON texts in order, with the quotes of a string value left out.
  */
 public final class Operations {
   public static final Operations EMPTY = new Operations(new byte[] {0}, 1);
@@ -52,7 +52,7 @@ public final class Operations {
         structure.writeStrings(operation.unset());
       }
     }
-    return join(structure.getArray(), 0, structure.size(), values.getArray(), 0, values.size());
+    return join(structure, values);
   }
 
   /** Returns the operations of {@code parts}, each of which must have exactly one. */
@@ -83,18 +83,8 @@ public final class Operations {
     return new Operations(bytes, structureLength);
   }
 
-  /** Reads one list from separate {@code structure} and {@code values} sections. */
-  static Operations read(ByteReader structure, ByteReader values) {
-    int structureStart = structure.getPosition();
-    int valuesStart = values.getPosition();
-    new OperationScanner(structure, values).validateAll();
-    return join(
-        structure.getArray(),
-        structureStart,
-        structure.getPosition() - structureStart,
-        values.getArray(),
-        valuesStart,
-        values.getPosition() - valuesStart);
+  static Operations join(ByteWriter structure, ByteWriter values) {
+    return join(structure.getArray(), 0, structure.size(), values.getArray(), 0, values.size());
   }
 
   private static Operations join(

@@ -5,7 +5,7 @@ package io.epochsync.protocol;
  * garbage collection. A caller must be done with it before its thread acquires it again.
  */
 final class ScratchArray {
-  private static final int MAX_RETAINED_BYTES = 1 << 20;
+  static final int MAX_RETAINED_BYTES = 1 << 20;
 
   @SuppressWarnings("ThreadLocalUsage") // Every instance is a constant.
   private final ThreadLocal<byte[]> arrays = ThreadLocal.withInitial(() -> new byte[0]);

@@ -74,6 +74,26 @@ final class CodecPropertiesTest {
     assertThat(ChangeBlock.filter(filtered, filter)).isSameAs(filtered);
   }
 
+  /** Equal bytes imply that no name, value or time of a dropped change remains. */
+  @Property(seed = "8", tries = 200)
+  void filteredBlockEqualsEncodingOfRemainingChanges(
+      @ForAll long seed, @ForAll @IntRange(max = 3000) int maxCount) {
+    List<Event.Change> changes = new Samples(seed).createChanges(maxCount);
+    ChangeBlock.Filter filter = new SampleFilter();
+    assertThat(ChangeBlock.filter(ChangeBlock.encode(changes), filter))
+        .isEqualTo(ChangeBlock.encode(ChangeBlock.filterChanges(changes, filter)));
+  }
+
+  @Property(seed = "9")
+  void encodingRowsEqualsEncodingTheirChanges(@ForAll long seed) {
+    ByteWriter writer = new ByteWriter().writeByte(0);
+    new Samples(seed).createChanges(50).forEach(change -> ChangeRows.writeChange(change, writer));
+    ChangeRows rows = new ChangeRows(7, writer.getArray(), 1, writer.size());
+    ChangeBlock.Filter filter = new SampleFilter();
+    assertThat(rows.encodeBlock(filter))
+        .isEqualTo(ChangeBlock.encode(ChangeBlock.filterChanges(rows.decode(), filter)));
+  }
+
   @Property(seed = "6")
   void pageRoundTripsInChunksOfAnySize(
       @ForAll long seed,

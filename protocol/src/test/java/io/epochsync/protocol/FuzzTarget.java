@@ -120,7 +120,6 @@ public enum FuzzTarget {
   private static byte[] decompressBlock(byte[] block) {
     ByteReader reader = new ByteReader(block);
     return copyBlockHeader(reader)
-        .writeBytes(Compression.readSection(reader, Limits.MAX_FRAME_BYTES))
         .writeRaw(Compression.readSection(reader, Limits.MAX_FRAME_BYTES))
         .toByteArray();
   }
@@ -128,16 +127,12 @@ public enum FuzzTarget {
   private static byte[] compressBlock(byte[] content) {
     ByteReader reader = new ByteReader(content);
     ByteWriter output = copyBlockHeader(reader);
-    Compression.writeSection(new ByteWriter().writeRaw(reader.readBytes()), output);
     Compression.writeSection(
         new ByteWriter().writeRaw(reader.readRaw(reader.getRemaining())), output);
     return output.toByteArray();
   }
 
   private static ByteWriter copyBlockHeader(ByteReader reader) {
-    return new ByteWriter()
-        .writeByte(reader.readByte())
-        .writeVarint(reader.readVarint())
-        .writeVarint(reader.readVarint());
+    return new ByteWriter().writeByte(reader.readByte()).writeVarint(reader.readVarint());
   }
 }

@@ -6,6 +6,7 @@ import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Persistent;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
+import io.epochsync.protocol.ChangeRows;
 import io.epochsync.protocol.Event;
 import java.util.Arrays;
 import java.util.LinkedHashSet;

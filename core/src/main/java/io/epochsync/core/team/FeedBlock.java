@@ -6,6 +6,7 @@ import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ChangeBlock;
+import io.epochsync.protocol.ChangeRows;
 import io.epochsync.protocol.Event;
 import java.util.Arrays;
 import java.util.List;
@@ -237,6 +238,12 @@ final class FeedBlock implements SharedBuild<byte[]> {
 
     @Override
     public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
+      if (block.rows != null) {
+        ChangeRows range = block.getRows(fromOffset, toOffset);
+        VisibilityFilter filter =
+            block.accessLog.createFilter(block.cleanEpoch, fromOffset, toOffset);
+        return new Job<>(block.accessLog.getLastEpoch(), store -> range.encodeBlock(filter));
+      }
       Function<Store, @Nullable List<Event.Change>> reader =
           block.createReader(fromOffset, toOffset);
       return new Job<>(
