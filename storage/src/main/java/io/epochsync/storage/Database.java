@@ -152,6 +152,10 @@ final class Database implements AutoCloseable {
           () -> {
             batch.clear();
             builder.addWrites(batch);
+            tuning
+                .getThrottle()
+                .setLevelZeroFileCount(
+                    Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0")));
             rocks.write(writeOptions, batch);
           });
     }
@@ -210,6 +214,13 @@ final class Database implements AutoCloseable {
           () -> rocks.compactRange(null, prefix, Keys.computePrefixEnd(prefix), options));
     }
     awaitObsoleteFileDeletion();
+  }
+
+  /** Like {@link #erasePrefix}, without the rate limit. Calls must not overlap. */
+  void erasePrefixUnthrottled(byte[] prefix) {
+    runUntilSpaceIsAvailable(() -> tuning.getThrottle().setSuspended(true));
+    erasePrefix(prefix);
+    runUntilSpaceIsAvailable(() -> tuning.getThrottle().setSuspended(false));
   }
 
   /**

@@ -88,8 +88,9 @@ public final class RocksStoreProvider implements StoreProvider {
     database.close();
   }
 
+  /** A rate limit would block the threads of all further destroys, which checkpoints also need. */
   private void eraseDestroyedRows(int groupId) {
-    database.erasePrefix(Keys.encodeGroupKey(Keys.ROW_TABLE, groupId));
+    database.erasePrefixUnthrottled(Keys.encodeGroupKey(Keys.ROW_TABLE, groupId));
     database.write(batch -> batch.delete(Keys.encodeGroupKey(Keys.PENDING_ERASURE_TABLE, groupId)));
   }
 

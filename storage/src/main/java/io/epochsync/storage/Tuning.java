@@ -18,10 +18,12 @@ import org.rocksdb.SstPartitionerFixedPrefixFactory;
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
   static final long MEMTABLE_BYTES = 64 * MIB;
+  static final int COMPACTION_TRIGGER_FILE_COUNT = 8;
 
   private final Cache blockCache = new LRUCache(32 * MIB);
   private final SstPartitionerFixedPrefixFactory filePartitioner =
       new SstPartitionerFixedPrefixFactory(Keys.GROUP_KEY_LENGTH);
+  private final CompactionThrottle throttle = new CompactionThrottle();
   private final Options options = new Options();
 
   Tuning() {
@@ -36,6 +38,7 @@ final class Tuning implements AutoCloseable {
     Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
     // Steady writeback, so that an fsync of the Raft log does not wait behind a whole table file.
     options.setBytesPerSync(MIB);
+    options.setRateLimiter(throttle.getLimiter());
 
     // Large values arrive compressed. Blob files mix groups, so erasing one would rewrite them all.
     options.setCompressionType(CompressionType.NO_COMPRESSION);
@@ -45,7 +48,7 @@ final class Tuning implements AutoCloseable {
     options.setMaxCompactionBytes(1024 * MIB);
     // Below level 0, a file holds one group, so erasing a group rewrites no neighbor.
     options.setSstPartitionerFactory(filePartitioner);
-    options.setLevel0FileNumCompactionTrigger(8);
+    options.setLevel0FileNumCompactionTrigger(COMPACTION_TRIGGER_FILE_COUNT);
     options.setLevel0SlowdownWritesTrigger(48).setLevel0StopWritesTrigger(64);
     options.setTableFormatConfig(
         new BlockBasedTableConfig()
@@ -58,9 +61,14 @@ final class Tuning implements AutoCloseable {
     return options;
   }
 
+  CompactionThrottle getThrottle() {
+    return throttle;
+  }
+
   @Override
   public void close() {
     options.close();
+    throttle.close();
     blockCache.close();
     filePartitioner.close();
   }
