@@ -36,6 +36,7 @@ public final class NodeEraser {
   private final Map<Integer, ReplicaErasure> erasures = new HashMap<>();
   private @Nullable Sweep receivedSweep;
   private @Nullable Sweep completedSweep;
+  private long checkpointedSweepId = Sweep.NO_ID;
   private long generation;
   private long nextWaitLogMillis = Long.MIN_VALUE;
   private boolean isRunning;
@@ -99,6 +100,7 @@ public final class NodeEraser {
                 partitions,
                 partition -> awaitReplica(partition, sweep.partitions().get(partition).logIndex()))
             .thenCompose(_ -> runInSequence(affected, ReplicaErasure::scrubRows))
+            .thenCompose(_ -> checkpointReplicas(sweep))
             .thenCompose(
                 _ ->
                     Futures.callAll(
@@ -149,6 +151,18 @@ public final class NodeEraser {
         : replica.appliedIndex.awaitIndex(logIndex);
   }
 
+  /** The log's erasure checkpoints all replicas at once, so their buffers must be small by then. */
+  private CompletableFuture<Void> checkpointReplicas(Sweep sweep) {
+    if (checkpointedSweepId == sweep.id()) {
+      return completedFuture(null);
+    }
+    checkpointedSweepId = sweep.id();
+    SweepThrottle throttle = new SweepThrottle(context);
+    return runInSequence(
+        List.copyOf(context.replicas.values()),
+        replica -> throttle.runJob(replica.getStateMachine()::checkpoint));
+  }
+
   private void logWait(Sweep sweep, Throwable failure) {
     if (context.loop.getMonotonicMillis() >= nextWaitLogMillis) {
       nextWaitLogMillis = context.loop.getMonotonicMillis() + WAIT_LOG_INTERVAL_MILLIS;
@@ -159,11 +173,11 @@ public final class NodeEraser {
     }
   }
 
-  private static CompletableFuture<Void> runInSequence(
-      List<ReplicaErasure> erasures, Function<ReplicaErasure, CompletableFuture<Void>> step) {
+  private static <T> CompletableFuture<Void> runInSequence(
+      List<T> elements, Function<T, CompletableFuture<Void>> step) {
     CompletableFuture<Void> result = completedFuture(null);
-    for (ReplicaErasure erasure : erasures) {
-      result = result.thenCompose(_ -> step.apply(erasure));
+    for (T element : elements) {
+      result = result.thenCompose(_ -> step.apply(element));
     }
     return result;
   }

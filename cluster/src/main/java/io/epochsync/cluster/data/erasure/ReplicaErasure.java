@@ -14,7 +14,6 @@ import io.epochsync.core.team.Team;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,15 +21,8 @@ import org.jspecify.annotations.Nullable;
  * is not repeated. Owned by the event loop.
  */
 final class ReplicaErasure {
-  /** The pause after a job, as a multiple of the job's duration. */
-  private static final int PAUSE_FACTOR = 1;
-
-  /** The same, while pages or bulk writes wait for their turn. */
-  private static final int OVERLOAD_PAUSE_FACTOR = 10;
-
-  private static final long MAX_PAUSE_MILLIS = 10_000;
-
   private final DataContext context;
+  private final SweepThrottle throttle;
   private final PartitionReplica replica;
   private final PartitionStateMachine stateMachine;
   private final Sweep.Task task;
@@ -41,6 +33,7 @@ final class ReplicaErasure {
     this.context = context;
     this.replica = replica;
     this.task = task;
+    throttle = new SweepThrottle(context);
     stateMachine = replica.getStateMachine();
   }
 
@@ -65,12 +58,12 @@ final class ReplicaErasure {
     CompletableFuture<Void> completion = new CompletableFuture<>();
     Futures.onComplete(
         context.loop,
-        runThrottled(stateMachine::checkpoint),
+        throttle.runJob(stateMachine::checkpoint),
         _ -> rewriteBlocks(state, scrubs, completion),
         completion::completeExceptionally);
     // A block that was truncated meanwhile is not rewritten, and only a checkpoint deletes its row.
     return completion
-        .thenCompose(_ -> runThrottled(stateMachine::checkpoint))
+        .thenCompose(_ -> throttle.runJob(stateMachine::checkpoint))
         .thenRun(
             () -> {
               stateMachine.cancelExports();
@@ -84,7 +77,8 @@ final class ReplicaErasure {
       return completedFuture(null);
     }
     context.builds.discardPartition(replica.partition);
-    return runThrottled(() -> replica.store.runTask(Store::eraseDeletedRows))
+    return throttle
+        .runCompaction(() -> replica.store.runTask(Store::eraseDeletedRows))
         .thenRun(() -> isErased = true);
   }
 
@@ -96,7 +90,7 @@ final class ReplicaErasure {
     }
     Futures.onComplete(
         context.loop,
-        runThrottled(() -> stateMachine.rewriteRows(state, () -> captureBatch(scrubs))),
+        throttle.runJob(() -> stateMachine.rewriteRows(state, () -> captureBatch(scrubs))),
         _ -> rewriteBlocks(state, scrubs, completion),
         completion::completeExceptionally);
   }
@@ -107,24 +101,5 @@ final class ReplicaErasure {
       scrubs.removeFirst();
     }
     return batch;
-  }
-
-  private CompletableFuture<Void> runThrottled(Supplier<CompletableFuture<?>> job) {
-    long startMillis = context.loop.getMonotonicMillis();
-    return job.get()
-        .thenCompose(
-            _ -> {
-              boolean isOverloaded =
-                  context.changePages.isBusy()
-                      || context.resyncPages.isBusy()
-                      || context.bulkWrites.isBusy();
-              long pauseMillis =
-                  (context.loop.getMonotonicMillis() - startMillis)
-                      * (isOverloaded ? OVERLOAD_PAUSE_FACTOR : PAUSE_FACTOR);
-              CompletableFuture<Void> pause = new CompletableFuture<>();
-              context.loop.schedule(
-                  Math.min(pauseMillis, MAX_PAUSE_MILLIS), () -> pause.complete(null));
-              return pause;
-            });
   }
 }
