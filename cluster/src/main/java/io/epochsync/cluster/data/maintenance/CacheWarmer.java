@@ -6,6 +6,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.PagePlanner;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.Team;
 import java.util.ArrayDeque;
@@ -19,12 +20,16 @@ import java.util.stream.Stream;
  * Builds, while no page waits, what returning tablets will need from the teams that this node
  * leads: blocks without removed patients, and the states of gained ones. A reassignment wave is
  * then paid for before the tablets reconnect. Blocks wait for the end of a wave, because each
- * further removal would make them stale again. Owned by the event loop.
+ * further removal would make them stale again. No storm is expected after purges, so their teams
+ * are rebuilt slowly. Owned by the event loop.
  */
 public final class CacheWarmer {
   private static final long PASS_INTERVAL_MILLIS = 200;
   private static final long BUSY_DELAY_MILLIS = 100;
   private static final int BUILDS_PER_STEP = 32;
+
+  /** The limit for all teams together that have had no access change other than purges. */
+  private static final int PACED_BUILDS_PER_PASS = 16;
 
   /** Unchanged teams are checked this often, because the cache can lose their entries. */
   private static final long RECHECK_MILLIS = 30_000;
@@ -37,6 +42,7 @@ public final class CacheWarmer {
   private final Deque<SharedBuild<byte[]>> remainingBuilds = new ArrayDeque<>();
   private Map<Team, Target> targets = new LinkedHashMap<>();
   private long lastPassMillis;
+  private int remainingPacedBuilds;
   private boolean isInWave;
 
   /** A team, and its access epochs at the last pass and when its builds were last completed. */
@@ -54,6 +60,13 @@ public final class CacheWarmer {
       this.team = team;
       state = replica.getState();
       observedEpoch = team.getAccessEpoch();
+    }
+
+    boolean isPaced() {
+      return team.getAccessEpoch() - blocksEpoch
+          == team.getAccessLog().getRemovalsAfter(blocksEpoch).stream()
+              .filter(Removal::isPurge)
+              .count();
     }
   }
 
@@ -76,6 +89,7 @@ public final class CacheWarmer {
     double elapsedSeconds = Math.min(1, (nowMillis - lastPassMillis) / 1e3);
     isInWave = changedCount > 1 + WAVE_TEAM_FRACTION_PER_SECOND * elapsedSeconds * targets.size();
     lastPassMillis = nowMillis;
+    remainingPacedBuilds = PACED_BUILDS_PER_PASS;
     for (Target target : targets.values()) {
       if (target.observedEpoch != (isInWave ? target.statesEpoch : target.blocksEpoch)
           || nowMillis - target.completionMillis > RECHECK_MILLIS) {
@@ -99,6 +113,9 @@ public final class CacheWarmer {
 
   private void visitNextTeam() {
     Target target = remainingTeams.poll();
+    while (target != null && getStepLimit(target) == 0) {
+      target = remainingTeams.poll();
+    }
     if (target == null) {
       schedule();
       return;
@@ -112,22 +129,29 @@ public final class CacheWarmer {
     runStep(target, target.team.getAccessEpoch());
   }
 
+  private int getStepLimit(Target target) {
+    return target.isPaced() ? remainingPacedBuilds : BUILDS_PER_STEP;
+  }
+
   private void runStep(Target target, long accessEpoch) {
     // After another access change, the list can name a patient that has left.
     if (target.team.getAccessEpoch() != accessEpoch || !target.replica.isServing(target.state)) {
       context.loop.executeBulk(this::visitNextTeam);
     } else if (remainingBuilds.isEmpty()) {
       target.statesEpoch = accessEpoch;
-      target.blocksEpoch = isInWave ? -1 : accessEpoch;
+      target.blocksEpoch = isInWave ? target.blocksEpoch : accessEpoch;
       target.completionMillis = context.loop.getMonotonicMillis();
+      context.loop.executeBulk(this::visitNextTeam);
+    } else if (getStepLimit(target) == 0) {
       context.loop.executeBulk(this::visitNextTeam);
     } else if (context.isUnderBulkLoad()) {
       context.loop.schedule(BUSY_DELAY_MILLIS, () -> runStep(target, accessEpoch));
     } else {
       List<SharedBuild<byte[]>> builds =
           Stream.generate(remainingBuilds::remove)
-              .limit(Math.min(BUILDS_PER_STEP, remainingBuilds.size()))
+              .limit(Math.min(getStepLimit(target), remainingBuilds.size()))
               .toList();
+      remainingPacedBuilds -= target.isPaced() ? builds.size() : 0;
       Futures.onComplete(
           context.loop,
           Futures.callAll(
