@@ -37,6 +37,15 @@ public final class DataContext {
   private static final long MAX_HOLD_MILLIS = 500;
   private static final long LIVE_PUSH_MEMORY_MILLIS = 2_000;
 
+  /** A purge costs several commits and fences, so a batch of them would delay live writes. */
+  private static final int SHARED_PURGE_WINDOW = 1;
+
+  private static final int EXCLUSIVE_PURGE_WINDOW = 256;
+  private static final int MAX_WAITING_PURGES = 1_024;
+
+  /** Each node starts at least 40 waiting purges per second, however slow they are. */
+  private static final long MAX_PURGE_HOLD_MILLIS = 25;
+
   private static final int MAX_BUILDING_PAGES = 16;
   private static final int MAX_WAITING_PAGES = 200_000;
 
@@ -60,6 +69,9 @@ public final class DataContext {
 
   /** Where bulk commands wait, at their leader. */
   public final AdmissionQueue bulkWrites;
+
+  /** Where purges wait, at the leader of the patient's directory. */
+  public final AdmissionQueue purges;
 
   public final AdmissionQueue changePages;
   public final AdmissionQueue resyncPages;
@@ -95,6 +107,13 @@ public final class DataContext {
             MAX_PUSH_HOLD_MILLIS);
     forwardedPushes = createWriteQueue("forwarded pushes");
     bulkWrites = createWriteQueue("writes");
+    purges =
+        new AdmissionQueue(
+            loop,
+            "purges",
+            () -> hasLivePushes() ? SHARED_PURGE_WINDOW : EXCLUSIVE_PURGE_WINDOW,
+            MAX_WAITING_PURGES,
+            MAX_PURGE_HOLD_MILLIS);
     changePages = createPageQueue("pages");
     resyncPages = createPageQueue("resync pages");
     devices = new DeviceConfirmations(this);
@@ -145,10 +164,12 @@ public final class DataContext {
         loop, name, () -> MAX_BUILDING_PAGES, MAX_WAITING_PAGES, MAX_HOLD_MILLIS);
   }
 
+  private boolean hasLivePushes() {
+    return loop.getMonotonicMillis() - lastLivePushMillis < LIVE_PUSH_MEMORY_MILLIS;
+  }
+
   private long getBulkWriteWindowBytes() {
-    return loop.getMonotonicMillis() - lastLivePushMillis < LIVE_PUSH_MEMORY_MILLIS
-        ? SHARED_WRITE_WINDOW_BYTES
-        : EXCLUSIVE_WRITE_WINDOW_BYTES;
+    return hasLivePushes() ? SHARED_WRITE_WINDOW_BYTES : EXCLUSIVE_WRITE_WINDOW_BYTES;
   }
 
   /** Returns the base URLs of the replicas of {@code partition}, leader first. */

@@ -8,6 +8,7 @@ import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.Directory;
 import java.util.LinkedHashMap;
@@ -73,13 +74,28 @@ public final class AccessDriver {
                           new UnavailableException(
                               "the access change of " + target + " has not finished yet"))));
       waiters.put(requestId, waiter);
+      CompletableFuture<AccessOutcome> outcome = waiter.outcome;
       Futures.onComplete(
           context.loop,
-          commands.commit(submit),
+          submitOperation(submit, outcome),
           _ -> {},
-          failure -> failRequest(requestId, failure));
+          failure -> {
+            // Otherwise requestId can belong to the waiter of a later attempt.
+            if (!outcome.isDone()) {
+              failRequest(requestId, failure);
+            }
+          });
     }
     return waiter.outcome;
+  }
+
+  /** A purge is not submitted if its {@code outcome} has failed while it waited for admission. */
+  private CompletableFuture<?> submitOperation(
+      Command.Submit submit, CompletableFuture<AccessOutcome> outcome) {
+    return submit.request().operation() instanceof AccessOperation.PurgePatient
+        ? context.purges.submit(
+            1, () -> outcome.isDone() ? outcome : commands.commit(submit).thenCompose(_ -> outcome))
+        : commands.commit(submit);
   }
 
   private void completeFence(Directory.PendingFence fence) {
