@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The timers that also run offline: erasure of removed data, and notice of expired teams. */
 final class Maintenance {
-  /** Erasure rewrites the database, so the removals within this delay share one. */
+  /** Erasure takes several fsyncs, so the removals within this delay share one. */
   private static final long ERASURE_DELAY_MILLIS = 2000;
 
   private static final long EXPIRY_CHECK_INTERVAL_MILLIS = 60_000;

@@ -2,9 +2,9 @@ package io.epochsync.client;
 
 import io.epochsync.client.sqlite.SqliteStorage;
 import io.epochsync.client.wire.PageReader;
-import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Page;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -60,12 +60,13 @@ public final class ApplyBenchmark {
         SyntheticTeam.PATIENT_COUNT * SyntheticTeam.RECORDS_PER_PATIENT,
         () -> applyStream(firstSync));
     measureBacklog(200, 1);
-    measureBacklog(100, 100);
+    measureBacklog(5000, 100);
     measureBacklog(1000, 1000);
     measureBacklog(30_000, FULL_PAGE_CHANGE_COUNT);
-    measureRemoval();
+    measureRemoval(30_000, 750);
     measureBacklog(500_000, 2000);
     measureBacklog(1_000_000, FULL_PAGE_CHANGE_COUNT);
+    measureRemoval(0, 751);
     measureTask("read and check, patients", SyntheticTeam.PATIENT_COUNT, this::checkPatients);
     Edit edit = Edit.of("p1", Operation.update("visit-1", Field.of("pulse", "72")));
     measureTask(
@@ -82,19 +83,14 @@ public final class ApplyBenchmark {
         () -> applyStream(stream));
   }
 
-  private void measureRemoval() {
-    client.applyPage(
-        "north",
-        Pages.createPage("gained", Pages.createState("lost", 1, Operation.create("chart"))));
-    byte[] stream = team.generateBacklog(30_000, FULL_PAGE_CHANGE_COUNT);
+  private void measureRemoval(int changeCount, int patientIndex) {
+    Page removal = Pages.createPage("lost", team.removePatient(patientIndex));
+    byte[] stream = team.generateBacklog(changeCount, FULL_PAGE_CHANGE_COUNT);
     measureTask(
-        "30000 changes and an erasure",
-        30_000,
+        changeCount + " changes and an erasure",
+        changeCount + 1,
         () -> {
-          client.applyPage(
-              "north",
-              Pages.createPage(
-                  "lost", new Event.RemovePatient("lost", Event.RemoveReason.ACCESS_REVOKED)));
+          client.applyPage("north", removal);
           applyStream(stream);
         });
   }

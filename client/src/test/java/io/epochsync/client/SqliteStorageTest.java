@@ -96,7 +96,7 @@ final class SqliteStorageTest {
     assertThat(containsMarker("<p5 queued>")).isTrue();
   }
 
-  /** {@code PRAGMA secure_delete} instead of {@code VACUUM} fails this test. */
+  /** {@code PRAGMA secure_delete} fails this test if each segment is an ordinary row. */
   @Test
   void erasesRowsThatMovedBetweenPages() throws IOException {
     Random random = new Random(2);
@@ -118,6 +118,23 @@ final class SqliteStorageTest {
                   .toList(),
               "added",
               false));
+    }
+    Collections.shuffle(patients, random);
+    for (String patient : patients) {
+      assertErased(
+          "<" + patient + " ", new Event.RemovePatient(patient, Event.RemoveReason.PURGED));
+    }
+  }
+
+  /** Fails unless erasure rewrites the table of writes. */
+  @Test
+  void erasesWritesThatMovedBetweenPages() throws IOException {
+    Random random = new Random(3);
+    List<String> patients = new ArrayList<>();
+    for (int index = 0; index < 400; index++) {
+      patients.add("q" + index);
+      client.queue.enqueue(
+          Edit.of("q" + index, createMarker("q" + index, "queued", random.nextInt(1, 60))));
     }
     Collections.shuffle(patients, random);
     for (String patient : patients) {

@@ -52,8 +52,7 @@ final class SyntheticTeam {
     ByteWriter stream = new ByteWriter();
     List<Event> events = new ArrayList<>();
     for (int index = 1; index <= changeCount; index++) {
-      // The square of a uniform value approximates a Zipf distribution with exponent 0.5.
-      int patient = (int) (PATIENT_COUNT * Math.pow(random.nextDouble(), 2));
+      int patient = drawPatient();
       events.add(
           new Event.Change(
               "p" + patient,
@@ -67,6 +66,18 @@ final class SyntheticTeam {
       }
     }
     return stream.toByteArray();
+  }
+
+  Event removePatient(int patient) {
+    versions[patient] = 0;
+    expectedRecords.remove("p" + patient);
+    return new Event.RemovePatient("p" + patient, Event.RemoveReason.ACCESS_REVOKED);
+  }
+
+  private int drawPatient() {
+    // The square of a uniform value approximates a Zipf distribution with exponent 0.5.
+    int patient = (int) (PATIENT_COUNT * Math.pow(random.nextDouble(), 2));
+    return versions[patient] > 0 ? patient : drawPatient();
   }
 
   private void flushPage(List<Event> events, ByteWriter stream) {

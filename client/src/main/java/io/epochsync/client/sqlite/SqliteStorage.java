@@ -3,68 +3,48 @@ package io.epochsync.client.sqlite;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.sqlite.SQLiteConfig;
 
 /**
  * Storage in one SQLite database through JDBC. The connection holds an exclusive lock, so a second
  * client cannot open the same file. Every commit is fsynced.
  *
- * <p>Erasure rewrites the database with {@code VACUUM} and then truncates the write-ahead log. The
- * request for it is a row of the transaction that deleted the data, so it survives a crash. See
- * journal/client-erasure.md.
+ * <p>{@code secure_delete} zeroes freed pages, which erases segments (see {@link PackTable}).
+ * Erasure rewrites the small tables, whose pages can hold stale copies of rows, and then truncates
+ * the write-ahead log. The request for it is a row of the transaction that deleted the data, so it
+ * survives a crash. See journal/client-erasure.md.
  */
 public final class SqliteStorage implements Storage {
-  private static final int SCHEMA_VERSION = 1;
+  private static final int SCHEMA_VERSION = 2;
   private static final String[] SCHEMA = {
     "CREATE TABLE team (team TEXT PRIMARY KEY, cursor TEXT, last_sync_millis INTEGER NOT NULL)",
     "CREATE TABLE copy (id INTEGER PRIMARY KEY, team TEXT NOT NULL, patient TEXT NOT NULL, is_partial INTEGER NOT NULL, version INTEGER NOT NULL, through_version INTEGER NOT NULL, base_bytes INTEGER NOT NULL, delta_bytes INTEGER NOT NULL)",
-    "CREATE TABLE segment (id INTEGER PRIMARY KEY, copy_id INTEGER NOT NULL, data BLOB NOT NULL)",
-    "CREATE INDEX segment_by_copy ON segment (copy_id)",
+    PackTable.SCHEMA,
     "CREATE TABLE purge (patient TEXT, record TEXT, PRIMARY KEY (patient, record)) WITHOUT ROWID",
     "CREATE TABLE local_write (sequence INTEGER PRIMARY KEY, data BLOB NOT NULL)",
     "CREATE TABLE erasure_request (id INTEGER PRIMARY KEY)",
     "PRAGMA user_version = " + SCHEMA_VERSION
   };
 
-  private interface RowReader<T> {
-    T read(ResultSet row) throws SQLException;
-  }
+  private static final String[] TABLES_REWRITTEN_BY_ERASURE = {"team", "copy", "local_write"};
 
-  private final Path file;
-  private final Connection connection;
-  private final Map<String, PreparedStatement> statements = new HashMap<>();
+  /** Erasure also shrinks a file in which more than this fraction of the pages is free. */
+  private static final double MAX_FREE_PAGE_FRACTION = 0.75;
 
-  private SqliteStorage(Path file, Connection connection) {
-    this.file = file;
+  private final SqlConnection connection;
+  private @Nullable SegmentStore segments;
+
+  private SqliteStorage(SqlConnection connection) {
     this.connection = connection;
   }
 
   /** Opens or creates the database {@code file}, whose directory must exist. */
   public static SqliteStorage open(Path file) {
-    SQLiteConfig config = new SQLiteConfig();
-    config.setGetGeneratedKeys(false);
-    config.setBusyTimeout(0);
-    SqliteStorage storage;
-    try {
-      createPrivateFile(file);
-      storage = new SqliteStorage(file, config.createConnection("jdbc:sqlite:" + file.toUri()));
-    } catch (SQLException | IOException e) {
-      throw new StorageException("cannot open database " + file + ": " + e, e);
-    }
+    SqliteStorage storage = new SqliteStorage(new SqlConnection(file));
     try {
       storage.initialize();
     } catch (StorageException e) {
@@ -74,42 +54,55 @@ public final class SqliteStorage implements Storage {
     return storage;
   }
 
-  /** SQLite gives the write-ahead log the permissions of the database file. */
-  private static void createPrivateFile(Path file) throws IOException {
-    if (!Files.exists(file)
-        && file.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-      Files.createFile(
-          file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  private void initialize() {
+    connection.execute("PRAGMA locking_mode = EXCLUSIVE");
+    connection.execute("PRAGMA page_size = 8192");
+    connection.execute("PRAGMA journal_mode = WAL");
+    connection.execute("PRAGMA synchronous = FULL");
+    connection.execute("PRAGMA cache_size = -16384");
+    connection.execute("PRAGMA secure_delete = ON");
+    if (connection.readPragma("user_version") == 1) {
+      // Version 1 did not zero the pages that it freed.
+      connection.execute("VACUUM");
+      runTransaction(this::upgradeFromVersion1);
+    }
+    runTransaction(this::createOrCheckSchema);
+  }
+
+  private void createOrCheckSchema() {
+    int schemaVersion = connection.readPragma("user_version");
+    if (schemaVersion == 0) {
+      for (String statement : SCHEMA) {
+        connection.execute(statement);
+      }
+    } else if (schemaVersion != SCHEMA_VERSION) {
+      throw connection.wrap(
+          new SQLException("schema version is " + schemaVersion + ", expected " + SCHEMA_VERSION));
     }
   }
 
-  private void initialize() {
-    execute("PRAGMA locking_mode = EXCLUSIVE");
-    execute("PRAGMA page_size = 8192");
-    execute("PRAGMA journal_mode = WAL");
-    execute("PRAGMA synchronous = FULL");
-    execute("PRAGMA cache_size = -16384");
-    execute("PRAGMA secure_delete = OFF");
-    begin();
-    int schemaVersion = query("PRAGMA user_version", row -> row.getInt(1)).get(0);
-    if (schemaVersion == 0) {
-      for (String statement : SCHEMA) {
-        execute(statement);
-      }
-    } else if (schemaVersion != SCHEMA_VERSION) {
-      throw wrap(
-          new SQLException("schema version is " + schemaVersion + ", expected " + SCHEMA_VERSION));
+  /** Version 1 has a row for each segment. */
+  private void upgradeFromVersion1() {
+    connection.execute(PackTable.SCHEMA);
+    for (long copyId : connection.query("SELECT id FROM copy", row -> row.getLong(1))) {
+      connection
+          .query(
+              "SELECT data FROM segment WHERE copy_id = ? ORDER BY id",
+              row -> row.getBytes(1),
+              copyId)
+          .forEach(segment -> appendSegment(copyId, segment));
     }
-    commit();
+    connection.execute("DROP TABLE segment");
+    connection.execute("PRAGMA user_version = 2");
   }
 
   @Override
   public Contents load() {
     return new Contents(
-        query(
+        connection.query(
             "SELECT * FROM team",
             row -> new TeamRow(row.getString(1), row.getString(2), row.getLong(3))),
-        query(
+        connection.query(
             "SELECT * FROM copy",
             row ->
                 new CopyRow(
@@ -121,40 +114,47 @@ public final class SqliteStorage implements Storage {
                     row.getLong(6),
                     row.getLong(7),
                     row.getLong(8))),
-        query("SELECT * FROM purge", row -> new PurgeRow(row.getString(1), row.getString(2))),
-        query("SELECT data FROM local_write", row -> LocalWrite.decode(row.getBytes(1))));
+        connection.query(
+            "SELECT * FROM purge", row -> new PurgeRow(row.getString(1), row.getString(2))),
+        connection.query(
+            "SELECT data FROM local_write", row -> LocalWrite.decode(row.getBytes(1))));
   }
 
   @Override
   public void begin() {
-    execute("BEGIN IMMEDIATE");
+    connection.execute("BEGIN IMMEDIATE");
   }
 
   @Override
   public void commit() {
-    execute("COMMIT");
+    if (segments != null) {
+      segments.flush();
+    }
+    connection.execute("COMMIT");
   }
 
   @Override
   public void rollback() {
+    segments = null;
     // SQLite has already rolled back after some errors. The savepoint opens a transaction if so.
-    execute("SAVEPOINT before_rollback");
-    execute("ROLLBACK");
+    connection.execute("SAVEPOINT before_rollback");
+    connection.execute("ROLLBACK");
   }
 
   @Override
   public void putTeam(TeamRow row) {
-    update("REPLACE INTO team VALUES (?, ?, ?)", row.team(), row.cursor(), row.lastSyncMillis());
+    connection.update(
+        "REPLACE INTO team VALUES (?, ?, ?)", row.team(), row.cursor(), row.lastSyncMillis());
   }
 
   @Override
   public void deleteTeam(String team) {
-    update("DELETE FROM team WHERE team = ?", team);
+    connection.update("DELETE FROM team WHERE team = ?", team);
   }
 
   @Override
   public void putCopy(CopyRow row) {
-    update(
+    connection.update(
         "REPLACE INTO copy VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
         row.id(),
         row.team(),
@@ -168,109 +168,88 @@ public final class SqliteStorage implements Storage {
 
   @Override
   public void deleteCopy(long copyId) {
-    update("DELETE FROM copy WHERE id = ?", copyId);
+    connection.update("DELETE FROM copy WHERE id = ?", copyId);
   }
 
   @Override
   public void appendSegment(long copyId, byte[] segment) {
-    update("INSERT INTO segment (copy_id, data) VALUES (?, ?)", copyId, segment);
+    getSegments().appendSegment(copyId, segment);
   }
 
   @Override
   public List<byte[]> readSegments(long copyId) {
-    return query(
-        "SELECT data FROM segment WHERE copy_id = ? ORDER BY id", row -> row.getBytes(1), copyId);
+    return getSegments().readSegments(copyId);
   }
 
   @Override
   public void deleteSegments(long copyId) {
-    update("DELETE FROM segment WHERE copy_id = ?", copyId);
+    getSegments().deleteSegments(copyId);
   }
 
   @Override
   public void putPurge(PurgeRow row) {
-    update("REPLACE INTO purge VALUES (?, ?)", row.patient(), row.record());
+    connection.update("REPLACE INTO purge VALUES (?, ?)", row.patient(), row.record());
   }
 
   @Override
   public void putWrite(LocalWrite write) {
-    update("REPLACE INTO local_write VALUES (?, ?)", write.sequence(), write.encode());
+    connection.update("REPLACE INTO local_write VALUES (?, ?)", write.sequence(), write.encode());
   }
 
   @Override
   public void deleteWrite(long sequence) {
-    update("DELETE FROM local_write WHERE sequence = ?", sequence);
+    connection.update("DELETE FROM local_write WHERE sequence = ?", sequence);
   }
 
   @Override
   public void requestErasure() {
-    update("INSERT OR IGNORE INTO erasure_request VALUES (1)");
+    connection.update("INSERT OR IGNORE INTO erasure_request VALUES (1)");
   }
 
   @Override
   public void completeErasure() {
-    if (query("SELECT id FROM erasure_request", row -> row.getLong(1)).isEmpty()) {
+    if (connection.query("SELECT id FROM erasure_request", row -> row.getLong(1)).isEmpty()) {
       return;
     }
-    execute("VACUUM");
+    runTransaction(() -> Arrays.stream(TABLES_REWRITTEN_BY_ERASURE).forEach(this::rewriteTable));
+    if (connection.readPragma("freelist_count")
+        > MAX_FREE_PAGE_FRACTION * connection.readPragma("page_count")) {
+      connection.execute("VACUUM");
+    }
     // The exclusive lock rules out the readers that could leave a checkpoint incomplete.
-    execute("PRAGMA wal_checkpoint(TRUNCATE)");
-    execute("DELETE FROM erasure_request");
+    connection.execute("PRAGMA wal_checkpoint(TRUNCATE)");
+    connection.execute("DELETE FROM erasure_request");
   }
 
   @Override
   public void close() {
+    segments = null;
+    connection.close();
+  }
+
+  /** {@code DELETE} without a condition frees or zeroes every page of the table. */
+  private void rewriteTable(String table) {
+    connection.execute("CREATE TABLE live_row AS SELECT * FROM " + table);
+    connection.execute("DELETE FROM " + table);
+    connection.execute("INSERT INTO " + table + " SELECT * FROM live_row");
+    connection.execute("DROP TABLE live_row");
+  }
+
+  private void runTransaction(Runnable action) {
+    begin();
     try {
-      connection.close();
-    } catch (SQLException e) {
-      throw wrap(e);
+      action.run();
+      commit();
+    } catch (StorageException e) {
+      rollback();
+      throw e;
     }
   }
 
-  private void execute(String sql) {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
-    } catch (SQLException e) {
-      throw wrap(e);
+  private SegmentStore getSegments() {
+    if (segments == null) {
+      segments = new SegmentStore(connection);
     }
-  }
-
-  private void update(String sql, @Nullable Object... parameters) {
-    try {
-      prepare(sql, parameters).executeUpdate();
-    } catch (SQLException e) {
-      // The driver finalizes a statement that failed.
-      statements.remove(sql);
-      throw wrap(e);
-    }
-  }
-
-  private <T> List<T> query(String sql, RowReader<T> rowReader, Object... parameters) {
-    try (ResultSet rows = prepare(sql, parameters).executeQuery()) {
-      List<T> results = new ArrayList<>();
-      while (rows.next()) {
-        results.add(rowReader.read(rows));
-      }
-      return results;
-    } catch (SQLException e) {
-      statements.remove(sql);
-      throw wrap(e);
-    }
-  }
-
-  private PreparedStatement prepare(String sql, @Nullable Object[] parameters) throws SQLException {
-    PreparedStatement statement = statements.get(sql);
-    if (statement == null) {
-      statement = connection.prepareStatement(sql);
-      statements.put(sql, statement);
-    }
-    for (int index = 0; index < parameters.length; index++) {
-      statement.setObject(index + 1, parameters[index]);
-    }
-    return statement;
-  }
-
-  private StorageException wrap(SQLException cause) {
-    return new StorageException("database " + file + ": " + cause.getMessage(), cause);
+    return segments;
   }
 }

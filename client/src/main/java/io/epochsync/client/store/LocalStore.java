@@ -6,6 +6,7 @@ import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalStore implements ReplicaStore {
   /** Compaction waits until one in this many copies is due. */
-  private static final int COMPACTION_BATCH_DIVISOR = 4;
+  private static final int COMPACTION_BATCH_DIVISOR = 2;
 
   private static final class Team {
     final Map<String, PatientCopy> copies = new HashMap<>();
@@ -77,7 +78,10 @@ public final class LocalStore implements ReplicaStore {
       if (dirtyCopies.stream().anyMatch(PatientCopy::isCompactionDue)) {
         requestCompactionBatch();
       }
-      dirtyCopies.forEach(copy -> copy.flush(storage));
+      // In a fixed order, consecutive copies have their segments on the same database pages.
+      dirtyCopies.stream()
+          .sorted(Comparator.comparingLong(copy -> copy.id))
+          .forEach(copy -> copy.flush(storage));
       dirtyCopies.clear();
       storage.commit();
       isCommitted = true;
