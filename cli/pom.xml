@@ -38,6 +38,11 @@
       <artifactId>epochsync-core</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>io.epochsync</groupId>
+      <artifactId>epochsync-client</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>

@@ -9,11 +9,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -22,22 +17,24 @@ import java.util.stream.IntStream;
  */
 public final class ApplyBenchmark {
   private static final int ROUND_COUNT = 4;
+  private static final int PATIENT_COUNT = 1500;
+  private static final int RECORDS_PER_PATIENT = 30;
 
   /** About 1 MiB on the wire, which is the default page size. */
   private static final int FULL_PAGE_CHANGE_COUNT = 30_000;
 
-  private final SyntheticTeam team = new SyntheticTeam();
+  private final SyntheticTeam team = new SyntheticTeam("p", PATIENT_COUNT, RECORDS_PER_PATIENT);
   private final OfflineClient client;
-  private final Map<String, List<String>> results;
+  private final TimingTable results;
 
-  private ApplyBenchmark(OfflineClient client, Map<String, List<String>> results) {
+  private ApplyBenchmark(OfflineClient client, TimingTable results) {
     this.client = client;
     this.results = results;
   }
 
   /** Takes the directory for the database, which must be on the disk to be measured. */
   public static void main(String[] arguments) throws IOException {
-    Map<String, List<String>> results = new LinkedHashMap<>();
+    TimingTable results = new TimingTable();
     for (int round = 0; round < ROUND_COUNT; round++) {
       Path file =
           Files.createTempFile(
@@ -49,16 +46,13 @@ public final class ApplyBenchmark {
         Files.delete(file);
       }
     }
-    results.forEach(
-        (name, rounds) -> System.out.printf("%-36s%s%n", name, String.join(" |", rounds)));
+    results.printRows();
   }
 
   private void runRound() {
     byte[] firstSync = team.generateFirstSync();
-    measureTask(
-        "first sync, records",
-        SyntheticTeam.PATIENT_COUNT * SyntheticTeam.RECORDS_PER_PATIENT,
-        () -> applyStream(firstSync));
+    results.measureTask(
+        "first sync, records", PATIENT_COUNT * RECORDS_PER_PATIENT, () -> applyStream(firstSync));
     measureBacklog(200, 1);
     measureBacklog(5000, 100);
     measureBacklog(1000, 1000);
@@ -67,9 +61,9 @@ public final class ApplyBenchmark {
     measureBacklog(500_000, 2000);
     measureBacklog(1_000_000, FULL_PAGE_CHANGE_COUNT);
     measureRemoval(0, 751);
-    measureTask("read and check, patients", SyntheticTeam.PATIENT_COUNT, this::checkPatients);
+    results.measureTask("read and check, patients", PATIENT_COUNT, this::checkPatients);
     Edit edit = Edit.of("p1", Operation.update("visit-1", Field.of("pulse", "72")));
-    measureTask(
+    results.measureTask(
         "local edits",
         200,
         () -> IntStream.range(0, 200).forEach(unused -> client.queue.enqueue(edit)));
@@ -77,7 +71,7 @@ public final class ApplyBenchmark {
 
   private void measureBacklog(int changeCount, int changesPerPage) {
     byte[] stream = team.generateBacklog(changeCount, changesPerPage);
-    measureTask(
+    results.measureTask(
         changeCount + " changes, " + changesPerPage + " per page",
         changeCount,
         () -> applyStream(stream));
@@ -86,7 +80,7 @@ public final class ApplyBenchmark {
   private void measureRemoval(int changeCount, int patientIndex) {
     Page removal = Pages.createPage("lost", team.removePatient(patientIndex));
     byte[] stream = team.generateBacklog(changeCount, FULL_PAGE_CHANGE_COUNT);
-    measureTask(
+    results.measureTask(
         changeCount + " changes and an erasure",
         changeCount + 1,
         () -> {
@@ -104,20 +98,6 @@ public final class ApplyBenchmark {
   }
 
   private void checkPatients() {
-    team.expectedRecords.forEach(
-        (patient, expected) -> {
-          if (!expected.equals(client.reader.readPatient(patient).records())) {
-            throw new AssertionError("patient " + patient + " differs from the model");
-          }
-        });
-  }
-
-  private void measureTask(String name, int itemCount, Runnable task) {
-    long startNanos = System.nanoTime();
-    task.run();
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
-    results
-        .computeIfAbsent(name, unused -> new ArrayList<>())
-        .add(String.format(Locale.ROOT, "%8.1f ms %,9.0f/s", seconds * 1000, itemCount / seconds));
+    team.checkPatients(patient -> client.reader.readPatient(patient).records());
   }
 }

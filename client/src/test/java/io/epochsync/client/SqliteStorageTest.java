@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,7 +95,7 @@ final class SqliteStorageTest {
     assertThat(containsMarker("<p5 queued>")).isTrue();
   }
 
-  /** {@code PRAGMA secure_delete} fails this test if each segment is an ordinary row. */
+  /** {@code PRAGMA secure_delete} alone fails this test. */
   @Test
   void erasesRowsThatMovedBetweenPages() throws IOException {
     Random random = new Random(2);
@@ -104,37 +103,14 @@ final class SqliteStorageTest {
         IntStream.range(0, 200)
             .mapToObj(index -> "q" + index)
             .collect(Collectors.toCollection(ArrayList::new));
-    for (long version : LongStream.rangeClosed(1, 25).toArray()) {
-      client.applyPage(
-          "north",
-          new Page(
-              patients.stream()
-                  .<Event>map(
-                      patient ->
-                          createChange(
-                              patient,
-                              version,
-                              createMarker(patient, "r1", random.nextInt(1, 100))))
-                  .toList(),
-              "added",
-              false));
-    }
-    Collections.shuffle(patients, random);
-    for (String patient : patients) {
-      assertErased(
-          "<" + patient + " ", new Event.RemovePatient(patient, Event.RemoveReason.PURGED));
-    }
-  }
-
-  /** Fails unless erasure rewrites the table of writes. */
-  @Test
-  void erasesWritesThatMovedBetweenPages() throws IOException {
-    Random random = new Random(3);
-    List<String> patients = new ArrayList<>();
-    for (int index = 0; index < 400; index++) {
-      patients.add("q" + index);
-      client.queue.enqueue(
-          Edit.of("q" + index, createMarker("q" + index, "queued", random.nextInt(1, 60))));
+    for (int version = 1; version <= LAST_VERSION; version++) {
+      List<Event> changes = new ArrayList<>();
+      for (String patient : patients) {
+        Operation marker = createMarker(patient, "r1", random.nextInt(1, 100));
+        changes.add(createChange(patient, version, marker));
+        client.queue.enqueue(Edit.of(patient, marker));
+      }
+      client.applyPage("north", new Page(changes, "added", false));
     }
     Collections.shuffle(patients, random);
     for (String patient : patients) {

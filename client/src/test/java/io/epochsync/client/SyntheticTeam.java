@@ -12,35 +12,68 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Generates the pages of an average team of the reference workload: 1,500 patients with 30 records
- * of about 400 bytes, and its mix of writes. It keeps the expected records in plain maps.
+ * Generates the patients of a team of the reference workload, with records of about 400 bytes, and
+ * its mix of writes. It keeps the expected records in plain maps.
  */
-final class SyntheticTeam {
-  static final int PATIENT_COUNT = 1500;
-  static final int RECORDS_PER_PATIENT = 30;
+public final class SyntheticTeam {
   private static final int FIELD_COUNT = 32;
   private static final int BLOCK_CHANGE_COUNT = 2000;
   private static final int STATES_PER_PAGE = 150;
 
-  final Map<String, Map<String, Map<String, String>>> expectedRecords = new HashMap<>();
-  private final long[] versions = new long[PATIENT_COUNT];
-  private final int[] recordCounts = new int[PATIENT_COUNT];
+  private final Map<String, Map<String, Map<String, String>>> expectedRecords = new HashMap<>();
+  private final String patientPrefix;
+  private final int recordsPerPatient;
+  private final long[] versions;
+  private final int[] recordCounts;
   private final Random random = new Random(1);
   private int pageCount;
+
+  public SyntheticTeam(String patientPrefix, int patientCount, int recordsPerPatient) {
+    this.patientPrefix = patientPrefix;
+    this.recordsPerPatient = recordsPerPatient;
+    versions = new long[patientCount];
+    recordCounts = new int[patientCount];
+  }
+
+  /** Returns the first state of the patient with the index {@code patient}. */
+  public Event.State createState(int patient) {
+    Operation[] records = new Operation[recordsPerPatient];
+    Arrays.setAll(records, unused -> createRecord(patient, FIELD_COUNT));
+    return Pages.createState(patientPrefix + patient, ++versions[patient], records);
+  }
+
+  /** Returns the change at {@code index} of a backlog. */
+  public Event.Change createChange(int index) {
+    int patient = drawPatient();
+    return new Event.Change(
+        patientPrefix + patient,
+        ++versions[patient],
+        "nurse-" + patient % 190,
+        index,
+        Operations.of(createOperation(patient)),
+        index % BLOCK_CHANGE_COUNT);
+  }
+
+  /** Throws unless {@code recordReader} returns the expected JSON values for every patient. */
+  public void checkPatients(Function<String, Map<String, Map<String, String>>> recordReader) {
+    expectedRecords.forEach(
+        (patient, expected) -> {
+          if (!expected.equals(recordReader.apply(patient))) {
+            throw new AssertionError("patient " + patient + " differs from the model");
+          }
+        });
+  }
 
   byte[] generateFirstSync() {
     ByteWriter stream = new ByteWriter();
     List<Event> events = new ArrayList<>(List.of(Pages.INITIAL_SYNC));
-    for (int patient = 0; patient < PATIENT_COUNT; patient++) {
-      Operation[] records = new Operation[RECORDS_PER_PATIENT];
-      for (int index = 0; index < records.length; index++) {
-        records[index] = createRecord(patient, FIELD_COUNT);
-      }
-      events.add(Pages.createState("p" + patient, ++versions[patient], records));
+    for (int patient = 0; patient < versions.length; patient++) {
+      events.add(createState(patient));
       if ((patient + 1) % STATES_PER_PAGE == 0) {
         flushPage(events, stream);
       }
@@ -52,15 +85,7 @@ final class SyntheticTeam {
     ByteWriter stream = new ByteWriter();
     List<Event> events = new ArrayList<>();
     for (int index = 1; index <= changeCount; index++) {
-      int patient = drawPatient();
-      events.add(
-          new Event.Change(
-              "p" + patient,
-              ++versions[patient],
-              "nurse-" + patient % 190,
-              index,
-              Operations.of(createOperation(patient)),
-              index % BLOCK_CHANGE_COUNT));
+      events.add(createChange(index));
       if (index % changesPerPage == 0 || index == changeCount) {
         flushPage(events, stream);
       }
@@ -70,13 +95,13 @@ final class SyntheticTeam {
 
   Event removePatient(int patient) {
     versions[patient] = 0;
-    expectedRecords.remove("p" + patient);
-    return new Event.RemovePatient("p" + patient, Event.RemoveReason.ACCESS_REVOKED);
+    expectedRecords.remove(patientPrefix + patient);
+    return new Event.RemovePatient(patientPrefix + patient, Event.RemoveReason.ACCESS_REVOKED);
   }
 
   private int drawPatient() {
     // The square of a uniform value approximates a Zipf distribution with exponent 0.5.
-    int patient = (int) (PATIENT_COUNT * Math.pow(random.nextDouble(), 2));
+    int patient = (int) (versions.length * Math.pow(random.nextDouble(), 2));
     return versions[patient] > 0 ? patient : drawPatient();
   }
 
@@ -101,7 +126,7 @@ final class SyntheticTeam {
             kind < 0.045
                 ? createText(800)
                 : kind < 0.345 ? createText(50) : Integer.toString(random.nextInt()));
-    expectedRecords.get("p" + patient).get(record).put(field.name(), field.getJsonText());
+    expectedRecords.get(patientPrefix + patient).get(record).put(field.name(), field.getJsonText());
     return Operation.update(record, field);
   }
 
@@ -112,7 +137,7 @@ final class SyntheticTeam {
             .mapToObj(index -> Field.of("field-" + index, createText(12)))
             .toArray(Field[]::new);
     expectedRecords
-        .computeIfAbsent("p" + patient, unused -> new HashMap<>())
+        .computeIfAbsent(patientPrefix + patient, unused -> new HashMap<>())
         .put(
             record,
             Arrays.stream(fields).collect(Collectors.toMap(Field::name, Field::getJsonText)));

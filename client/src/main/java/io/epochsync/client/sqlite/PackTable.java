@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * The table {@code pack}, in which a row holds the segments of several copies.
@@ -98,7 +99,7 @@ final class PackTable {
   }
 
   /** Returns the pack's segments of the copies that {@code copyFilter} accepts. */
-  List<Segment> readSegments(Pack pack, java.util.function.LongPredicate copyFilter) {
+  List<Segment> readSegments(Pack pack, LongPredicate copyFilter) {
     List<Segment> segments = new ArrayList<>(1);
     for (ByteReader reader = new ByteReader(readContent(pack)); reader.hasRemaining(); ) {
       long copyId = reader.readVarint();

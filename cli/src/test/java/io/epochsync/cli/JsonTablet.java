@@ -1,0 +1,112 @@
+package io.epochsync.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.epochsync.client.wire.RequestEncoder;
+import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.PullRequest;
+import io.epochsync.protocol.TeamRoute;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A tablet of one team that uses only the JSON API, and parses its pages after the download. */
+final class JsonTablet {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** The members {@code cursor} and {@code hasMore} are within this many bytes of a page's end. */
+  private static final int PAGE_END_BYTES = 1024;
+
+  private final LocalCluster cluster;
+  private final String token;
+  private final TeamRoute route;
+  private final List<byte[]> unparsedPages = new ArrayList<>();
+  private final Map<String, Map<String, Map<String, String>>> recordsByPatient = new HashMap<>();
+  private String cursor;
+
+  JsonTablet(LocalCluster cluster, String user) throws IOException, InterruptedException {
+    this.cluster = cluster;
+    token = cluster.createDeviceToken(user, "json");
+    route =
+        ResponseDecoder.decodeTeams(
+                sendRequest(
+                    "GET", cluster.getClientUrl(0) + RequestEncoder.TEAMS_PATH, new byte[0]))
+            .getFirst();
+  }
+
+  void pushMutations(List<Mutation> mutations) throws IOException, InterruptedException {
+    byte[] response = postToLeader(RequestEncoder.PUSH_PATH, RequestEncoder.encodePush(mutations));
+    for (MutationResult result : ResponseDecoder.decodePushResults(response, mutations.size())) {
+      if (result.status() != MutationResult.Status.APPLIED) {
+        throw new AssertionError("a mutation was not applied: " + result);
+      }
+    }
+  }
+
+  void pullPages() throws IOException, InterruptedException {
+    JsonNode pageEnd;
+    do {
+      PullRequest request =
+          new PullRequest(route.team(), cursor, false, Limits.DEFAULT_PAGE_BYTES, 0, false);
+      byte[] page =
+          postToLeader(
+              RequestEncoder.getPullPath(route.team()), RequestEncoder.encodePull(request));
+      unparsedPages.add(page);
+      int length = Math.min(page.length, PAGE_END_BYTES);
+      String text = new String(page, page.length - length, length, StandardCharsets.UTF_8);
+      pageEnd = MAPPER.readTree("{" + text.substring(text.lastIndexOf("\"cursor\":")));
+      cursor = pageEnd.get("cursor").asText();
+    } while (pageEnd.get("hasMore").asBoolean());
+  }
+
+  /** Applies the downloaded pages, and returns the JSON values by patient, record and field. */
+  Map<String, Map<String, Map<String, String>>> parsePages() throws IOException {
+    for (byte[] page : unparsedPages) {
+      for (JsonNode event : MAPPER.readTree(page).get("events")) {
+        event.path("records").forEach(record -> setFields(event, record, record.get("fields")));
+        event.path("operations").forEach(record -> setFields(event, record, record.get("set")));
+      }
+    }
+    unparsedPages.clear();
+    return recordsByPatient;
+  }
+
+  private void setFields(JsonNode event, JsonNode record, JsonNode fields) {
+    Map<String, String> values =
+        recordsByPatient
+            .computeIfAbsent(event.get("patient").asText(), _ -> new HashMap<>())
+            .computeIfAbsent(record.get("record").asText(), _ -> new HashMap<>());
+    fields.properties().forEach(field -> values.put(field.getKey(), field.getValue().toString()));
+  }
+
+  private byte[] postToLeader(String path, byte[] body) throws IOException, InterruptedException {
+    return sendRequest("POST", route.replicas().getFirst() + path, body);
+  }
+
+  private byte[] sendRequest(String method, String url, byte[] body)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url))
+            .header("Authorization", "Bearer " + token)
+            .timeout(Duration.ofMinutes(2))
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+            .build();
+    HttpResponse<byte[]> response =
+        cluster.getHttpClient().send(request, HttpResponse.BodyHandlers.ofByteArray());
+    if (response.statusCode() != 200) {
+      throw new IOException(
+          method + " " + url + " failed: " + new String(response.body(), StandardCharsets.UTF_8));
+    }
+    return response.body();
+  }
+}
