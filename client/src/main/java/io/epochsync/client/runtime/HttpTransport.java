@@ -33,6 +33,7 @@ public final class HttpTransport implements Transport {
   public HttpTransport(@Nullable KeyStore trustStore) {
     OkHttpClient.Builder builder =
         new OkHttpClient.Builder()
+            .socketFactory(new NoDelaySocketFactory())
             .followRedirects(false)
             .connectTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             .readTimeout(0, TimeUnit.SECONDS)
