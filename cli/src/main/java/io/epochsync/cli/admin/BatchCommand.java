@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
     name = "batch",
     description = "Run team, member, assignment and purge calls from a JSON Lines file.")
 final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
-  private static final int BATCH_LINE_COUNT = 1000;
+  private static final int BATCH_LINE_COUNT = 2500;
 
   @Parameters(paramLabel = "FILE", description = "Lines of {\"method\", \"path\", \"body\"}.")
   private Path file;

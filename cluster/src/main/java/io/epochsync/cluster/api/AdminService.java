@@ -1,6 +1,7 @@
 package io.epochsync.cluster.api;
 
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.Target;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
@@ -103,4 +104,7 @@ public interface AdminService {
       String actor, String patient, String key, boolean release);
 
   CompletableFuture<Void> truncateFeeds(long beforeMillis);
+
+  /** Returns the partition that coordinates the access changes of {@code target}. */
+  int getDirectoryPartition(Target target);
 }

@@ -1,6 +1,7 @@
 package io.epochsync.server.api;
 
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.core.directory.Target;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
@@ -48,15 +49,15 @@ final class AccessRoutes {
   }
 
   /** Returns the user or the patient that {@code request} changes, or null if it creates a team. */
-  static @Nullable String findTarget(Request request) {
+  static @Nullable Target findTarget(Request request) {
     List<String> segments = request.match().route().segments();
     if (segments.contains("{user}")) {
-      return "user " + request.getPathParameter("user");
+      return Target.ofUser(request.getPathParameter("user"));
     }
     if (segments.contains("{patient}")) {
-      return "patient " + request.getPathParameter("patient");
+      return Target.ofPatient(request.getPathParameter("patient"));
     }
-    return segments.contains("{team}") ? null : "patient " + parsePurge(request).patient();
+    return segments.contains("{team}") ? null : Target.ofPatient(parsePurge(request).patient());
   }
 
   private CompletableFuture<Response> createTeam(Request request) {

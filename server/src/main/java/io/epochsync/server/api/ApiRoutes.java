@@ -16,7 +16,7 @@ public final class ApiRoutes {
     return Stream.of(
             new SyncRoutes(services.sync(), registry, workers).getRoutes(),
             accessRoutes,
-            List.of(Batch.createRoute(accessRoutes, workers)),
+            List.of(Batch.createRoute(accessRoutes, services.admin(), workers)),
             new PatientRoutes(services.admin()).getRoutes(),
             new ErasureRoutes(services).getRoutes(),
             new ReportRoutes(services).getRoutes(),

@@ -3,6 +3,8 @@ package io.epochsync.server.api;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.core.directory.Target;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.server.auth.Permission;
@@ -16,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -32,12 +36,14 @@ import java.util.stream.Collectors;
  */
 final class Batch {
   private static final int MAX_REQUESTS = 5000;
-  private static final int MAX_CONCURRENT_CALLS = 256;
+
+  /** All of them must finish within one request timeout, even if their patients are large. */
+  private static final int MAX_CONCURRENT_CALLS = 512;
 
   private final Executor workers;
   private final Response[] responses;
   private final List<Queue<Call>> teamCreations = new ArrayList<>();
-  private final Map<String, Queue<Call>> callsByTarget = new LinkedHashMap<>();
+  private final Map<Target, Queue<Call>> callsByTarget = new LinkedHashMap<>();
 
   private record Call(int index, Request request) {}
 
@@ -46,17 +52,18 @@ final class Batch {
     responses = new Response[requestCount];
   }
 
-  static Route createRoute(List<Route> permittedRoutes, Executor workers) {
+  static Route createRoute(
+      List<Route> permittedRoutes, Supplier<AdminService> service, Executor workers) {
     Router router = new Router(permittedRoutes);
     return Route.create(
         "POST /v1/admin/batch",
-        request -> runBatch(request, router, workers),
+        request -> runBatch(request, router, service, workers),
         Permission.ACCESS,
         Permission.PURGE);
   }
 
   private static CompletableFuture<Response> runBatch(
-      Request request, Router router, Executor workers) {
+      Request request, Router router, Supplier<AdminService> service, Executor workers) {
     List<Parameters> elements =
         request
             .parseBody("requests")
@@ -81,19 +88,28 @@ final class Batch {
                     : error);
       }
     }
+    List<Queue<Call>> sequences = batch.sortSequences(service.get());
     return batch
         .runSequences(batch.teamCreations)
-        .thenComposeAsync(_ -> batch.runSequences(batch.callsByTarget.values()), workers)
+        .thenComposeAsync(_ -> batch.runSequences(sequences), workers)
         .thenApplyAsync(_ -> batch.encodeResponses(), workers);
   }
 
   private void addCall(Call call) {
-    String target = AccessRoutes.findTarget(call.request);
+    Target target = AccessRoutes.findTarget(call.request);
     if (target == null) {
       teamCreations.add(new ArrayDeque<>(List.of(call)));
     } else {
       callsByTarget.computeIfAbsent(target, _ -> new ArrayDeque<>(1)).add(call);
     }
+  }
+
+  /** Calls that run at the same time in one directory share its log entries and messages. */
+  private List<Queue<Call>> sortSequences(AdminService service) {
+    return callsByTarget.keySet().stream()
+        .sorted(Comparator.comparingInt(service::getDirectoryPartition))
+        .map(target -> requireNonNull(callsByTarget.get(target)))
+        .toList();
   }
 
   private CompletableFuture<Void> runSequences(Collection<Queue<Call>> sequences) {

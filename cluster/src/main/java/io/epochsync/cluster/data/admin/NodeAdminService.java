@@ -153,6 +153,11 @@ public final class NodeAdminService implements AdminService {
                 .thenAccept(_ -> {}));
   }
 
+  @Override
+  public int getDirectoryPartition(Target target) {
+    return context.directories.getPartition(target.id());
+  }
+
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> call) {
     return ApiCalls.runOnLoop(context.loop, call);
   }
