@@ -1,16 +1,13 @@
 import assert from 'node:assert/strict';
 import { spawn } from 'node:child_process';
-import { createHmac, randomInt, randomUUID } from 'node:crypto';
+import { createHmac, randomUUID } from 'node:crypto';
 import { once } from 'node:events';
 import { readFileSync } from 'node:fs';
-import { createServer } from 'node:net';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { createTemporaryDirectory, ROOT_DIRECTORY } from './files.js';
 
-const NODE_COUNT = 3;
-const PEER_PORT_OFFSET = 100;
 const WAIT_TIMEOUT_MILLIS = 60_000;
 
 /** Repeats `assertion` until it passes, and throws its last error after a timeout. */
@@ -58,7 +55,7 @@ export class TestCluster {
       '--partitions=4',
       '--jvm-option=-Xmx1g',
       `--data-dir=${directory}`,
-      `--base-port=${await findBasePort()}`,
+      '--base-port=0',
     ]);
     return Object.assign(new TestCluster(), command, { directory, adminUrl: command.urls[0] });
   }
@@ -141,26 +138,6 @@ export class TestCluster {
     );
     this.adminUrl = this.urls.find((other) => other !== url);
   }
-}
-
-async function findBasePort() {
-  for (;;) {
-    const basePort = randomInt(20_000, 32_000);
-    const ports = Array.from({ length: NODE_COUNT }, (_, node) => [
-      basePort + node,
-      basePort + PEER_PORT_OFFSET + node,
-    ]).flat();
-    if ((await Promise.all(ports.map(isPortFree))).every(Boolean)) {
-      return basePort;
-    }
-  }
-}
-
-function isPortFree(port) {
-  return new Promise((resolve) => {
-    const server = createServer().on('error', () => resolve(false));
-    server.listen(port, '127.0.0.1', () => server.close(() => resolve(true)));
-  });
 }
 
 /** Returns an edit that creates `record` with the fields of `set`, or merges them into it. */

@@ -42,7 +42,8 @@ public final class DevCommand implements Callable<Integer> {
       names = "--base-port",
       defaultValue = "7400",
       paramLabel = "PORT",
-      description = "Client port of node 0. The next 199 ports are reserved.")
+      description =
+          "Client port of node 0, or 0 for any free port. The next 199 ports are reserved.")
   private int basePort;
 
   @Option(names = "--tls", description = "Use TLS with a test authority, DIR/tls/authority.pem.")
@@ -63,7 +64,11 @@ public final class DevCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalClusterOptions options =
-        LocalClusterOptions.of(directory, nodeCount, partitionCount, basePort)
+        LocalClusterOptions.of(
+                directory,
+                nodeCount,
+                partitionCount,
+                basePort == 0 ? LocalClusterOptions.findFreeBasePort(nodeCount) : basePort)
             .withTls(tls)
             .withJvmOptions(List.of(jvmOptions))
             .withConfigOverrides(Map.of("cors", Map.of("allowedOrigins", corsOrigins)));

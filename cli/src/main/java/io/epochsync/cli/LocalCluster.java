@@ -53,8 +53,11 @@ public final class LocalCluster implements AutoCloseable {
   private final SharedSecret secret;
   private final HttpClient httpClient;
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
+  private final boolean isTemporary;
+  private boolean isClosed;
 
-  private LocalCluster(LocalClusterOptions options) throws IOException {
+  private LocalCluster(LocalClusterOptions options, boolean isTemporary) throws IOException {
+    this.isTemporary = isTemporary;
     this.options = options;
     Files.createDirectories(options.directory());
     secret = SharedSecret.readOrCreate(options.directory().resolve(SECRET_FILE));
@@ -75,7 +78,17 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts every node, and returns when every partition accepts writes. */
   public static LocalCluster start(LocalClusterOptions options)
       throws IOException, InterruptedException {
-    LocalCluster cluster = new LocalCluster(options);
+    return startCluster(new LocalCluster(options, false));
+  }
+
+  /** Like {@link #start}, for a cluster whose directory is deleted when it stops. */
+  public static LocalCluster startTemporary(LocalClusterOptions options)
+      throws IOException, InterruptedException {
+    return startCluster(new LocalCluster(options, true));
+  }
+
+  private static LocalCluster startCluster(LocalCluster cluster)
+      throws IOException, InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "local-cluster-shutdown"));
     try {
       cluster.startAllNodes();
@@ -87,7 +100,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Deletes as much as possible of {@code directory}, whose cluster must have stopped. */
-  public static void deleteDirectory(Path directory) {
+  private static void deleteDirectory(Path directory) {
     Stream.ofNullable(directory.toFile().listFiles())
         .flatMap(Stream::of)
         .forEach(child -> deleteDirectory(child.toPath()));
@@ -181,7 +194,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Stops every node that this object started. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    isClosed = true;
     processes.values().forEach(Process::destroy);
     Instant deadline = Instant.now().plus(STOP_TIMEOUT);
     try {
@@ -193,6 +207,9 @@ public final class LocalCluster implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     httpClient.shutdownNow();
+    if (isTemporary) {
+      deleteDirectory(options.directory());
+    }
   }
 
   private static void awaitExit(Process process, Instant deadline) throws InterruptedException {
@@ -260,7 +277,15 @@ public final class LocalCluster implements AutoCloseable {
     return HOST + ":" + (options.basePort() + LocalClusterOptions.PEER_PORT_OFFSET + node);
   }
 
-  private void writeConfig(int node) throws IOException {
+  /** The shutdown hook can close the cluster while another thread starts a node. */
+  private void requireOpen() throws IOException {
+    if (isClosed) {
+      throw new IOException("the cluster in " + options.directory() + " is closed");
+    }
+  }
+
+  private synchronized void writeConfig(int node) throws IOException {
+    requireOpen();
     Map<String, Object> cluster = new LinkedHashMap<>();
     cluster.put(
         "seeds", IntStream.range(0, options.nodeCount()).mapToObj(this::getPeerAddress).toList());
@@ -290,6 +315,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private synchronized void startProcess(int node, boolean createsCluster) throws IOException {
+    requireOpen();
     Process previous = processes.get(node);
     if (previous != null && previous.isAlive()) {
       throw new IllegalStateException(

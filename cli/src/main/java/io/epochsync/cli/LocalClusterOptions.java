@@ -3,12 +3,14 @@ package io.epochsync.cli;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a {@link LocalCluster} runs. Node N serves clients on port {@code basePort + N} and peers on
@@ -32,6 +34,14 @@ public record LocalClusterOptions(
   public static final int PEER_PORT_OFFSET = 100;
 
   private static final int MAX_BASE_PORT = 65_535 - 2 * PEER_PORT_OFFSET + 1;
+  private static final int MIN_UNPRIVILEGED_PORT = 1024;
+
+  /** How many ports below the ephemeral range are used. Services tend to use still lower ones. */
+  private static final int LOWER_PORT_COUNT = 12_000;
+
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final String DEFAULT_EPHEMERAL_RANGE = "32768 65535";
 
   public LocalClusterOptions {
     requireRange("node count", nodeCount, PEER_PORT_OFFSET);
@@ -57,16 +67,44 @@ public record LocalClusterOptions(
         node -> Map.of());
   }
 
-  /** Returns a base port, below the ephemeral range, whose ports for {@code nodeCount} are free. */
+  /**
+   * Returns a base port whose ports for {@code nodeCount} are free. They are outside the ephemeral
+   * range if possible, because an outgoing connection could take the port of a stopped node.
+   */
   public static int findFreeBasePort(int nodeCount) throws IOException {
+    requireRange("node count", nodeCount, PEER_PORT_OFFSET);
+    int[] candidates =
+        listBasePorts(
+            Files.isReadable(EPHEMERAL_RANGE_FILE)
+                ? Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst()
+                : DEFAULT_EPHEMERAL_RANGE);
     for (int attempt = 0; attempt < 100; attempt++) {
-      int basePort = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+      int basePort = candidates[ThreadLocalRandom.current().nextInt(candidates.length)];
       if (IntStream.range(basePort, basePort + nodeCount)
           .allMatch(port -> isPortFree(port) && isPortFree(port + PEER_PORT_OFFSET))) {
         return basePort;
       }
     }
-    throw new IOException("no free ports for " + nodeCount + " nodes between 20000 and 32000");
+    throw new IOException("found no free ports for " + nodeCount + " nodes");
+  }
+
+  /**
+   * Returns the base ports just below or above {@code ephemeralRange}, which has the first and the
+   * last ephemeral port, or all unprivileged ones if there are none.
+   */
+  static int[] listBasePorts(String ephemeralRange) {
+    int[] bounds =
+        Stream.of(ephemeralRange.strip().split("\\s+", -1)).mapToInt(Integer::parseInt).toArray();
+    int[] outsidePorts =
+        IntStream.concat(
+                IntStream.rangeClosed(
+                    Math.max(MIN_UNPRIVILEGED_PORT, bounds[0] - LOWER_PORT_COUNT),
+                    bounds[0] - 2 * PEER_PORT_OFFSET),
+                IntStream.rangeClosed(bounds[1] + 1, MAX_BASE_PORT))
+            .toArray();
+    return outsidePorts.length > 0
+        ? outsidePorts
+        : IntStream.rangeClosed(MIN_UNPRIVILEGED_PORT, MAX_BASE_PORT).toArray();
   }
 
   public LocalClusterOptions withReplicaCount(int count) {

@@ -6,7 +6,11 @@ import io.epochsync.cli.bench.HistoryCommand;
 import io.epochsync.cli.demo.DemoCommand;
 import io.epochsync.server.config.ConfigException;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -38,20 +42,57 @@ public final class Main {
 
   /** Returns the command with every subcommand, for running it inside this process. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main()).setExecutionExceptionHandler(Main::reportFailure);
+    return new CommandLine(new Main())
+        .setExecutionStrategy(Main::executeAndClose)
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static int executeAndClose(CommandLine.ParseResult arguments) {
+    try {
+      return new CommandLine.RunLast().execute(arguments);
+    } finally {
+      for (CommandLine command : arguments.asCommandLineList()) {
+        if (command.getCommand() instanceof AdminCommand admin) {
+          admin.close();
+        }
+      }
+    }
   }
 
   /** Prints one message for a failure that the user can correct, and a stack trace otherwise. */
   private static int reportFailure(
       Exception error, CommandLine command, CommandLine.ParseResult arguments) throws Exception {
+    if (isShuttingDown()) {
+      // A signal has stopped the command's nodes, and it determines the exit code.
+      Thread.currentThread().join();
+    }
     if (!(error instanceof ConfigException
         || error instanceof IOException
         || error instanceof IllegalArgumentException)) {
       throw error;
     }
-    boolean needsType = error instanceof FileSystemException || error.getMessage() == null;
-    command.getErr().println("epochsync: " + (needsType ? error.toString() : error.getMessage()));
+    command.getErr().println("epochsync: " + describeFailure(error));
     command.getErr().flush();
     return 1;
+  }
+
+  private static String describeFailure(Exception error) {
+    return switch (error) {
+      case NoSuchFileException failure -> failure.getFile() + ": no such file or directory";
+      case AccessDeniedException failure -> failure.getFile() + ": permission denied";
+      case FileAlreadyExistsException failure -> failure.getFile() + ": file exists";
+      case FileSystemException failure when failure.getReason() == null -> failure.toString();
+      default -> Objects.requireNonNullElseGet(error.getMessage(), error::toString);
+    };
+  }
+
+  /** Unlike a flag that a hook sets, this is true before any shutdown hook has started. */
+  private static boolean isShuttingDown() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
+      return false;
+    } catch (IllegalStateException shutdownInProgress) {
+      return true;
+    }
   }
 }

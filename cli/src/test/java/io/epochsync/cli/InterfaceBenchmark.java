@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +78,7 @@ public final class InterfaceBenchmark {
     List<String> names = Stream.of(arguments).skip(1).toList();
     TimingTable results = new TimingTable();
     try (LocalCluster cluster =
-        LocalCluster.start(
+        LocalCluster.startTemporary(
             LocalClusterOptions.of(directory, 3, 64, LocalClusterOptions.findFreeBasePort(3))
                 .withTls(true)
                 .withJvmOptions(List.of("-Xms2g", "-Xmx2g", "-XX:+AlwaysPreTouch")))) {
@@ -89,7 +90,6 @@ public final class InterfaceBenchmark {
         }
       }
     } finally {
-      LocalCluster.deleteDirectory(directory);
       results.printRows();
     }
   }
@@ -107,13 +107,14 @@ public final class InterfaceBenchmark {
         "admin import, records",
         input.getRecordCount(),
         () -> runAdminCommand("import", importFile));
-    JsonTablet tablet = new JsonTablet(cluster, team);
-    try (SyncClient client = openClient()) {
+    try (JsonTablet tablet = new JsonTablet(cluster, readTrustStore(), team);
+        JsonTablet gainingTablet = new JsonTablet(cluster, readTrustStore(), targetTeam);
+        SyncClient client = openClient()) {
       measureDownloads("first sync, records", input.getRecordCount(), tablet, client);
       measurePushes(tablet);
       measureDownloads("catch-up, changes", input.changeCount, tablet, client);
       measureQueuedWrites(client);
-      measureReassignment(client);
+      measureReassignment(gainingTablet, client);
     }
   }
 
@@ -150,8 +151,7 @@ public final class InterfaceBenchmark {
     measureTask("Java upload, queued writes", writeCount, () -> client.sync(TIMEOUT).join());
   }
 
-  private void measureReassignment(SyncClient client) throws Exception {
-    JsonTablet gainingTablet = new JsonTablet(cluster, targetTeam);
+  private void measureReassignment(JsonTablet gainingTablet, SyncClient client) throws Exception {
     gainingTablet.pullPages();
     Path batchFile =
         writeLines(
@@ -227,11 +227,15 @@ public final class InterfaceBenchmark {
   }
 
   private SyncClient openClient() throws Exception {
+    return SyncClient.open(
+        ClientConfig.of(cluster.getClientUrls(), () -> cluster.createDeviceToken(team, "java")),
+        SqliteStorage.open(getDirectory().resolve(team + ".db")),
+        readTrustStore());
+  }
+
+  private KeyStore readTrustStore() throws Exception {
     try (InputStream pem = Files.newInputStream(cluster.getAuthorityFile())) {
-      return SyncClient.open(
-          ClientConfig.of(cluster.getClientUrls(), () -> cluster.createDeviceToken(team, "java")),
-          SqliteStorage.open(getDirectory().resolve(team + ".db")),
-          TrustStores.readPem(pem));
+      return TrustStores.readPem(pem);
     }
   }
 

@@ -2,49 +2,51 @@ package io.epochsync.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.epochsync.client.runtime.HttpTransport;
+import io.epochsync.client.runtime.Transport;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.PullRequest;
 import io.epochsync.protocol.TeamRoute;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
+import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** A tablet of one team that uses only the JSON API, and parses its pages after the download. */
-final class JsonTablet {
+final class JsonTablet implements AutoCloseable {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** The members {@code cursor} and {@code hasMore} are within this many bytes of a page's end. */
   private static final int PAGE_END_BYTES = 1024;
 
-  private final LocalCluster cluster;
+  private final Transport transport;
   private final String token;
   private final TeamRoute route;
   private final List<byte[]> unparsedPages = new ArrayList<>();
   private final Map<String, Map<String, Map<String, String>>> recordsByPatient = new HashMap<>();
   private String cursor;
 
-  JsonTablet(LocalCluster cluster, String user) throws IOException, InterruptedException {
-    this.cluster = cluster;
+  JsonTablet(LocalCluster cluster, KeyStore trustStore, String user) {
+    transport = new HttpTransport(trustStore);
     token = cluster.createDeviceToken(user, "json");
     route =
         ResponseDecoder.decodeTeams(
-                sendRequest(
-                    "GET", cluster.getClientUrl(0) + RequestEncoder.TEAMS_PATH, new byte[0]))
+                sendRequest(cluster.getClientUrl(0), RequestEncoder.TEAMS_PATH, null))
             .getFirst();
   }
 
-  void pushMutations(List<Mutation> mutations) throws IOException, InterruptedException {
+  void pushMutations(List<Mutation> mutations) {
     byte[] response = postToLeader(RequestEncoder.PUSH_PATH, RequestEncoder.encodePush(mutations));
     for (MutationResult result : ResponseDecoder.decodePushResults(response, mutations.size())) {
       if (result.status() != MutationResult.Status.APPLIED) {
@@ -53,7 +55,7 @@ final class JsonTablet {
     }
   }
 
-  void pullPages() throws IOException, InterruptedException {
+  void pullPages() throws IOException {
     JsonNode pageEnd;
     do {
       PullRequest request =
@@ -89,24 +91,48 @@ final class JsonTablet {
     fields.properties().forEach(field -> values.put(field.getKey(), field.getValue().toString()));
   }
 
-  private byte[] postToLeader(String path, byte[] body) throws IOException, InterruptedException {
-    return sendRequest("POST", route.replicas().getFirst() + path, body);
+  @Override
+  public void close() {
+    transport.close();
   }
 
-  private byte[] sendRequest(String method, String url, byte[] body)
-      throws IOException, InterruptedException {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(url))
-            .header("Authorization", "Bearer " + token)
-            .timeout(Duration.ofMinutes(2))
-            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
-            .build();
-    HttpResponse<byte[]> response =
-        cluster.getHttpClient().send(request, HttpResponse.BodyHandlers.ofByteArray());
-    if (response.statusCode() != 200) {
-      throw new IOException(
-          method + " " + url + " failed: " + new String(response.body(), StandardCharsets.UTF_8));
+  private byte[] postToLeader(String path, byte[] body) {
+    return sendRequest(route.replicas().getFirst(), path, body);
+  }
+
+  private byte[] sendRequest(String baseUrl, String path, byte[] body) {
+    ResponseCollector collector = new ResponseCollector();
+    transport.send(
+        new Transport.Request(baseUrl, path, "application/json", body, () -> token), collector);
+    return collector.result.orTimeout(2, TimeUnit.MINUTES).join();
+  }
+
+  private static final class ResponseCollector implements Transport.ResponseHandler {
+    final CompletableFuture<byte[]> result = new CompletableFuture<>();
+    private final ByteWriter body = new ByteWriter();
+
+    @Override
+    public void onHeaders(int status, String retryAfter) {
+      if (status != 200) {
+        onFailure("HTTP status is " + status + ", expected 200");
+      }
     }
-    return response.body();
+
+    @Override
+    public void onData(ByteBuffer data) {
+      byte[] bytes = new byte[data.remaining()];
+      data.get(bytes);
+      body.writeRaw(bytes);
+    }
+
+    @Override
+    public void onEnd() {
+      result.complete(body.toByteArray());
+    }
+
+    @Override
+    public void onFailure(String detail) {
+      result.completeExceptionally(new IOException(detail));
+    }
   }
 }

@@ -43,7 +43,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommands.ConfirmDisk.class,
       RotateCursorKeyCommand.class
     })
-public final class AdminCommand {
+public final class AdminCommand implements AutoCloseable {
   private static final String TOKEN_VARIABLE = "EPOCHSYNC_TOKEN";
 
   @Option(
@@ -90,6 +90,16 @@ public final class AdminCommand {
       scope = ScopeType.INHERIT,
       description = "Print one JSON document instead of text.")
   boolean printsJson;
+
+  private @Nullable HttpClient httpClient;
+
+  /** The JVM delays its exit by 300 ms for the selector thread of an open HTTP client. */
+  @Override
+  public void close() {
+    if (httpClient != null) {
+      httpClient.shutdownNow();
+    }
+  }
 
   AdminClient createClient() throws IOException {
     if (timeoutSeconds < 1) {
@@ -148,7 +158,7 @@ public final class AdminCommand {
     return text.strip();
   }
 
-  private static HttpClient createHttpClient(@Nullable Path authority) throws IOException {
+  private HttpClient createHttpClient(@Nullable Path authority) throws IOException {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -161,6 +171,7 @@ public final class AdminCommand {
         throw new IOException(authority + " has no usable certificate: " + e.getMessage(), e);
       }
     }
-    return builder.build();
+    httpClient = builder.build();
+    return httpClient;
   }
 }

@@ -145,10 +145,13 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
       clusterOptions = clusterOptions.withNodeConfigOverrides(proxy::createConfigOverrides);
     }
     progressOutput.printf("starting %d nodes in %s%n", options.nodeCount, directory).flush();
-    ManagedCluster managed =
-        new ManagedCluster(options, cores, LocalCluster.start(clusterOptions), proxy);
-    Runtime.getRuntime().addShutdownHook(new Thread(managed::close, "bench-cluster-shutdown"));
-    return managed;
+    return new ManagedCluster(
+        options,
+        cores,
+        options.dataDirectory == null
+            ? LocalCluster.startTemporary(clusterOptions)
+            : LocalCluster.start(clusterOptions),
+        proxy);
   }
 
   SharedSecret getSecret() {
@@ -231,13 +234,10 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
     cluster.close();
     if (proxy != null) {
       proxy.close();
-    }
-    if (options.dataDirectory == null) {
-      LocalCluster.deleteDirectory(cluster.getOptions().directory());
     }
   }
 

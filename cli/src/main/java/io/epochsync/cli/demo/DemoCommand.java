@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -39,29 +38,8 @@ public final class DemoCommand implements Callable<Integer> {
   private int port;
 
   @Override
-  public Integer call() throws IOException {
-    // A signal interrupts this thread, so that the nodes stop before their directory is deleted.
-    Thread commandThread = Thread.currentThread();
-    CompletableFuture<Boolean> cleanup = new CompletableFuture<>();
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(
-                () -> {
-                  commandThread.interrupt();
-                  cleanup.join();
-                },
-                "demo-shutdown"));
-    try {
-      runDemo(spec.commandLine().getOut());
-    } catch (InterruptedException signal) {
-      Thread.currentThread().interrupt();
-    } finally {
-      cleanup.complete(true);
-    }
-    return 0;
-  }
-
-  private void runDemo(PrintWriter output) throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
+    PrintWriter output = spec.commandLine().getOut();
     try (DemoServer server =
         new DemoServer(port, Path.of(System.getProperty(PAGE_DIRECTORY_PROPERTY, "web/dist")))) {
       Path directory = Files.createTempDirectory("epochsync-demo-");
@@ -69,14 +47,13 @@ public final class DemoCommand implements Callable<Integer> {
           .printf("starting %d nodes in %s, which is deleted at exit%n", NODE_COUNT, directory)
           .flush();
       try (LocalCluster cluster =
-          LocalCluster.start(createClusterOptions(directory, server.getOrigins()))) {
+          LocalCluster.startTemporary(createClusterOptions(directory, server.getOrigins()))) {
         server.start(DemoData.populateCluster(cluster));
         output.printf("ready %s/%n", server.getOrigins().getFirst()).flush();
         Thread.currentThread().join();
-      } finally {
-        LocalCluster.deleteDirectory(directory);
       }
     }
+    return 0;
   }
 
   private static LocalClusterOptions createClusterOptions(Path directory, List<String> origins)
