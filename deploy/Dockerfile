@@ -1,7 +1,7 @@
 # The build context is the unpacked archive. See docs/installation.md.
 FROM eclipse-temurin:25-jre
 
-RUN useradd --system --uid 10001 epochsync \
+RUN useradd --no-create-home --uid 10001 epochsync \
     && install --directory --owner epochsync --mode 700 /var/lib/epochsync
 COPY lib /opt/epochsync/lib
 COPY bin /opt/epochsync/bin
