@@ -8,13 +8,16 @@ import io.epochsync.server.config.NodeConfig;
 import io.epochsync.server.tls.TestAuthority;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster on loopback with one process per node. Any thread may call its methods.
@@ -55,6 +59,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
   private final boolean isTemporary;
   private boolean isClosed;
+  private @Nullable FileChannel lockFile;
 
   private LocalCluster(LocalClusterOptions options, boolean isTemporary) throws IOException {
     this.isTemporary = isTemporary;
@@ -207,6 +212,7 @@ public final class LocalCluster implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     httpClient.shutdownNow();
+    unlockDirectory();
     if (isTemporary) {
       deleteDirectory(options.directory());
     }
@@ -226,7 +232,33 @@ public final class LocalCluster implements AutoCloseable {
     return authority.createClientContext();
   }
 
+  /** A second cluster would overwrite the configuration of the running nodes. */
+  private synchronized void lockDirectory() throws IOException {
+    lockFile =
+        FileChannel.open(
+            options.directory().resolve("lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    if (lockFile.tryLock() == null) {
+      throw new IOException(
+          "the cluster in "
+              + options.directory()
+              + " is already running; a second one needs its own --data-dir and --base-port");
+    }
+  }
+
+  private void unlockDirectory() {
+    try {
+      if (lockFile != null) {
+        lockFile.close();
+      }
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
   private void startAllNodes() throws IOException, InterruptedException {
+    lockDirectory();
     Path markerFile = options.directory().resolve(CREATED_MARKER_FILE);
     boolean isNew = !Files.exists(markerFile);
     if (!isNew) {
@@ -247,7 +279,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private static void requireFreePort(int port) throws IOException {
     if (!LocalClusterOptions.isPortFree(port)) {
-      throw new IOException("port " + port + " is in use; choose another base port");
+      throw new IOException("port " + port + " is in use; choose another --base-port");
     }
   }
 

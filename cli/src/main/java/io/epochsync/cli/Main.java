@@ -6,11 +6,13 @@ import io.epochsync.cli.bench.HistoryCommand;
 import io.epochsync.cli.demo.DemoCommand;
 import io.epochsync.server.config.ConfigException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -65,6 +67,10 @@ public final class Main {
     if (isShuttingDown()) {
       // A signal has stopped the command's nodes, and it determines the exit code.
       Thread.currentThread().join();
+    }
+    if ((error instanceof CompletionException || error instanceof UncheckedIOException)
+        && error.getCause() instanceof Exception cause) {
+      return reportFailure(cause, command, arguments);
     }
     if (!(error instanceof ConfigException
         || error instanceof IOException

@@ -1,9 +1,11 @@
 package io.epochsync.cli;
 
 import io.epochsync.protocol.Identifiers;
+import io.epochsync.server.auth.Permission;
 import io.epochsync.server.auth.SharedSecret;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -56,6 +58,7 @@ final class TokenCommand implements Runnable {
       throw new ParameterException(
           spec.commandLine(), "Specify either --user and --device, or --admin");
     }
+    warnOfUnknownScopes();
     String subject = user == null ? "administrator" : requireIdentifier("--user", user);
     SharedSecret secret = SharedSecret.read(directory.resolve(LocalCluster.SECRET_FILE));
     Instant expiresAt = Instant.now().plusSeconds(validSeconds);
@@ -64,6 +67,18 @@ final class TokenCommand implements Runnable {
             ? secret.createAdminToken(subject, scope, expiresAt)
             : secret.createDeviceToken(subject, requireIdentifier("--device", device), expiresAt);
     spec.commandLine().getOut().printf("%s%n", token).flush();
+  }
+
+  private void warnOfUnknownScopes() {
+    for (String name : scope.strip().split(" +", -1)) {
+      if (Stream.of(Permission.values())
+          .noneMatch(permission -> permission.isGrantedByScope(name))) {
+        spec.commandLine()
+            .getErr()
+            .printf("epochsync: warning: scope '%s' permits nothing%n", name)
+            .flush();
+      }
+    }
   }
 
   private String requireIdentifier(String option, String value) {

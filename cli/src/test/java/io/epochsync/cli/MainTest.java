@@ -39,6 +39,8 @@ class MainTest {
               "Bearer " + runCommand(0, "token --admin --scope admin:read --data-dir", directory));
       assertThat(reader.permissions()).containsExactly(Permission.READ);
     }
+    assertThat(runCommand(0, "token --admin --scope admin:raed --data-dir", directory))
+        .contains("scope 'admin:raed' permits nothing");
     assertThat(runCommand(2, "token --user nurse --data-dir", directory))
         .contains("either --user and --device");
   }

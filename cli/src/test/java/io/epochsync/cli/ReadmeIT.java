@@ -30,6 +30,10 @@ final class ReadmeIT {
           .as("dev prints ready")
           .isTrue();
 
+      Process duplicate = startScript(scripts.get(0) + " --base-port 0 2>&1", directory);
+      assertThat(duplicate.inputReader(StandardCharsets.UTF_8).lines())
+          .anyMatch(line -> line.contains("is already running"));
+
       Process script = startScript(scripts.get(1).replace(":7400/", ":" + port + "/"), directory);
       List<String> lines = script.inputReader(StandardCharsets.UTF_8).lines().toList();
 

@@ -34,11 +34,14 @@ final class AdminClient {
   private final List<String> baseUrls;
   private final String token;
   private final Duration timeout;
+  private final Output output;
 
   /** The index in {@link #baseUrls} of the node that answered last. */
   private volatile int preferredIndex;
 
-  AdminClient(HttpClient httpClient, List<String> baseUrls, String token, Duration timeout) {
+  AdminClient(
+      HttpClient httpClient, List<String> baseUrls, String token, Duration timeout, Output output) {
+    this.output = output;
     this.httpClient = httpClient;
     this.baseUrls = baseUrls.stream().map(BaseUrls::requireSecure).toList();
     this.token = token;
@@ -99,9 +102,12 @@ final class AdminClient {
                 + uri
                 + " failed: "
                 + problem
-                + (problem.isTransient()
+                + (problem.isTransient() && !method.equals("GET")
                     ? "; the outcome is unknown, and repeating the command is safe"
                     : ""));
+      }
+      if (delayMillis > 0) {
+        output.printProgress("Retrying after a failure at " + baseUrl + ": " + problem);
       }
       sleepMillis(delayMillis);
     }

@@ -2,6 +2,7 @@ package io.epochsync.cli.admin;
 
 import io.epochsync.cli.DevCommand;
 import io.epochsync.cli.LocalCluster;
+import io.epochsync.cli.TextFiles;
 import io.epochsync.client.runtime.TrustStores;
 import io.epochsync.server.auth.SharedSecret;
 import io.epochsync.server.config.ConfigLoader;
@@ -101,7 +102,7 @@ public final class AdminCommand implements AutoCloseable {
     }
   }
 
-  AdminClient createClient() throws IOException {
+  AdminClient createClient(Output output) throws IOException {
     if (timeoutSeconds < 1) {
       throw new IllegalArgumentException(
           "--timeout-seconds is " + timeoutSeconds + ", expected at least 1");
@@ -112,16 +113,17 @@ public final class AdminCommand implements AutoCloseable {
     String urlList = urls != null || dataDirectory != null ? urls : System.getenv("EPOCHSYNC_URL");
     if (urlList == null) {
       return createDevelopmentClient(
-          dataDirectory != null ? dataDirectory : Path.of(DevCommand.DEFAULT_DIRECTORY));
+          dataDirectory != null ? dataDirectory : Path.of(DevCommand.DEFAULT_DIRECTORY), output);
     }
     return new AdminClient(
         createHttpClient(authorityFile),
         Stream.of(urlList.split(",")).map(String::strip).toList(),
         readToken(),
-        Duration.ofSeconds(timeoutSeconds));
+        Duration.ofSeconds(timeoutSeconds),
+        output);
   }
 
-  private AdminClient createDevelopmentClient(Path directory) throws IOException {
+  private AdminClient createDevelopmentClient(Path directory, Output output) throws IOException {
     List<String> baseUrls = new ArrayList<>();
     Path authority = directory.resolve("tls").resolve(TestAuthority.CERTIFICATE_FILE);
     boolean usesTls = false;
@@ -143,11 +145,12 @@ public final class AdminCommand implements AutoCloseable {
         createHttpClient(usesTls ? authority : null),
         baseUrls,
         token,
-        Duration.ofSeconds(timeoutSeconds));
+        Duration.ofSeconds(timeoutSeconds),
+        output);
   }
 
   private String readToken() throws IOException {
-    String text = tokenFile != null ? Files.readString(tokenFile) : System.getenv(TOKEN_VARIABLE);
+    String text = tokenFile != null ? TextFiles.readText(tokenFile) : System.getenv(TOKEN_VARIABLE);
     if (text == null) {
       throw new IllegalArgumentException("no token: specify --token-file or set " + TOKEN_VARIABLE);
     }

@@ -24,7 +24,7 @@ abstract class AdminSubcommand {
 
   final AdminClient getClient() throws IOException {
     if (client == null) {
-      client = admin.createClient();
+      client = admin.createClient(getOutput());
     }
     return client;
   }

@@ -1,18 +1,15 @@
 package io.epochsync.cli.admin;
 
+import io.epochsync.cli.TextFiles;
 import io.epochsync.protocol.Limits;
-import java.io.BufferedInputStream;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +27,7 @@ final class JsonLinesReader implements AutoCloseable {
   /** A line that is not blank, in UTF-8 and without its terminator. Numbers start at 1. */
   record Line(long number, byte[] content) {}
 
+  private final Path file;
   private final Reader reader;
 
   /** Converts what {@link #reader} decodes to UTF-8. Latin-1 passes UTF-8 input through as is. */
@@ -43,20 +41,14 @@ final class JsonLinesReader implements AutoCloseable {
   private @Nullable Line nextLine;
 
   JsonLinesReader(Path file, LineErrors errors) throws IOException {
-    if (!Files.exists(file) || Files.isDirectory(file)) {
-      throw new IOException(file + " is not a file");
-    }
+    this.file = file;
     this.errors = errors;
-    InputStream input = new BufferedInputStream(new FileInputStream(file.toFile()));
-    input.mark(3);
-    String prefix = HexFormat.of().formatHex(input.readNBytes(3));
-    if (!prefix.equals("efbbbf")) {
-      input.reset();
-    }
-    boolean isUtf16 = prefix.startsWith("fffe") || prefix.startsWith("feff");
+    TextFiles.Input input = TextFiles.openFile(file);
+    boolean isUtf16 = input.charset().equals(StandardCharsets.UTF_16);
     reader =
         new InputStreamReader(
-            input, (isUtf16 ? StandardCharsets.UTF_16 : StandardCharsets.ISO_8859_1).newDecoder());
+            input.bytes(),
+            (isUtf16 ? StandardCharsets.UTF_16 : StandardCharsets.ISO_8859_1).newDecoder());
     outputCharset = isUtf16 ? StandardCharsets.UTF_8 : StandardCharsets.ISO_8859_1;
   }
 
@@ -86,6 +78,10 @@ final class JsonLinesReader implements AutoCloseable {
       lineCount++;
       String text = readTruncatedText();
       byte[] content = text.trim().getBytes(outputCharset);
+      if (lineCount == 1 && content.length > 0 && content[0] == '[') {
+        throw new IOException(
+            file + " is a JSON array, expected one object on each line (JSON Lines)");
+      }
       if (Math.max(text.length(), content.length) > MAX_LINE_BYTES) {
         errors.report(lineCount, "line exceeds " + MAX_LINE_BYTES + " bytes");
       } else if (content.length > 0) {
@@ -117,7 +113,11 @@ final class JsonLinesReader implements AutoCloseable {
   private boolean fillBuffer() throws IOException {
     if (position == limit) {
       position = 0;
-      limit = Math.max(0, reader.read(buffer));
+      try {
+        limit = Math.max(0, reader.read(buffer));
+      } catch (CharacterCodingException error) {
+        throw new IOException(file + " is not valid UTF-16 text after line " + lineCount, error);
+      }
     }
     return position < limit;
   }

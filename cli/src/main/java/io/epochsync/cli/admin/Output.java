@@ -51,7 +51,7 @@ final class Output {
   }
 
   /** Prints {@code progress} if it has changed, at most once a second. */
-  void printProgress(String progress) {
+  synchronized void printProgress(String progress) {
     if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL_NANOS
         && !progress.equals(lastProgress)) {
       lastProgressNanos = System.nanoTime();

@@ -8,6 +8,7 @@ import io.epochsync.bench.run.RemoteCluster;
 import io.epochsync.bench.run.SaturationRun;
 import io.epochsync.bench.workload.Workload;
 import io.epochsync.bench.workload.WorkloadLoader;
+import io.epochsync.cli.TextFiles;
 import io.epochsync.server.auth.SharedSecret;
 import io.epochsync.server.config.Address;
 import java.io.IOException;
@@ -92,7 +93,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (scale != null) {
       overrides.put("scale", scale.toString());
     }
-    Workload workload = WorkloadLoader.parse(Files.readString(workloadFile), overrides);
+    Workload workload = WorkloadLoader.parse(TextFiles.readText(workloadFile), overrides);
     if (peerDataDirectory != null) {
       return measureSaturation(workload, peerDataDirectory);
     }

@@ -6,10 +6,10 @@ import io.epochsync.bench.fault.History;
 import io.epochsync.bench.fault.HistoryRecorder;
 import io.epochsync.bench.fault.PromiseChecker;
 import io.epochsync.bench.run.RemoteCluster;
+import io.epochsync.cli.TextFiles;
 import io.epochsync.server.auth.SharedSecret;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -100,7 +100,11 @@ public final class HistoryCommand {
     List<Availability.Fault> faults =
         faultFile == null
             ? List.of()
-            : Files.readAllLines(faultFile).stream().map(Availability.Fault::parseLine).toList();
+            : TextFiles.readText(faultFile)
+                .lines()
+                .filter(line -> !line.isBlank())
+                .map(Availability.Fault::parseLine)
+                .toList();
     History history = History.readFile(historyFile);
     Findings findings =
         PromiseChecker.checkHistory(history, Duration.ofMillis(deliveryBoundMillis));

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,7 @@ final class AdminCommandTest {
   @ParameterizedTest
   @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
   void importAcceptsByteOrderMarkCrlfAndBlankLines(Charset charset) throws IOException {
+    Files.writeString(directory.resolve("token"), "\uFEFFa.b.c\r\n", charset);
     Path file =
         Files.writeString(
             directory.resolve("in.jsonl"),
@@ -63,6 +65,15 @@ final class AdminCommandTest {
     assertThat(admin.runUnsuccessfully("import", file))
         .contains("in.jsonl:4: not JSON", "in.jsonl:5: line exceeds");
     assertThat(importedLines).containsOnly("é🩺", "last");
+  }
+
+  @Test
+  void importRefusesArrayAndArchiveWithOneMessage() throws IOException {
+    Path file = Files.writeString(directory.resolve("in.json"), "[\n{},\n{}\n]\n");
+    assertThat(admin.runUnsuccessfully("import", file)).contains("is a JSON array").hasLineCount(1);
+    new GZIPOutputStream(Files.newOutputStream(file)).close();
+    assertThat(admin.runUnsuccessfully("import", file)).contains("is a gzip").hasLineCount(1);
+    assertThat(requestCount).hasValue(0);
   }
 
   @Test

@@ -26,7 +26,7 @@ public enum Permission {
     return requirement;
   }
 
-  boolean isGrantedByScope(String scope) {
+  public boolean isGrantedByScope(String scope) {
     return this != DEVICE && (scope.equals("admin") || scope.equals(requirement));
   }
 }
