@@ -11,6 +11,7 @@ import io.epochsync.client.replica.PageOutcome;
 import io.epochsync.client.sqlite.SqliteStorage;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
+import io.epochsync.client.store.WriteTable;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Operation;
@@ -114,6 +115,7 @@ final class SqliteStorageTest {
     }
     Collections.shuffle(patients, random);
     for (String patient : patients) {
+      deleteWrites(patient);
       assertErased(
           "<" + patient + " ", new Event.RemovePatient(patient, Event.RemoveReason.PURGED));
     }
@@ -200,6 +202,16 @@ final class SqliteStorageTest {
             file ->
                 assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                     .isEqualTo("rw-------"));
+  }
+
+  /** Deletes the rows of the patient's writes, as a successful upload does. */
+  private void deleteWrites(String patient) {
+    WriteTable writes = client.context.store.getWrites();
+    client.context.store.runTransaction(
+        () -> {
+          writes.listWrites(patient).forEach(writes::deleteWrite);
+          return true;
+        });
   }
 
   private void assertErased(String marker, Event removal) throws IOException {
