@@ -124,10 +124,14 @@ final class Database implements AutoCloseable {
       int strippedLength,
       BooleanSupplier precondition,
       RowVisitor visitor) {
+    boolean usesFilters = Keys.isFilterPrefixRange(startKey, endKey);
     return callOnce(
         () -> {
           try (Slice upperBound = new Slice(endKey);
-              ReadOptions options = createReadOptions().setIterateUpperBound(upperBound);
+              ReadOptions options =
+                  createReadOptions()
+                      .setIterateUpperBound(upperBound)
+                      .setTotalOrderSeek(!usesFilters);
               RocksIterator iterator = rocks.newIterator(options)) {
             if (!precondition.getAsBoolean()) {
               return false;

@@ -1,5 +1,6 @@
 package io.epochsync.storage;
 
+import io.epochsync.core.store.Table;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -18,6 +19,10 @@ final class Keys {
   static final byte ROW_TABLE = 2;
   static final int GROUP_KEY_LENGTH = 5;
   static final int ROW_PREFIX_LENGTH = 9;
+
+  /** Bloom filters have key prefixes of this length, which the rows of one patient share. */
+  static final int FILTER_PREFIX_LENGTH =
+      ROW_PREFIX_LENGTH + Table.PATIENT_CONTENT.createKey(0).length;
 
   private Keys() {}
 
@@ -45,6 +50,12 @@ final class Keys {
     byte[] key = Arrays.copyOf(prefix, prefix.length + suffix.length);
     System.arraycopy(suffix, 0, key, prefix.length, suffix.length);
     return key;
+  }
+
+  /** Returns whether the range has exactly the keys with one prefix of the Bloom filters. */
+  static boolean isFilterPrefixRange(byte[] startKey, byte[] endKey) {
+    return startKey.length == FILTER_PREFIX_LENGTH
+        && Arrays.equals(endKey, computePrefixEnd(startKey));
   }
 
   /** Returns the first key after all keys with {@code prefix}, which starts with a table byte. */

@@ -1,6 +1,7 @@
 package io.epochsync.storage;
 
 import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
@@ -13,7 +14,8 @@ import org.rocksdb.SstPartitionerFixedPrefixFactory;
 
 /**
  * The RocksDB options; journal/storage-engine.md has the measurements behind them. Memory is at
- * most three memtables, the block cache, and indexes of about 0.3% of the data.
+ * most three memtables, the block cache, indexes of about 0.3% of the data, and filters of up to
+ * 2.5 bytes per row.
  */
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
@@ -23,6 +25,7 @@ final class Tuning implements AutoCloseable {
   private final Cache blockCache = new LRUCache(32 * MIB);
   private final SstPartitionerFixedPrefixFactory filePartitioner =
       new SstPartitionerFixedPrefixFactory(Keys.GROUP_KEY_LENGTH);
+  private final BloomFilter filter = new BloomFilter(10);
   private final CompactionThrottle throttle = new CompactionThrottle();
   private final Options options = new Options();
 
@@ -50,9 +53,12 @@ final class Tuning implements AutoCloseable {
     options.setSstPartitionerFactory(filePartitioner);
     options.setLevel0FileNumCompactionTrigger(COMPACTION_TRIGGER_FILE_COUNT);
     options.setLevel0SlowdownWritesTrigger(48).setLevel0StopWritesTrigger(64);
+    // Without filters, reading a patient costs one block of every level-0 file.
+    options.useCappedPrefixExtractor(Keys.FILTER_PREFIX_LENGTH);
     options.setTableFormatConfig(
         new BlockBasedTableConfig()
             .setBlockCache(blockCache)
+            .setFilterPolicy(filter)
             .setBlockSize(16 * 1024)
             .setIndexType(IndexType.kBinarySearchWithFirstKey));
   }
@@ -68,6 +74,7 @@ final class Tuning implements AutoCloseable {
   @Override
   public void close() {
     options.close();
+    filter.close();
     throttle.close();
     blockCache.close();
     filePartitioner.close();

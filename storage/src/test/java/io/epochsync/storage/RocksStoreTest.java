@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -97,6 +98,27 @@ class RocksStoreTest extends StoreContract {
       assertThat(isOnDisk("old-value")).isFalse();
     }
     otherWrites.join();
+  }
+
+  /** The Bloom filters have the first 9 bytes of each key. */
+  @Test
+  void scansAndErasesAcrossFilesWithPrefixesOfEveryLength() {
+    List<String> keys = List.of("patient", "patient-1", "patient-1a", "patient-1b", "patient-2a");
+    writeRows(store, "patient-1c", "deleted-value");
+    for (String key : keys) {
+      writeRows(store, key, "1");
+      store.sync();
+    }
+    writeRows(store, "patient-1c", null);
+
+    for (String prefix : List.of("", "patient-", "patient-1", "patient-1b", "patient-3")) {
+      List<String> scannedKeys = new ArrayList<>();
+      store.scanPrefix(encode(prefix), (key, _) -> scannedKeys.add(decode(key)));
+      assertThat(scannedKeys)
+          .isEqualTo(keys.stream().filter(key -> key.startsWith(prefix)).toList());
+    }
+    store.eraseDeletedRows();
+    assertThat(isOnDisk("deleted-value")).isFalse();
   }
 
   @Test
