@@ -6,6 +6,7 @@ import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.replica.PartitionStateMachine;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.RecordCodec;
@@ -151,16 +152,17 @@ public final class NodeEraser {
         : replica.appliedIndex.awaitIndex(logIndex);
   }
 
-  /** The log's erasure checkpoints all replicas at once, so their buffers must be small by then. */
+  /** Otherwise the log's erasure would checkpoint all replicas at once, and delay live writes. */
   private CompletableFuture<Void> checkpointReplicas(Sweep sweep) {
     if (checkpointedSweepId == sweep.id()) {
       return completedFuture(null);
     }
     checkpointedSweepId = sweep.id();
     SweepThrottle throttle = new SweepThrottle(context);
-    return runInSequence(
-        List.copyOf(context.replicas.values()),
-        replica -> throttle.runJob(replica.getStateMachine()::checkpoint));
+    List<PartitionStateMachine> machines =
+        context.replicas.values().stream().map(PartitionReplica::getStateMachine).toList();
+    return runInSequence(machines, machine -> throttle.runJob(machine::checkpoint))
+        .thenCompose(_ -> runInSequence(machines, PartitionStateMachine::syncCheckpoints));
   }
 
   private void logWait(Sweep sweep, Throwable failure) {

@@ -32,6 +32,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   private final StoreJobs store;
   private @Nullable Partition state;
   private CompletableFuture<?> lastOperation = completedFuture(true);
+  private long checkpointIndex;
   private long durableIndex;
   private long checkpointingBytes;
   private boolean isInstalling;
@@ -74,6 +75,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
             loaded -> {
               state = loaded;
               durableIndex = loaded.getAppliedIndex();
+              checkpointIndex = durableIndex;
               replica.appliedIndex.advance(durableIndex);
             });
   }
@@ -81,6 +83,12 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   /** Writes the changes up to now to the store, without syncing it, and returns their log index. */
   public CompletableFuture<Long> checkpoint() {
     return runExclusively(this::writeCheckpoint);
+  }
+
+  /** Makes the finished checkpoints durable. */
+  public CompletableFuture<Void> syncCheckpoints() {
+    long index = checkpointIndex;
+    return store.runTask(Store::sync).thenRun(() -> durableIndex = Math.max(durableIndex, index));
   }
 
   /**
@@ -141,12 +149,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
   @Override
   public CompletableFuture<Void> makeDurable() {
-    return checkpoint()
-        .thenCompose(
-            index ->
-                store
-                    .runTask(Store::sync)
-                    .thenRun(() -> durableIndex = Math.max(durableIndex, index)));
+    return checkpoint().thenCompose(_ -> syncCheckpoints());
   }
 
   @Override
@@ -194,6 +197,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
             _ -> {
               checkpoint.finish();
               checkpointingBytes = 0;
+              checkpointIndex = index;
               return index;
             });
   }
