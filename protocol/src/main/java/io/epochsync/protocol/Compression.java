@@ -51,7 +51,8 @@ public final class Compression {
   }
 
   /** Decompresses into an array from {@code allocator}, which may be longer than requested. */
-  static ByteReader readSection(ByteReader input, int maxRawBytes, IntFunction<byte[]> allocator) {
+  public static ByteReader readSection(
+      ByteReader input, int maxRawBytes, IntFunction<byte[]> allocator) {
     int rawLength = input.readBoundedInt(maxRawBytes);
     int length = input.readCount();
     if (length == 0) {

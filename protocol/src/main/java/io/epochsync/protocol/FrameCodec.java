@@ -12,6 +12,8 @@ public final class FrameCodec {
   private static final int REMOVE_PATIENT = 1;
   private static final int REMOVE_RECORD = 2;
   private static final int RESYNC = 3;
+  private static final ScratchArray SECTION = new ScratchArray();
+  private static final ScratchArray PAYLOAD = new ScratchArray();
 
   private FrameCodec() {}
 
@@ -25,13 +27,15 @@ public final class FrameCodec {
 
   public static Frame encodeState(Event.State state) {
     ByteWriter writer =
-        createWriter()
+        PAYLOAD
+            .acquireWriter(state.records().getByteCount())
+            .writeByte(FORMAT_VERSION)
             .writeString(state.patient())
             .writeVarint(state.version())
             .writeBoolean(state.first())
             .writeBoolean(state.last())
             .writeVarint(state.throughVersion());
-    ByteWriter raw = new ByteWriter(state.records().getByteCount() + 20);
+    ByteWriter raw = SECTION.acquireWriter(state.records().getByteCount() + 20);
     state.records().write(raw);
     Compression.writeSection(raw, writer);
     return new Frame(Frame.Type.STATE, 0, writer.toByteArray());
@@ -98,7 +102,8 @@ public final class FrameCodec {
   /** Validates the encoding, because a client stores it and decodes it only when it is read. */
   private static Operations readRecords(ByteReader reader) {
     Operations records =
-        Operations.read(new ByteReader(Compression.readSection(reader, Limits.MAX_FRAME_BYTES)));
+        Operations.read(
+            Compression.readSection(reader, Limits.MAX_FRAME_BYTES, SECTION::acquireArray));
     records.scan().validateAll();
     return records;
   }

@@ -26,10 +26,10 @@ public final class OperationScanner {
   private boolean isString;
   private boolean isUnset;
 
-  OperationScanner(ByteReader structure, ByteReader values) {
+  OperationScanner(ByteReader structure, ByteReader values, int operationCount) {
     this.structure = structure;
     this.values = values;
-    remainingOperations = structure.readCount();
+    remainingOperations = operationCount;
   }
 
   /** Advances to the next operation, skipping unvisited fields. Returns false at the end. */
@@ -72,7 +72,7 @@ public final class OperationScanner {
     return true;
   }
 
-  void skipFields() {
+  private void skipFields() {
     while (nextField()) {
       // The fields have no length prefix, so they are skipped by reading them.
     }
@@ -103,6 +103,10 @@ public final class OperationScanner {
       throw new MalformedDataException("unknown operation kind " + (header & 3));
     }
     return KINDS[header & 3];
+  }
+
+  byte[] getArray() {
+    return structure.getArray();
   }
 
   public Operation.Kind getKind() {

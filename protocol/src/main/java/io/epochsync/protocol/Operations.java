@@ -55,23 +55,6 @@ public final class Operations {
     return join(structure, values);
   }
 
-  /** Returns the operations of {@code parts}, each of which must have exactly one. */
-  public static Operations concatenate(List<Operations> parts) {
-    int byteCount = 0;
-    for (Operations part : parts) {
-      byteCount += part.bytes.length;
-    }
-    ByteWriter writer = new ByteWriter(byteCount + 16).writeVarint(parts.size());
-    for (Operations part : parts) {
-      writer.writeRaw(part.bytes, 1, part.structureLength - 1);
-    }
-    int structureLength = writer.size();
-    for (Operations part : parts) {
-      writer.writeRaw(part.bytes, part.structureLength, part.bytes.length - part.structureLength);
-    }
-    return new Operations(writer.toByteArray(), structureLength);
-  }
-
   /** Reads what {@link #write} wrote. */
   public static Operations read(ByteReader reader) {
     int structureLength = reader.readCount();
@@ -124,37 +107,16 @@ public final class Operations {
 
   /** Returns a scanner that visits the operations without decoding them into objects. */
   public OperationScanner scan() {
-    return new OperationScanner(
-        new ByteReader(bytes, 0, structureLength),
-        new ByteReader(bytes, structureLength, bytes.length - structureLength));
+    ByteReader structure = createStructureReader();
+    return new OperationScanner(structure, createValuesReader(), structure.readCount());
   }
 
-  /** Returns each operation as a list of its own, without decoding it. */
-  public List<Operations> split() {
-    ByteReader structure = new ByteReader(bytes, 0, structureLength);
-    ByteReader values = new ByteReader(bytes, structureLength, bytes.length - structureLength);
-    OperationScanner scanner = new OperationScanner(structure, values);
-    List<Operations> parts = new ArrayList<>();
-    while (structure.hasRemaining()) {
-      // The byte before the operation is copied too, and becomes the count.
-      int structureStart = structure.getPosition() - 1;
-      int valuesStart = values.getPosition();
-      if (!scanner.nextOperation()) {
-        throw new MalformedDataException("operations end before position " + structureLength);
-      }
-      scanner.skipFields();
-      Operations part =
-          join(
-              bytes,
-              structureStart,
-              structure.getPosition() - structureStart,
-              bytes,
-              valuesStart,
-              values.getPosition() - valuesStart);
-      part.bytes[0] = 1;
-      parts.add(part);
-    }
-    return parts;
+  ByteReader createStructureReader() {
+    return new ByteReader(bytes, 0, structureLength);
+  }
+
+  ByteReader createValuesReader() {
+    return new ByteReader(bytes, structureLength, bytes.length - structureLength);
   }
 
   public List<Operation> decode() {

@@ -4,14 +4,14 @@ package io.epochsync.protocol;
  * A temporary array that each thread reuses, so that it stays in the CPU cache and causes no
  * garbage collection. A caller must be done with it before its thread acquires it again.
  */
-final class ScratchArray {
+public final class ScratchArray {
   static final int MAX_RETAINED_BYTES = 1 << 20;
 
   @SuppressWarnings("ThreadLocalUsage") // Every instance is a constant.
   private final ThreadLocal<byte[]> arrays = ThreadLocal.withInitial(() -> new byte[0]);
 
   /** Returns an array of at least {@code minLength} bytes, with arbitrary content. */
-  byte[] acquireArray(int minLength) {
+  public byte[] acquireArray(int minLength) {
     if (minLength > MAX_RETAINED_BYTES) {
       return new byte[minLength];
     }
@@ -23,7 +23,7 @@ final class ScratchArray {
     return array;
   }
 
-  ByteWriter acquireWriter(int minCapacity) {
+  public ByteWriter acquireWriter(int minCapacity) {
     return new ByteWriter(acquireArray(minCapacity));
   }
 }

@@ -5,7 +5,7 @@ import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.MutationResult;
-import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.Collection;
 import java.util.Collections;
@@ -92,7 +92,7 @@ public final class HomeLedger {
         writer);
   }
 
-  /** Records {@code entry}, except for its operations, which {@link #recordOperation} receives. */
+  /** Records {@code entry}, except for its operations. */
   void recordEntry(JournalEntry entry, Hashes hashes) {
     switch (entry.kind()) {
       case APPLIED -> outcomes.put(entry.key(), KeyOutcome.of(entry, hashes));
@@ -109,16 +109,23 @@ public final class HomeLedger {
     }
   }
 
-  /** Records an operation of {@code entry} that is about to be applied to {@code records}. */
-  void recordOperation(JournalEntry entry, Operation operation, RecordSet records, Hashes hashes) {
-    if (operation.kind() == Operation.Kind.CREATE) {
-      removedRecords.remove(operation.record());
-    } else if (operation.kind() == Operation.Kind.DELETE && records.contains(operation.record())) {
-      removedRecords.put(operation.record(), RecordStatus.DELETED);
+  void setStatus(String record, RecordStatus status) {
+    if (status == RecordStatus.LIVE) {
+      removedRecords.remove(record);
+    } else {
+      removedRecords.put(record, status);
     }
-    long recordHash = hashes.hashText(operation.record());
-    operation.set().forEach(field -> stampField(entry, recordHash, field.name(), hashes));
-    operation.unset().forEach(name -> stampField(entry, recordHash, name, hashes));
+  }
+
+  void stampFields(JournalEntry entry, Hashes hashes) {
+    Operations operations = entry.operations();
+    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
+      long recordHash = PatientIndex.hashRecord(hashes, operations, scanner);
+      while (scanner.nextField()) {
+        stampField(
+            entry, recordHash, PatientIndex.hashField(hashes, recordHash, operations, scanner));
+      }
+    }
   }
 
   private Map<String, HeldMutation> getHeldMutations() {
@@ -126,8 +133,7 @@ public final class HomeLedger {
     return heldMutations;
   }
 
-  private void stampField(JournalEntry entry, long recordHash, String name, Hashes hashes) {
-    long fieldHash = hashes.hashPair(recordHash, hashes.hashText(name));
+  private void stampField(JournalEntry entry, long recordHash, long fieldHash) {
     FieldStamp last = stamps.get(fieldHash);
     long otherVersion =
         last == null

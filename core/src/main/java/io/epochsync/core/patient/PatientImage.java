@@ -4,8 +4,8 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Compression;
-import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import io.epochsync.protocol.ScratchArray;
 
 /**
  * The fully decoded content of a patient copy. The write path avoids it through {@link
@@ -17,6 +17,8 @@ import io.epochsync.protocol.Operations;
  */
 public final class PatientImage {
   private static final int FORMAT_VERSION = 1;
+  private static final ScratchArray SECTION = new ScratchArray();
+  private static final ScratchArray OUTPUT = new ScratchArray();
 
   private final RecordSet records = new RecordSet();
   private final HomeLedger ledger = new HomeLedger();
@@ -89,13 +91,11 @@ public final class PatientImage {
       ledger.recordEntry(entry, hashes);
     }
     if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
-      records.apply(Operation.delete(entry.key()));
+      records.removeRecord(entry.key());
     } else if (entry.kind() != JournalEntry.Kind.HELD) {
-      for (Operation operation : entry.operations().decode()) {
-        if (updatesLedger) {
-          ledger.recordOperation(entry, operation, records, hashes);
-        }
-        records.apply(operation);
+      records.applyOperations(entry.operations(), updatesLedger ? ledger::setStatus : (_, _) -> {});
+      if (updatesLedger) {
+        ledger.stampFields(entry, hashes);
       }
     }
   }
@@ -107,11 +107,12 @@ public final class PatientImage {
       long keyHorizonMillis,
       boolean isCompressed) {
     ByteWriter output =
-        new ByteWriter(records.getByteCount() + 64)
+        OUTPUT
+            .acquireWriter(records.getByteCount() + 64)
             .writeByte(FORMAT_VERSION)
             .writeBoolean(isCompressed)
             .writeVarint(version);
-    ByteWriter section = new ByteWriter(records.getByteCount() + 20);
+    ByteWriter section = SECTION.acquireWriter(records.getByteCount() + 20);
     records.write(section);
     writeSection(section, output, isCompressed);
     section.clear();
@@ -130,7 +131,7 @@ public final class PatientImage {
 
   private static ByteReader readSection(ByteReader reader, boolean isCompressed) {
     return isCompressed
-        ? new ByteReader(Compression.readSection(reader, Integer.MAX_VALUE))
+        ? Compression.readSection(reader, Integer.MAX_VALUE, SECTION::acquireArray)
         : reader;
   }
 }
