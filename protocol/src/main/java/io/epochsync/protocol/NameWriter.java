@@ -1,6 +1,7 @@
 package io.epochsync.protocol;
 
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.util.Arrays;
 
 /**
@@ -10,7 +11,9 @@ import java.util.Arrays;
 final class NameWriter {
   private static final int INITIAL_CAPACITY = 64;
   private static final int SLOTS_PER_NAME = 4;
-  private static final int HASH_MULTIPLIER = 0x9E3779B1;
+
+  /** Random, so that a user cannot choose names that collide. The output does not depend on it. */
+  private static final long HASH_MULTIPLIER = new SecureRandom().nextLong() | 1;
 
   private final ByteWriter references;
   private final ByteWriter names;
@@ -85,12 +88,12 @@ final class NameWriter {
 
   /** Returns the slot that has the name, or else the empty slot for it. */
   private int findSlot(byte[] bytes, int start, int length) {
-    int hash = 0;
+    long hash = length;
     for (int position = start; position < start + length; position++) {
-      hash = 31 * hash + bytes[position];
+      hash = (Long.rotateLeft(hash, Byte.SIZE) + bytes[position]) * HASH_MULTIPLIER;
     }
     int mask = slots.length - 1;
-    int slot = (hash * HASH_MULTIPLIER) >>> Integer.numberOfLeadingZeros(mask);
+    int slot = (int) (hash >>> Long.numberOfLeadingZeros(mask));
     while (slots[slot] != 0 && !matchesName(slots[slot] - 1, bytes, start, length)) {
       slot = (slot + 1) & mask;
     }
