@@ -3,15 +3,13 @@ package io.epochsync.protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Reads the changes of a block in offset order. After each {@link #nextChange}, the caller consumes
- * the operations with {@link #readChange} or {@link BlockWriter#copyChange}. The columns are in a
- * scratch array, so a thread can use only one reader at a time.
+ * the operations with {@link #readChange} or {@link BlockWriter#copyChange}. Not thread-safe.
  */
 final class BlockReader {
-  private static final ScratchArray CONTENT = new ScratchArray();
-
   final ByteReader headers;
   final ByteReader valueTags;
   final NameReader patients;
@@ -32,12 +30,11 @@ final class BlockReader {
   private int patientIndex;
   private int userIndex;
 
-  BlockReader(byte[] payload) {
+  BlockReader(byte[] payload, IntFunction<byte[]> contentAllocator) {
     ByteReader reader = new ByteReader(payload);
     reader.readFormatVersion("block", ChangeBlock.FORMAT_VERSION);
     remainingChanges = reader.readBoundedInt(ChangeBlock.MAX_CHANGE_COUNT);
-    ByteReader content =
-        Compression.readSection(reader, Limits.MAX_FRAME_BYTES, CONTENT::acquireArray);
+    ByteReader content = Compression.readSection(reader, Limits.MAX_FRAME_BYTES, contentAllocator);
     for (int index = 0; index < columns.length; index++) {
       int length = content.readCount();
       columns[index] = new ByteReader(content.getArray(), content.skip(length), length);

@@ -15,7 +15,9 @@ public final class ChangeBlock {
   static final int MAX_CHANGE_COUNT = 1 << 16;
   static final int FORMAT_VERSION = 1;
 
-  /** Decides what {@link #filter} keeps. Its methods must not encode or decode a block. */
+  private static final ScratchArray CONTENT = new ScratchArray();
+
+  /** Decides what {@link #filter} keeps. Its methods must not encode or filter a block. */
   public interface Filter {
     /** Returns false if every change of {@code patient} is kept as it is. */
     boolean affectsPatient(String patient);
@@ -38,7 +40,7 @@ public final class ChangeBlock {
   /** Returns the changes of {@code payload} at or after {@code fromOffset}, in offset order. */
   public static List<Event.Change> decode(byte[] payload, long fromOffset) {
     List<Event.Change> changes = new ArrayList<>();
-    for (BlockReader reader = new BlockReader(payload); reader.nextChange(); ) {
+    for (BlockReader reader = new BlockReader(payload, byte[]::new); reader.nextChange(); ) {
       Event.Change change = reader.readChange();
       if (change.offset() >= fromOffset) {
         changes.add(change);
@@ -53,7 +55,8 @@ public final class ChangeBlock {
   public static byte[] filter(byte[] payload, Filter filter) {
     BlockWriter writer = BlockWriter.acquireWriter();
     boolean isModified = false;
-    for (BlockReader reader = new BlockReader(payload); reader.nextChange(); ) {
+    BlockReader reader = new BlockReader(payload, CONTENT::acquireArray);
+    while (reader.nextChange()) {
       if (filter.affectsPatient(reader.getPatient())) {
         isModified |= writer.writeFilteredChange(reader.readChange(), filter);
       } else {

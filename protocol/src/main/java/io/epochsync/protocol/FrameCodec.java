@@ -102,8 +102,7 @@ public final class FrameCodec {
   /** Validates the encoding, because a client stores it and decodes it only when it is read. */
   private static Operations readRecords(ByteReader reader) {
     Operations records =
-        Operations.read(
-            Compression.readSection(reader, Limits.MAX_FRAME_BYTES, SECTION::acquireArray));
+        Operations.read(new ByteReader(Compression.readSection(reader, Limits.MAX_FRAME_BYTES)));
     records.scan().validateAll();
     return records;
   }
