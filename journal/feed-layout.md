@@ -20,12 +20,11 @@ bytes cost more than filtering does.
 
 ## Choice
 
-Shared blocks of up to 2,048 changes, with two changes to the prototype:
+Shared blocks of up to 2,048 changes. A block covers a range of offsets, so a cursor is one number. Inside, the changes
+are stored [in columns](#columns-instead-of-runs).
 
-- **Runs per patient inside a block.** A block covers a range of offsets, so a cursor is still one number. Inside, each
-  patient's changes are adjacent: its ID and first version appear once, and the filter copies byte ranges without
-  decoding changes.
-- **Structure and values are compressed separately**, so that IDs and text do not share one entropy table.
+The first layout, which the next three sections measure, had one run of adjacent changes per patient, so that the filter
+could copy byte ranges. It compressed structure and values separately.
 
 A filtered block is cached with the access epoch up to which it is clean. A removal records the range of offsets in
 which its patient has changes, so blocks outside that range stay valid. The open tail is cut into shared chunks of at
@@ -90,9 +89,54 @@ level 3, and 19.4 of them are values.
 | Option at level 3 | Bytes | Outcome |
 | --- | --- | --- |
 | A dictionary for blocks | 29.3 | Rejected: 4% with a dictionary of the team's own data, which every client would need. |
-| One section per column, tables of record and field names, patients in sorted order | 26.5; 32.2 in visits | Only its size was measured. It is the best remaining option, and changes the format for both clients. |
+| One section per column, tables of record and field names, patients in sorted order | 26.5; 32.2 in visits | Led to the current layout. |
 
 The columns take: patient 2.0, offset 1.6, value length 0.9, record 0.8, field 0.7, user 0.4, and 0.9 for the rest.
 
 **The benchmark's backlog flatters the size.** It is loaded in batches with one author and one commit time. With an
 author and a time for each write (the benchmark's argument `live`), a block has 34.0 bytes per change instead of 30.5.
+
+## Columns instead of runs
+
+A block now has [15 columns](../docs/binary-format.md#blocks) in offset order. Patients, users, records and fields are
+references into tables in order of first use. Nothing is grouped or sorted: a patient reference costs 0.9 bytes, where
+the offset inside a run cost 1.6. The filter copies the remaining changes and renumbers the references, so its output
+equals their encoding byte for byte, which a property test checks. The filter of runs had kept the users and commit times
+of dropped changes.
+
+The data is that of `LayoutBenchmark`, at level 1. Sizes are exact. Times are the fastest of repeated passes over several
+runs, on shared cores where runs differ by up to 70%. Encoding starts from the rows of an open block. Each cell is per
+change, for runs and then columns.
+
+| Data | Block | Bytes | Encode, ns | Filter, ns | Java decode, ns | TypeScript decode, ns |
+| --- | --- | --- | --- | --- | --- | --- |
+| `shift-change`, backlog | 2,048 | 32.0, **25.3** | 420, 390 | 390, 390 | 150, 160 | |
+| `shift-change`, live | 2,048 | 35.5, **28.5** | 450, 430 | 390, 460 | 160, 180 | 380, 490 |
+| | 128 | 45.1, **39.8** | 630, 680 | 420, 630 | 260, 310 | 650, 870 |
+| | 10 | 66.9, **64.8** | 1,440, 1,190 | 640, 660 | 570, 520 | 1,810, 1,870 |
+| | 1 | 119.1, **108.1** | 1,650, 690 | 550, 540 | 550, 460 | 5,930, 5,830 |
+| `visit-bursts` | 2,048 | 36.8, **33.6** | 580, 520 | 390, 360 | 170, 170 | |
+| `large-payloads` | 2,048 | 355.4, **348.0** | 2,250, 2,490 | 2,510, 2,120 | 670, 690 | |
+
+The gain is in bytes, and in the allocation of encoding. Filtering is no faster, and decoding large blocks is slower,
+because a reader expands each reference. For 6 to 20 readers at 4 to 8 ns per byte, 7 bytes are worth 170 to 1,100 ns.
+
+The guess that columns would make filtering cheap was wrong. Of its 460 ns on live data, zstd takes 250 for the long
+values (14.1 bytes), 50 for the short values (5.2 bytes) and 75 for the other 13 columns (9.0 bytes).
+
+| Attempt, on live data | Result | Outcome |
+| --- | --- | --- |
+| Encode rows without decoding them into objects | 100 instead of 380 allocated bytes | Kept |
+| No zstd below 192 bytes | A block of one change has 108 instead of 120 bytes | Kept |
+| An inlined path for varints of one byte | Filter 490 to 470 ns in adjacent runs | Kept |
+| TypeScript: no copy of values that are in one column, and the same varint path | Decode 670 to 580 ns | Kept |
+| TypeScript: ranges instead of views for names, and a presized buffer | Decode 580 to 490 ns | Kept |
+| `minMatch` 7 and `hashLog` 6 outside the long values | 30 ns less, 0.7 bytes more | Rejected |
+| `minMatch` 5 and `hashLog` 15 for the long values | 0.35 bytes less, 17 ns more, and a table four times as large | Rejected |
+| Level 3 for the long values | 0.6 bytes less, 70 ns more | Rejected |
+| Level -1 for the long values | 2.9 bytes more | Rejected |
+| Long values in 4 or 16 frames, so that the filter could reuse untouched ones | 1.0 or 2.7 bytes more; only the size was measured | Rejected: a wave removes about 5 long values from a block |
+
+Reading the code again found two flaws. The name tables had a fixed polynomial hash, so colliding field names would have
+made encoding quadratic; the multiplier is now random. The decoder used a per-thread array, which every virtual thread of
+a reader would have kept; only the filter uses one now. The Java decode times above were measured with that array.

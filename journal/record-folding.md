@@ -33,6 +33,27 @@ Deferred folding stays. A patient gets few writes between two checkpoints, so ev
 records for a few hundred changed bytes. The storm also sent 7,045 gained patients, which is the read that eager folding
 should speed up. Its pull step was not faster: p99 was 0.37 s deferred, and 0.57 to 1.11 s otherwise.
 
+## The cost of a fold
+
+A fold used to decode each operation, and each record that it touched, into strings and arrays. `RecordContent` keeps
+fields as ranges of the encoded operations instead, and the ledger hashes names in place.
+
+The microbenchmark has 300 patients in memory, each with 30 records of 8 fields and 400 bytes, and 90 journal entries.
+Cells are the fastest pass on shared cores and the allocation, per patient. The hash codes of the encoded states,
+transfers and stored images are the same in all three columns.
+
+| Step | Objects | Byte ranges | Also per-thread buffers |
+| --- | --- | --- | --- |
+| Load the image and apply the journal | 54 µs, 156 KB | 39 µs, 91 KB | 38 µs, 76 KB |
+| The same, then encode and compress a state | 117 µs, 258 KB | 102 µs, 135 KB | 96 µs, 99 KB |
+| Load with the ledger and encode a transfer | 122 µs, 370 KB | 99 µs, 256 KB | 98 µs, 180 KB |
+| Decode a transfer and build its index | 30 µs, 88 KB | 29 µs, 70 KB | 29 µs, 70 KB |
+| Decode a transfer and compress it for the store | 131 µs, 166 KB | 128 µs, 132 KB | 128 µs, 102 KB |
+
+What remains is mostly zstd; no Java method has more than 6% of the samples. In a server under load, a state took about
+350 µs and a reassignment over 1 ms before these changes. The microbenchmark has no store reads and warm caches, so it
+does not explain that difference.
+
 ## Limits of the experiment
 
 - The eager options store one image per patient. A prototype before this project, with one RocksDB row per record, took
