@@ -11,6 +11,10 @@ import org.rocksdb.RateLimiterMode;
  */
 final class CompactionThrottle implements AutoCloseable {
   static final long MIN_BYTES_PER_SECOND = 48L << 20;
+
+  /** The rate allows reading all files in this time, so that no sweep is delayed by much more. */
+  static final long MAX_FULL_READ_SECONDS = 300;
+
   private static final int MAX_DOUBLING_COUNT = 10;
   private static final long REFILL_PERIOD_MICROS = 10_000;
 
@@ -21,14 +25,16 @@ final class CompactionThrottle implements AutoCloseable {
           RateLimiter.DEFAULT_FAIRNESS,
           RateLimiterMode.READS_ONLY);
   private int levelZeroFileCount;
+  private long tableBytes;
   private boolean isSuspended;
 
   RateLimiter getLimiter() {
     return limiter;
   }
 
-  synchronized void setLevelZeroFileCount(int fileCount) {
-    levelZeroFileCount = fileCount;
+  synchronized void setDatabaseSize(int levelZeroFileCount, long tableBytes) {
+    this.levelZeroFileCount = levelZeroFileCount;
+    this.tableBytes = tableBytes;
     updateRate();
   }
 
@@ -50,6 +56,7 @@ final class CompactionThrottle implements AutoCloseable {
                 levelZeroFileCount - (long) Tuning.COMPACTION_TRIGGER_FILE_COUNT,
                 0,
                 MAX_DOUBLING_COUNT);
-    limiter.setBytesPerSecond(MIN_BYTES_PER_SECOND << doublingCount);
+    limiter.setBytesPerSecond(
+        Math.max(MIN_BYTES_PER_SECOND, tableBytes / MAX_FULL_READ_SECONDS) << doublingCount);
   }
 }

@@ -156,10 +156,7 @@ final class Database implements AutoCloseable {
           () -> {
             batch.clear();
             builder.addWrites(batch);
-            tuning
-                .getThrottle()
-                .setLevelZeroFileCount(
-                    Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0")));
+            updateThrottle();
             rocks.write(writeOptions, batch);
           });
     }
@@ -303,6 +300,14 @@ final class Database implements AutoCloseable {
         sleepBeforeRetry();
       }
     }
+  }
+
+  private void updateThrottle() throws RocksDBException {
+    tuning
+        .getThrottle()
+        .setDatabaseSize(
+            Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0")),
+            rocks.getLongProperty("rocksdb.live-sst-files-size"));
   }
 
   private void writeEmptyBatch() throws RocksDBException {

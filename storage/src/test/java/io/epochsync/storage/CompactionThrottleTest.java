@@ -10,17 +10,27 @@ class CompactionThrottleTest {
   private static final long UNREACHABLE_BYTES_PER_SECOND = 10L << 30;
 
   @Test
+  void limitGrowsWithALargeDatabase() {
+    NativeLibrary.load();
+    try (CompactionThrottle throttle = new CompactionThrottle()) {
+      throttle.setDatabaseSize(0, CompactionThrottle.MAX_FULL_READ_SECONDS << 30);
+
+      assertThat(throttle.getLimiter().getBytesPerSecond()).isEqualTo(1 << 30);
+    }
+  }
+
+  @Test
   void limitEndsWithABacklogOrASuspensionAndThenReturns() {
     NativeLibrary.load();
     try (Tuning tuning = new Tuning()) {
       CompactionThrottle throttle = tuning.getThrottle();
       RateLimiter limiter = throttle.getLimiter();
 
-      throttle.setLevelZeroFileCount(tuning.getOptions().level0SlowdownWritesTrigger() / 2);
+      throttle.setDatabaseSize(tuning.getOptions().level0SlowdownWritesTrigger() / 2, 0);
       assertThat(limiter.getBytesPerSecond()).isGreaterThan(UNREACHABLE_BYTES_PER_SECOND);
 
       throttle.setSuspended(true);
-      throttle.setLevelZeroFileCount(Tuning.COMPACTION_TRIGGER_FILE_COUNT);
+      throttle.setDatabaseSize(Tuning.COMPACTION_TRIGGER_FILE_COUNT, 0);
       assertThat(limiter.getBytesPerSecond()).isGreaterThan(UNREACHABLE_BYTES_PER_SECOND);
 
       throttle.setSuspended(false);

@@ -34,6 +34,7 @@ public final class NodeEraser {
   private static final long WAIT_LOG_INTERVAL_MILLIS = 30_000;
 
   private final DataContext context;
+  private final SweepThrottle throttle;
   private final Map<Integer, ReplicaErasure> erasures = new HashMap<>();
   private @Nullable Sweep receivedSweep;
   private @Nullable Sweep completedSweep;
@@ -61,6 +62,7 @@ public final class NodeEraser {
 
   public NodeEraser(DataContext context) {
     this.context = context;
+    throttle = new SweepThrottle(context);
     generation = context.loop.getRandom().nextLong(Long.MAX_VALUE / 2);
     context.rpc.registerHandler(
         RpcTypes.POLL_SWEEP,
@@ -92,6 +94,7 @@ public final class NodeEraser {
 
   private void runSweep(Sweep sweep) {
     isRunning = true;
+    throttle.startSweep();
     long startGeneration = generation;
     List<Integer> partitions = IntStream.range(0, sweep.partitions().size()).boxed().toList();
     List<ReplicaErasure> affected = listErasures(sweep);
@@ -112,6 +115,7 @@ public final class NodeEraser {
             .thenCompose(_ -> runInSequence(affected, ReplicaErasure::eraseFiles)),
         _ -> {
           isRunning = false;
+          throttle.finishSweep();
           completedSweep = generation == startGeneration ? sweep : null;
         },
         failure -> {
@@ -131,7 +135,7 @@ public final class NodeEraser {
           if (!task.teams().isEmpty()) {
             affected.add(
                 erasures.computeIfAbsent(
-                    partition, _ -> new ReplicaErasure(context, replica, task)));
+                    partition, _ -> new ReplicaErasure(context, throttle, replica, task)));
           }
         });
     return affected;
@@ -158,7 +162,6 @@ public final class NodeEraser {
       return completedFuture(null);
     }
     checkpointedSweepId = sweep.id();
-    SweepThrottle throttle = new SweepThrottle(context);
     List<PartitionStateMachine> machines =
         context.replicas.values().stream().map(PartitionReplica::getStateMachine).toList();
     return runInSequence(machines, machine -> throttle.runJob(machine::checkpoint))

@@ -29,11 +29,12 @@ final class ReplicaErasure {
   private boolean isScrubbed;
   private boolean isErased;
 
-  ReplicaErasure(DataContext context, PartitionReplica replica, Sweep.Task task) {
+  ReplicaErasure(
+      DataContext context, SweepThrottle throttle, PartitionReplica replica, Sweep.Task task) {
     this.context = context;
     this.replica = replica;
     this.task = task;
-    throttle = new SweepThrottle(context);
+    this.throttle = throttle;
     stateMachine = replica.getStateMachine();
   }
 

@@ -14,14 +14,31 @@ final class SweepThrottle {
 
   private static final long MAX_PAUSE_MILLIS = 10_000;
 
+  /** After this time only overload adds pauses, so that a large store is erased within the hour. */
+  private static final long MAX_THROTTLED_MILLIS = 15 * 60_000;
+
+  private static final long NO_SWEEP = Long.MAX_VALUE;
+
   private final DataContext context;
+  private long throttleEndMillis = NO_SWEEP;
 
   SweepThrottle(DataContext context) {
     this.context = context;
   }
 
+  /** A repeat after a failure keeps the start time of the first attempt. */
+  void startSweep() {
+    throttleEndMillis =
+        Math.min(throttleEndMillis, context.loop.getMonotonicMillis() + MAX_THROTTLED_MILLIS);
+  }
+
+  void finishSweep() {
+    throttleEndMillis = NO_SWEEP;
+  }
+
   CompletableFuture<Void> runJob(Supplier<CompletableFuture<?>> job) {
-    return runAndPause(job, PAUSE_FACTOR);
+    return runAndPause(
+        job, context.loop.getMonotonicMillis() < throttleEndMillis ? PAUSE_FACTOR : 0);
   }
 
   /** The store limits the rate of a compaction, so only overload adds a pause. */
