@@ -239,6 +239,7 @@ final class Database implements AutoCloseable {
         break;
       }
       sleepBeforeRetry();
+      runUntilSpaceIsAvailable(this::deleteObsoleteFiles);
     }
     try (var channel = FileChannel.open(directory)) {
       channel.force(true); // Otherwise a power loss could undo the deletions.
@@ -300,6 +301,12 @@ final class Database implements AutoCloseable {
         sleepBeforeRetry();
       }
     }
+  }
+
+  /** If a get was the last user of a file, RocksDB would keep it until the next flush. */
+  private void deleteObsoleteFiles() throws RocksDBException {
+    rocks.disableFileDeletions();
+    rocks.enableFileDeletions();
   }
 
   private void updateThrottle() throws RocksDBException {

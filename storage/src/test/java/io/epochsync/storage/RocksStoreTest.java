@@ -17,7 +17,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +79,28 @@ class RocksStoreTest extends StoreContract {
             });
     erasure.get();
     assertThat(isOnDisk("deleted-value")).isFalse();
+  }
+
+  /** Unlike an iterator, a get that is the last user of a replaced file does not delete it. */
+  @Test
+  void erasureFinishesAfterAGetHasKeptAnOldFileOpen() throws Exception {
+    writeRows(store, "large", "x".repeat(2_000_000));
+    try (ExecutorService readers = Executors.newCachedThreadPool()) {
+      for (int index = 0; index < 4; index++) {
+        readers.execute(
+            () -> {
+              while (!readers.isShutdown()) {
+                store.get(encode("large"));
+                LockSupport.parkNanos(500_000); // Leaves CPU time to the low-priority compaction.
+              }
+            });
+      }
+      for (int round = 0; round < 20; round++) {
+        writeRows(store, "small", "value " + round);
+        CompletableFuture.runAsync(store::eraseDeletedRows).get(60, SECONDS);
+      }
+    }
+    assertThat(isOnDisk("value 18")).isFalse();
   }
 
   @Test
