@@ -211,12 +211,7 @@ abstract class RequestLoop {
 
     private void consume(ByteBuffer data) {
       if (status == 200 && acceptsPages) {
-        while (data.hasRemaining()) {
-          Page page = pageReader.readPage(data);
-          if (page != null) {
-            runIfOpen(() -> handlePage(page));
-          }
-        }
+        pageReader.readMergedPages(data, page -> runIfOpen(() -> handlePage(page)));
       } else if (data.remaining() > Limits.MAX_FRAME_BYTES - body.size()) {
         throw new MalformedDataException(
             "response body exceeds " + Limits.MAX_FRAME_BYTES + " bytes");

@@ -9,16 +9,22 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Times decoding pages and applying them to SQLite, with an fsync for each page, on one thread. It
- * checks every patient afterwards. Round 0 runs on a cold JVM. docs/java-client.md has the command.
+ * Times decoding pages and applying them to SQLite, with an fsync for each transaction, on one
+ * thread. It checks every patient afterwards. Round 0 runs on a cold JVM. docs/java-client.md has
+ * the command.
  */
 public final class ApplyBenchmark {
   private static final int ROUND_COUNT = 4;
   private static final int PATIENT_COUNT = 1500;
   private static final int RECORDS_PER_PATIENT = 30;
+
+  /** The most that OkHttp returns from one read. */
+  private static final int READ_BYTES = 8192;
 
   /** About 1 MiB on the wire, which is the default page size. */
   private static final int FULL_PAGE_CHANGE_COUNT = 30_000;
@@ -53,8 +59,9 @@ public final class ApplyBenchmark {
     byte[] firstSync = team.generateFirstSync();
     results.measureTask(
         "first sync, records", PATIENT_COUNT * RECORDS_PER_PATIENT, () -> applyStream(firstSync));
-    measureBacklog(200, 1);
-    measureBacklog(5000, 100);
+    measureLivePages(200, 1);
+    measureLivePages(50, 100);
+    measureBacklog(20_000, 100);
     measureBacklog(1000, 1000);
     measureBacklog(30_000, FULL_PAGE_CHANGE_COUNT);
     measureRemoval(30_000, 750);
@@ -67,6 +74,17 @@ public final class ApplyBenchmark {
         "local edits",
         200,
         () -> IntStream.range(0, 200).forEach(unused -> client.queue.enqueue(edit)));
+  }
+
+  private void measureLivePages(int pageCount, int changesPerPage) {
+    List<byte[]> streams =
+        Stream.generate(() -> team.generateBacklog(changesPerPage, changesPerPage))
+            .limit(pageCount)
+            .toList();
+    results.measureTask(
+        pageCount + " separate pages of " + changesPerPage + " changes",
+        pageCount * changesPerPage,
+        () -> streams.forEach(this::applyStream));
   }
 
   private void measureBacklog(int changeCount, int changesPerPage) {
@@ -91,8 +109,10 @@ public final class ApplyBenchmark {
 
   private void applyStream(byte[] stream) {
     PageReader reader = new PageReader();
-    for (ByteBuffer input = ByteBuffer.wrap(stream); input.hasRemaining(); ) {
-      client.applyPage("north", reader.readPage(input));
+    for (int start = 0; start < stream.length; start += READ_BYTES) {
+      reader.readMergedPages(
+          ByteBuffer.wrap(stream, start, Math.min(READ_BYTES, stream.length - start)),
+          page -> client.applyPage("north", page));
     }
     client.context.storage.completeErasure();
   }

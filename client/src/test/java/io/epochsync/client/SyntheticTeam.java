@@ -75,7 +75,7 @@ public final class SyntheticTeam {
     for (int patient = 0; patient < versions.length; patient++) {
       events.add(createState(patient));
       if ((patient + 1) % STATES_PER_PAGE == 0) {
-        flushPage(events, stream);
+        flushPage(events, patient + 1 < versions.length, stream);
       }
     }
     return stream.toByteArray();
@@ -87,7 +87,7 @@ public final class SyntheticTeam {
     for (int index = 1; index <= changeCount; index++) {
       events.add(createChange(index));
       if (index % changesPerPage == 0 || index == changeCount) {
-        flushPage(events, stream);
+        flushPage(events, index < changeCount, stream);
       }
     }
     return stream.toByteArray();
@@ -105,8 +105,8 @@ public final class SyntheticTeam {
     return versions[patient] > 0 ? patient : drawPatient();
   }
 
-  private void flushPage(List<Event> events, ByteWriter stream) {
-    stream.writeRaw(Pages.encode(new Page(events, "c" + ++pageCount, false)));
+  private void flushPage(List<Event> events, boolean hasMore, ByteWriter stream) {
+    stream.writeRaw(Pages.encode(new Page(events, "c" + ++pageCount, hasMore)));
     events.clear();
   }
 

@@ -10,6 +10,7 @@ import io.epochsync.protocol.Page;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles whole pages from one response's binary stream. Not thread-safe. */
@@ -20,6 +21,42 @@ public final class PageReader {
   private final FrameReader frameReader = new FrameReader();
   private List<Event> events = new ArrayList<>();
   private int pageByteCount;
+
+  /**
+   * Consumes {@code input} and passes the pages that it completes to {@code consumer}. Consecutive
+   * pages of a backlog that hold only data are merged, so that they share one transaction and
+   * fsync.
+   */
+  public void readMergedPages(ByteBuffer input, Consumer<Page> consumer) {
+    List<Page> run = new ArrayList<>();
+    try {
+      for (Page page = readPage(input); page != null; page = readPage(input)) {
+        boolean hasOnlyData =
+            page.events().stream()
+                .allMatch(event -> event instanceof Event.Change || event instanceof Event.State);
+        if (!hasOnlyData) {
+          flushRun(run, consumer);
+        }
+        run.add(page);
+        if (!hasOnlyData || !page.hasMore()) {
+          flushRun(run, consumer);
+        }
+      }
+    } finally {
+      // The pages before a malformed one are valid.
+      flushRun(run, consumer);
+    }
+  }
+
+  private static void flushRun(List<Page> run, Consumer<Page> consumer) {
+    if (!run.isEmpty()) {
+      List<Event> mergedEvents = new ArrayList<>();
+      run.forEach(page -> mergedEvents.addAll(page.events()));
+      Page last = run.get(run.size() - 1);
+      run.clear();
+      consumer.accept(new Page(mergedEvents, last.cursor(), last.hasMore()));
+    }
+  }
 
   /**
    * Consumes {@code input} until a page is complete and returns it, or null if input ends first.
