@@ -36,16 +36,49 @@ decoding of fields during compaction. The profile showed most of SQLite's time i
 in order of arrival, so one copy's segments lie on as many database pages, and deleting them rewrites 8 KiB for each
 segment of about 150 bytes.
 
-Compaction now waits until a quarter of the copies are due, so their deletes share pages. A copy whose appended bytes
+Compaction was changed to wait until a quarter of the copies are due, so their deletes share pages. A copy whose appended bytes
 reach four times its folded size does not wait. That change alone gives 1.9x on small pages and 1.3x on full ones. It
 makes the commit that compacts longer, and reading and checking a patient rose from 0.77 to 0.85 ms, within the noise.
 
 Decoding field names was the top Java method (12% of Java samples), but caching them gave no measurable gain.
 
+## Packs
+
+With a row and an index entry for each segment, three cases stayed under the target: an erasure (87,000 changes/s), and
+pages of 2,000 (80,000) and of 100 (50,000). [Erasure](client-erasure.md) needed rows of whole database pages anyway, so
+small segments now share such a row, a **pack**, and the index from copy to packs is in memory. It is rebuilt from the
+B-tree pages at the first use. Deleting a copy's segments rewrites its packs in the same transaction.
+
+The first draft wrote a new pack in every transaction, which would have cost 9 KB for each change of a following
+client. Reading the code found it. A transaction now refills the last pack (`smallTransactionsSharePages`).
+
+The shared disk was too noisy for tuning, so these single warm runs are on tmpfs. The bytes written repeat exactly.
+
+| Variant | 500,000 changes, 2,000 a page | 1,000,000 changes, 30,000 a page | Kept |
+| --- | --- | --- | --- |
+| A row for each segment | 5.4 s, 744 MB | 3.6 s, 713 MB | No |
+| Packs | 3.4 s, 414 MB | 3.6 s, 564 MB | Yes |
+| Packs, a segment charged 64 bytes | 3.0 s, 351 MB | 3.4 s, 521 MB | No: a copy could have four times as many packs to read and erase |
+| Packs, compaction when half of the copies are due | 4.1 s, 359 MB | 3.5 s, 445 MB | Yes, for the bytes: on a disk, `COMMIT` was the largest cost |
+
+On ext4, in thousands of changes/s, as worst / median / best of three warm rounds. The three series ran one after
+another, not alternated, while other load tests used the disk.
+
+| Input | Rows | Packs | Packs and merged pages |
+| --- | --- | --- | --- |
+| First sync (records) | 96 / 172 / 175 | 100 / 149 / 153 | 91 / 126 / 146 |
+| 30,000 changes and an erasure | 71 / 76 / 83 | 231 / 308 / 360 | 324 / 369 / 443 |
+| Pages of 30,000 | 177 / 208 / 258 | 226 / 289 / 342 | 236 / 269 / 285 |
+| Pages of 2,000 | 75 / 85 / 91 | 116 / 119 / 133 | 115 / 117 / 117 |
+| Separate pages of 100 | 60 / 60 / 76 | 22 / 35 / 57 | 43 / 50 / 73 |
+| A backlog in pages of 100 | | | 56 / 60 / 87 |
+
+Packs make the smallest transactions dearer: one change takes 0.16 ms instead of 0.10 on tmpfs. The first sync is
+probably slower too, although its ranges overlap and it writes only 4% more.
+
 ## What remains under 100,000 changes/s
 
-| Case | Rate | Cause |
-| --- | --- | --- |
-| Pages of 2,000 changes, sustained | 80,000/s | A page has about two changes for each patient, so the cost is per row. Default pages are far larger. |
-| 30,000 changes with an erasure | 87,000/s | The data is readable after 40 ms. The rest is the rewrite in [client-erasure.md](client-erasure.md). |
-| 100 changes | 50,000/s | 2 ms in all: one fsync, and two rows for nearly every change. |
+Pages of 100 changes. The target allows 1 ms for such a page. It takes 0.4 to 0.5 ms on tmpfs, and the smallest fsynced
+transaction took 0.5 to 1.2 ms on this disk. Backlog pages that arrive in one read now share a transaction, which gains
+1.2x in the same run. OkHttp returns at most 8 KiB from a read, so larger groups would need a thread that reads ahead.
+That was not built, because a default page has 30,000 changes.
