@@ -72,7 +72,7 @@ value contained. It now searches only their decompressed content.
 The main simulation found one bug in the sweep, in 1 of 15,000 seeds. A block that was truncated between the scrub's
 checkpoint and its batch was skipped, although its deletion was not yet written. A scrub now ends with a checkpoint.
 
-## Sweeps under load
+## First sweeps under load, on one machine
 
 The load was `workloads/purge-batches.yaml` on three servers with TLS, with a third of the reference backlog.
 Each batch had 3,000 purges in 10 s, and a script started the sweeps. A temporary patch made the generator write out
@@ -91,17 +91,69 @@ the machine and its disk.
 
 Every run had zero violations and no team-wide resync. The target is at most twice the p99.
 
-- **The target is missed at scale 0.125.** Run 4 is the least disturbed run at that scale: its p99 was 17 ms after
-  the sweep, and 45 to 143 ms in the 10-second windows of the sweep. Each node used 1.2 of its 2 cores (0.8 before)
-  and wrote 9.1 to 10.3 GiB, together about 440 MiB/s to the one disk that also takes the logs' fsyncs. Run 3 wrote
-  130 to 180 MiB/s and met the target, so the disk is the likely cause. That is not verified.
-- The pause limits a sweep's share of time, not its bytes per second. The next step is a rate limit on flushes and
-  compactions during a sweep, which used 67 s of its hour. It has not been tried.
-- Runs 1 and 2 each miss it once, and their p99 without a sweep varies by a factor of 10 or more between 10-second windows.
-  They show that a sweep slows down on busy cores, where compaction has the lowest priority.
-- Run 1 flushed before each partition's compaction; see [storage-engine.md](storage-engine.md). Its `write_bytes`
-  suggested 27 GiB per sweep, but that counter also grew by 100 MiB/s without a sweep. By `wchar`, run 2 wrote 6.6 to
-  9.0 GiB per node for a store of 3.9 GiB.
-- In runs 2 and 3, write p99 reached 2.5 and 3.7 s during the first batch of purge calls, before any sweep. During the
-  second batch of run 3 it was 58 ms, and during the only batch of run 4, 64 ms. The cause was not found.
-- Not measured: a sweep at full customer size, during a storm, or with other pause factors.
+Runs 1, 2 and 4 miss it. Run 4 wrote about 440 MiB/s to the one disk, so the disk was the suspect. That guess was mostly
+wrong: with a disk for each node, compaction was one of four causes. In runs 2 and 3, write p99 reached 2.5 and 3.7 s during the
+first batch of purge calls, before any sweep.
+
+## What delays writes
+
+Each server had its own virtual machine with 2 cores and 8 GiB, and the whole reference backlog at scale 0.125 (a store of
+7 GiB). The live load and the machines' network tunnels kept 55 to 90% of the cores busy, and the machines differed in speed.
+A sampler recorded each thread's CPU time, GC pauses and disk counters every second, and the generator wrote out each write's
+latency. Without purges, p99 was about 40 ms. Ranges are over windows of 5 or 10 s.
+
+| Cause | Write p99 | Change | Write p99 after it |
+| --- | --- | --- | --- |
+| 3,000 purge calls at once. Each needs several commits and fences in the queues of live writes, and the cores saturate. | 557 ms for 6 s | Admission at the directory's leader: the next starts after the last, or after 25 ms | 33 to 98 ms for 27 s |
+| Erasing the log checkpoints all 64 replicas at once, with GC pauses of 100 ms. | 103 to 557 ms; slowest write 1,085 ms | First checkpoint them one at a time | 63 to 173 ms; 399 ms |
+| | | Also sync those checkpoints, so that the log needs no further ones | at most 77 ms; 200 ms |
+| The cache warmer filters every block again, on both workers. | 59 to 92 ms; about 400 ms on the slowest machines | 16 builds per pass for teams that had only purges | 38 to 69 ms, during the sweep |
+| Compaction at 100 to 190 MiB/s leaves no idle CPU, although its thread has the lowest priority. | 42 to 126 ms | A [limit on its reads](storage-engine.md#rate-of-compactions) | 26 to 58 ms |
+| Rewriting blocks, with a pause as long as each job | 41 to 58 ms | A pause twice as long | No measurable gain |
+
+The first row probably explains the 3 s on the overloaded machine, which was not measured again.
+
+Tried and dropped:
+
+- Two purges at a time at the receiving node gave 46 to 110 ms for 27 s, but took 92 s on the slowest machines. A batch
+  call arrives at one node, so it would have had a third of that rate.
+- Pauses six times as long, with 2 blocks per job, gave 39 to 62 ms in the first 100 s: no better than the shorter pauses.
+
+Throttling made the sweep 2.3 times as long. To keep large stores within the hour, the pauses end after 15 minutes, and the
+compaction rate grows with the store. No run reached either bound.
+
+### Every run
+
+The p99 covers the time from the first purge until the last was `erased`, against the 60 or 90 s before. All builds but the last
+derive from `b8c8fe8` or its parent. Runs 1 to 5 restarted from a loaded copy, with the automatic sweep postponed so that the backlog's
+purges would not start one. An early run on the slowest machines and one with longer pauses only tried the settings above.
+
+| Run | Build | Time to `erased` | Write p99 before, during | Result |
+| --- | --- | --- | --- | --- |
+| 1 | No throttling | 339 s, with 50 s before the sweep | 47 ms, 79 ms | Stopped before its check. The p99 was 27 ms after the sweep. |
+| 2 | All changes but the sync | 673 s | 43.6 ms, 52.8 ms | 0 violations |
+| 3 | The same | 871 s | 41.1 ms, 46.1 ms | 0 violations. One node stalled for 310 s; until then the p99 was 49.4 ms. |
+| 4 | The same, on the slowest machines | over 1,637 s | 268 ms, 273 ms | Unfinished when the machines were released. One node was under 15% idle. |
+| 5 | All changes, and Bloom filters | 691 s | 38.8 ms, 39.1 ms | 0 violations |
+| 6 | That of run 2, freshly loaded | over 1,048 s | unknown | A node appears to have stalled, and a script's timeout ended the generator. |
+| 7 | `bceefa1`, freshly loaded | over 781 s | unknown | A node was stalled when the machines were released. |
+
+The stalls were an older [bug in the store](storage-engine.md#bugs). A test covers its fix, but no run had it. The p99 falls
+while a server warms up, as run 1 shows, so these ratios are somewhat optimistic. Against 27 ms, runs 2, 3 and 5 give 1.96, 1.71 and 1.45.
+
+Not measured: a sweep at full customer size, or during a storm. An ordinary compaction of the log can still checkpoint many replicas at once.
+
+## Bytes written by the log
+
+Each server's `write_bytes` in `/proc` grew by 100 MiB/s at only 3,125 writes/s. The log wrote 1 MiB of zeros ahead in one call,
+Linux 7.3 cached that in large folios, and it counts a whole folio whenever one becomes dirty. The device never saw those bytes.
+A script appended 2,000 bytes and synced 3,000 times on ext4, twice on each of three machines:
+
+| Size of each write of zeros | `write_bytes` per sync | Written to the device | CPU per sync |
+| --- | --- | --- | --- |
+| 1 MiB | 313 to 337 KiB | 8.2 KiB | 69 to 98 µs |
+| 128 KiB | 47 KiB | 8.2 KiB | 59 to 105 µs |
+| **16 KiB** | 10 KiB | 8.2 KiB | 54 to 98 µs |
+| 4 KiB | 8 KiB | 8.3 KiB | 56 to 106 µs |
+
+With 16 KiB, a server's counter and its device both show 3 MiB/s. The mean CPU time per sync fell by 10%.

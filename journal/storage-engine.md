@@ -46,11 +46,28 @@ The first two rows load in the same way, so their 13% difference is the noise.
 
 The peak resident memory was 393 to 407 MiB, including a JVM with a 128 MiB heap.
 
+## Rate of compactions
+
+A compaction at full speed [delayed live writes](erasure.md#what-delays-writes), with or without a sweep. RocksDB's usual
+limiter counts writes, which includes flushes, so the store limits the reads of compactions instead. The limit is 48 MiB/s and doubles with each
+level-0 file above 8; RocksDB delays writes only at 48 files. Destroying a store suspends it.
+
+Loading the reference backlog at scale 0.125 took 710, 762 and 831 s without the limit and 767 s with it. Each run had other
+virtual machines, and the last also had changes to the write path, so a small cost would not show.
+
+## Bloom filters
+
+Reading a patient is a prefix scan, which read one block of every level-0 file. The filters have the key prefix that a patient's rows share.
+A throwaway program scanned random patients of 64 groups after 15 flushes, with the files in memory. A scan took 128 to 218 µs without
+filters (five runs) and 40 to 48 µs with them (two runs). The cost of building them was within the noise.
+
 ## Bugs
 
 | Bug | Found by | Fix |
 | --- | --- | --- |
 | After a full disk, the store never resumed. RocksDB's log showed one failing flush job per second although space had returned. The store repeated its flush every 100 ms, which appears to starve the recovery, since that waits for background jobs. | `RocksStoreTest.blocksWhileTheDiskIsFullAndThenLosesNothing` | Repeat a call only after an empty write succeeds. |
+| An erasure waited for a replaced file until the next flush: 310 s under load, and forever on an idle node. RocksDB deletes such a file when an iterator releases it, but not when a get does. | A sweep's gap in the disk counters, a thread dump, and then `RocksStoreTest.erasureFinishesAfterAGetHasKeptAnOldFileOpen` | While it waits, the erasure makes RocksDB look for obsolete files. |
+| Every `Undefined` status counted as a full disk, so another error with that code would have blocked the store instead of halting the node. | Reading the code | It is fatal if there was space for any compaction before and after the attempt. |
 | An export that passed its memory limit threw inside a background job, which halts the node. A sweep rewrites enough rows to cause that. | Reading the code | The transfer fails and starts again. |
 
 A compaction returns before its input files are deleted if an iterator still uses them. An erasure therefore
