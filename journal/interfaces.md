@@ -3,15 +3,15 @@
 ## Problem
 
 Only the storm had been tuned. `InterfaceBenchmark` times import, first sync, JSON pulls, pushes and batch reassignment
-on four shapes of input; [docs/interfaces.md](../docs/interfaces.md) has the method and the current figures. No time grew
-faster than its input. All figures below are from 5 cores of a busy machine.
+on four shapes of input; [docs/interfaces.md](../docs/interfaces.md) has the method and the current figures.
+All figures below are from 5 cores of a busy machine.
 
 ## Changes
 
 | Gap | Cause | Change | Before | After |
 | --- | --- | --- | --- | --- |
 | A small sync of the Java client never took less than about 50 ms | OkHttp leaves Nagle's algorithm on | `TCP_NODELAY` | 100 changes: 53 to 57 ms. First sync of 10 patients: 112 to 124 ms | 16 to 18 ms; 34 to 61 ms |
-| An import used 15 CPU-seconds in the command for 150 MB | The launcher disabled the optimizing compiler, and AES-GCM led the profile | That compiler for `import` | 8.1 / 8.1 / 8.7 s | 6.5 / 6.9 / 7.7 s, of which 0.25 s is the next row |
+| An import used 15 CPU-seconds in the command for 165 MB | The launcher disabled the optimizing compiler, and AES-GCM led the profile | That compiler for `import` | 8.1 / 8.1 / 8.7 s | 6.5 / 6.9 / 7.7 s, of which 0.25 s is the next row |
 | An `admin` command exited 0.3 s after its output | The JVM waits for the HTTP client's selector thread | Close the client | 2.58 / 2.81 / 2.86 s | 2.39 / 2.51 / 2.61 s |
 | Reassigning 30,000 patients of one record | Each of 64 directory partitions got a few calls at a time, so log entries and messages were tiny | Sort by partition; 512 calls at a time instead of 256; 2,500 lines a request instead of 1,000 | 10.4 to 12.5 s | 9.3 to 11.0 s |
 
