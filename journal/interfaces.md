@@ -50,6 +50,7 @@ within one request timeout, whatever its patient's size.
 | --- | --- |
 | A second `dev` in the same directory advised another base port. With one, it overwrote the running nodes' `node.yaml`, and every `admin` command then retried silently for 60 s. | A lock on the directory (`ReadmeIT`). Retries are printed. |
 | SIGTERM while `bench` started its nodes reported a node's failure and left the temporary directory. | The cluster deletes its own directory, and a failure during shutdown is not printed. |
+| SIGTERM in the storm printed hundreds of stack traces, but only if a node was slow to stop: the run failed first, and its tasks connected on closed event loops. Reproduced by pausing a node before the signal. | A closed connector opens no connection. |
 | A token file with a byte order mark was refused. A token or workload in UTF-16 gave `Input length = 1`. | `TextFiles` (`AdminCommandTest`) |
 | Importing an indented JSON array printed an error for every line. | One refusal (`AdminCommandTest`) |
 

@@ -107,6 +107,10 @@ public final class ConnectionPool implements AutoCloseable {
   private Response exchangeOnNewConnection(Node node, Request request) {
     int handshakeCount = node.url.getScheme().equals("https") ? 2 : 1;
     clock.sleepMicros(handshakeCount * link.getRoundTripMicros());
+    if (connector.isClosed()) {
+      // The tasks of a failed run outlive it, and Netty would log a stack trace for each.
+      return Response.createFailure("the run has ended", clock.getMicros());
+    }
     ChannelFuture connected =
         connector.connect(node.url, link, this::closeChannels).awaitUninterruptibly();
     if (!connected.isSuccess()) {

@@ -74,6 +74,10 @@ public final class Connector implements AutoCloseable {
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
+  boolean isClosed() {
+    return loops.isShuttingDown();
+  }
+
   RunClock getClock() {
     return clock;
   }
