@@ -141,7 +141,10 @@ purges would not start one. An early run on the slowest machines and one with lo
 The stalls were an older [bug in the store](storage-engine.md#bugs). A test covers its fix, but no run had it. The p99 falls
 while a server warms up, as run 1 shows, so these ratios are somewhat optimistic. Against 27 ms, runs 2, 3 and 5 give 1.96, 1.71 and 1.45.
 
-Not measured: a sweep at full customer size, or during a storm. An ordinary compaction of the log can still checkpoint many replicas at once.
+Not measured: a sweep at full customer size, or during a storm.
+
+After these runs, every compaction of the log was limited to two groups at a time, and to a sync alone if the last checkpoint
+suffices. Its effect on latency and on loading is not measured.
 
 ## Bytes written by the log
 

@@ -55,6 +55,11 @@ public interface ReplicatedStateMachine {
    */
   CompletableFuture<Void> makeDurable();
 
+  /** Completes when {@link #getDurableIndex} has reached {@code index}, which must be applied. */
+  default CompletableFuture<Void> makeDurableThrough(long index) {
+    return makeDurable();
+  }
+
   /** Opens a copy whose index is at least the applied index at the time of the call. */
   CompletableFuture<SnapshotSource> openSnapshot();
 

@@ -30,6 +30,9 @@ final class LogCompactor {
   /** The election timeouts for which a round waits for slow members and uncommitted entries. */
   private static final int GRACE_FACTOR = 5;
 
+  /** Checkpoints of all groups at once would delay live writes by up to a second. */
+  private static final int MAX_SYNCING_GROUPS = 2;
+
   private static final long ERASURE_TIMEOUT_MILLIS = 60_000;
   private static final long MAX_REWRITE_BYTES = 64 << 20;
 
@@ -154,7 +157,9 @@ final class LogCompactor {
     if (replica != null && !replica.isStopped() && !replica.isInstallingSnapshot()) {
       long index = Math.min(lastIndex, Math.min(replica.getAppliedIndex(), log.getCommitIndex()));
       if (replica.getStateMachine().getDurableIndex() < index) {
-        awaitOperation(log, replica.getStateMachine().makeDurable(), _ -> {});
+        if (busyGroups.size() < MAX_SYNCING_GROUPS) {
+          awaitOperation(log, replica.getStateMachine().makeDurableThrough(index), _ -> {});
+        }
         return false;
       }
       if (index > log.getBaseIndex()) {

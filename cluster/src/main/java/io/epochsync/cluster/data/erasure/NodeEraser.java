@@ -156,7 +156,7 @@ public final class NodeEraser {
         : replica.appliedIndex.awaitIndex(logIndex);
   }
 
-  /** Otherwise the log's erasure would checkpoint all replicas at once, and delay live writes. */
+  /** Otherwise the log's erasure would checkpoint them without pauses, and flush after each. */
   private CompletableFuture<Void> checkpointReplicas(Sweep sweep) {
     if (checkpointedSweepId == sweep.id()) {
       return completedFuture(null);

@@ -153,6 +153,11 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   }
 
   @Override
+  public CompletableFuture<Void> makeDurableThrough(long index) {
+    return checkpointIndex >= index ? syncCheckpoints() : makeDurable();
+  }
+
+  @Override
   public CompletableFuture<SnapshotSource> openSnapshot() {
     return runExclusively(
         () ->
