@@ -44,6 +44,11 @@ public interface ReplicatedStateMachine {
    */
   Object applyEntry(long index, byte[] payload);
 
+  /** Returns false if a follower may delay applying entries for a part of a heartbeat interval. */
+  default boolean hasReaders() {
+    return true;
+  }
+
   /** Returns the payload of the first entry of this replica's term as leader. */
   byte[] createLeaderEntry();
 

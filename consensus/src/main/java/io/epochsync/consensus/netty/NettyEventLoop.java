@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -31,13 +32,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   /**
-   * Above this rate of tasks the state thread polls its queue once per {@link #POLL_NANOS}, because
-   * a wake-up costs more CPU than a small task.
+   * The least duration of an iteration while the CPU is contended. Other threads evict the state
+   * thread's code and data from the cache, so an iteration costs far more than one of its tasks.
    */
-  private static final int POLLING_TASKS_PER_WINDOW = 40;
+  private static final long PACED_ITERATION_MICROS = 3_000;
 
-  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int PACED_TASKS_PER_WINDOW = 150;
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
@@ -49,7 +50,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final WorkerPools workers;
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
-  private volatile boolean isPolling;
+  private volatile boolean isPaced;
   private long windowStartNanos = System.nanoTime();
   private int windowTaskCount;
 
@@ -68,7 +69,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             thread, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
           @Override
           protected boolean canBlock() {
-            return tasks.isEmpty() && urgentTasks.isEmpty() && bulkTasks.isEmpty();
+            return tasks.isEmpty() && urgentTasks.isEmpty() && bulkTasks.isEmpty() && afterBatchTasks.isEmpty();
           }
         };
     thread.start();
@@ -78,7 +79,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public void execute(Runnable task) {
     if (!isStopped.get()) {
       tasks.add(task);
-      if (!isPolling) {
+      if (!isPaced) {
         ioLoop.wakeup();
       }
     }
@@ -114,9 +115,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                 () -> {
                   T result = job.get();
                   queue.add(() -> continuation.accept(result));
-                  if (queue == urgentTasks || !isPolling) {
-                    ioLoop.wakeup();
-                  }
+                  if (!isPaced) {
+ioLoop.wakeup();
+} else if (queue == urgentTasks) {
+LockSupport.unpark(thread);
+}
                 }));
   }
 
@@ -192,19 +195,45 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private void runIteration() {
-    ioLoop.run(isPolling ? POLL_NANOS : 0, SLICE_NANOS);
+    long deadlineNanos = System.nanoTime() + TimeUnit.MICROSECONDS.toNanos(PACED_ITERATION_MICROS);
+    if (isPaced) {
+      ioLoop.runNow(SLICE_NANOS);
+    } else {
+      ioLoop.run(0, SLICE_NANOS);
+    }
     runSlice(urgentTasks, TASK_SLICE_NANOS);
-    updatePolling(runSlice(tasks, TASK_SLICE_NANOS) + runSlice(bulkTasks, SLICE_NANOS));
+    windowTaskCount += runSlice(tasks, TASK_SLICE_NANOS);
+    finishBatch();
+    windowTaskCount += runSlice(bulkTasks, SLICE_NANOS);
+    if (isPaced) {
+      runBulkTasksUntil(deadlineNanos);
+    }
+    updatePacing();
+  }
+
+  /** A finished sync of the log does not wait for the deadline, so that it is acknowledged. */
+  private void runBulkTasksUntil(long deadlineNanos) {
+    while (deadlineNanos - System.nanoTime() > 0) {
+      if (runSlice(urgentTasks, TASK_SLICE_NANOS) > 0) {
+        finishBatch();
+      } else if (bulkTasks.isEmpty()) {
+        LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+      } else {
+        windowTaskCount += runSlice(bulkTasks, 0);
+      }
+    }
+  }
+
+  private void finishBatch() {
     while (!afterBatchTasks.isEmpty()) {
       runOrHalt(afterBatchTasks.remove());
     }
   }
 
-  private void updatePolling(int taskCount) {
-    windowTaskCount += taskCount;
+  private void updatePacing() {
     long nowNanos = System.nanoTime();
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      isPolling = windowTaskCount >= POLLING_TASKS_PER_WINDOW;
+      isPaced = windowTaskCount >= PACED_TASKS_PER_WINDOW || workers.hasBacklog();
       windowStartNanos = nowNanos;
       windowTaskCount = 0;
     }

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 final class WorkerPools {
   private static final int MAINTENANCE_THREADS = 4;
 
-  private final ExecutorService workers;
+  private final ThreadPoolExecutor workers;
   private final ExecutorService maintenance =
       Executors.newFixedThreadPool(
           MAINTENANCE_THREADS, new DefaultThreadFactory("maintenance", true, Thread.MIN_PRIORITY));
@@ -55,6 +55,11 @@ final class WorkerPools {
       case LOG_WRITE -> logWriter.execute(job);
       case LOG_READ -> logReader.execute(job);
     }
+  }
+
+  /** Returns whether a CPU-heavy job waits for a thread. */
+  boolean hasBacklog() {
+    return !workers.getQueue().isEmpty();
   }
 
   /** Waits for running jobs without interrupting them, because that would close their files. */

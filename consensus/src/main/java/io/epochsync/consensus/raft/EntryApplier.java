@@ -11,11 +11,15 @@ import java.util.Deque;
 /**
  * Feeds a state machine with the entries that are committed and on this node's disk, in order. It
  * reads entries that are no longer in memory from the log's files. Owned by the event loop.
+ *
+ * <p>A follower whose state nobody reads applies lazily: in batches, which cost less, and behind the
+ * entries that a write waits for.
  */
 final class EntryApplier {
   private static final byte[] EMPTY_PAYLOAD = new byte[0];
   private static final int TURN_BYTES = 16 << 10;
   private static final int READ_BYTES = 256 << 10;
+
 
   private final ReplicaScheduler scheduler;
   private final EventLoop loop;
@@ -23,16 +27,26 @@ final class EntryApplier {
   private final ReplicatedStateMachine stateMachine;
   private final Listener listener;
   private final Runnable turn = this::runTurn;
+  private final Runnable lazyTurn = this::runLazyTurn;
+
+  /** Below the heartbeat interval, after which a leader counts its follower as lagging. */
+  private final long maxLazyMillis;
 
   /** The entries that directly follow {@link #appliedIndex}. */
   private final Deque<Entry> loadedEntries = new ArrayDeque<>();
 
   private long appliedIndex;
+  private long backlogStartMillis;
+  private boolean hasBacklog;
+  private boolean isLazyTurnScheduled;
   private boolean isBusy;
   private boolean isPaused;
 
   /** Receives the results. */
   interface Listener {
+    /** Returns whether a request may wait for the next entry. */
+    boolean isStateAwaited();
+
     void onApplied(long index, Object result);
 
     void onApplyFailure(String reason, Throwable cause);
@@ -45,6 +59,7 @@ final class EntryApplier {
     this.log = log;
     this.stateMachine = stateMachine;
     this.listener = listener;
+ this.maxLazyMillis = context.config().heartbeatMillis() * 3 / 4;
     this.appliedIndex = stateMachine.getAppliedIndex();
   }
 
@@ -67,12 +82,35 @@ final class EntryApplier {
 
   /** Call it when the commit index or the synced index has advanced. */
   void scheduleTurn() {
-    if (!isBusy
-        && !isPaused
-        && appliedIndex < log.getCommitIndex()
-        && log.isSynced(appliedIndex + 1)) {
+    if (isBusy) {
+      return;
+    }
+    boolean hadBacklog = hasBacklog;
+    hasBacklog = !isPaused && appliedIndex < log.getCommitIndex() && log.isSynced(appliedIndex + 1);
+    if (!hasBacklog) {
+      return;
+    }
+    if (!hadBacklog) {
+      backlogStartMillis = scheduler.getActiveMillis();
+    }
+    if (listener.isStateAwaited() || scheduler.getActiveMillis() - backlogStartMillis >= maxLazyMillis) {
       isBusy = true;
       scheduler.scheduleApply(turn);
+    } else if (!isLazyTurnScheduled) {
+      isLazyTurnScheduled = true;
+      if (hadBacklog) {
+        loop.executeBulk(lazyTurn);
+      } else {
+        scheduler.scheduleLazyApply(lazyTurn);
+      }
+    }
+  }
+
+  private void runLazyTurn() {
+    isLazyTurnScheduled = false;
+    if (!isBusy) {
+      isBusy = true;
+      runTurn();
     }
   }
 

@@ -170,6 +170,11 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   }
 
   @Override
+  public boolean isStateAwaited() {
+    return !isFollowing() || !isServing() || stateMachine.hasReaders();
+  }
+
+  @Override
   public void onApplied(long index, Object result) {
     evictEntries();
     Leadership leadership = getLeadership();

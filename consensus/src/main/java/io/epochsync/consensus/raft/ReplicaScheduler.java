@@ -11,12 +11,14 @@ import java.util.List;
 final class ReplicaScheduler {
   private static final long APPLY_SLICE_MILLIS = 2;
   private static final long MAX_DEFERRAL_MILLIS = 20;
+  private static final long LAZY_APPLY_MILLIS = 60;
 
   private final EventLoop loop;
   private final Messenger messenger;
   private final Deque<Runnable> flushTasks = new ArrayDeque<>();
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private final Deque<Runnable> applyTasks = new ArrayDeque<>();
+  private final List<Runnable> lazyApplyTasks = new ArrayList<>();
   private final Runnable applySlice = this::runApplySlice;
   private boolean isApplyScheduled;
   private long activeMillis;
@@ -74,6 +76,19 @@ final class ReplicaScheduler {
       isApplyScheduled = true;
       loop.executeAfterBatch(applySlice);
     }
+  }
+
+  /** Runs {@code task} as a bulk task after a delay, together with those of the other replicas. */
+  void scheduleLazyApply(Runnable task) {
+    if (lazyApplyTasks.isEmpty()) {
+      loop.schedule(
+          LAZY_APPLY_MILLIS,
+          () -> {
+            lazyApplyTasks.forEach(loop::executeBulk);
+            lazyApplyTasks.clear();
+          });
+    }
+    lazyApplyTasks.add(task);
   }
 
   private void runApplySlice() {

@@ -45,6 +45,10 @@ public final class LeaseHolder {
     return request;
   }
 
+  public boolean isRequesting() {
+    return isRequesting;
+  }
+
   /** Requests a new lease unless a request is in flight. */
   void renew() {
     if (!isRequesting) {

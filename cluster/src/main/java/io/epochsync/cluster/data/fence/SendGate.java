@@ -53,6 +53,10 @@ public final class SendGate {
         && getRemainingLeaseMillis() > RESERVED_LEASE_MILLIS;
   }
 
+  public boolean isSending() {
+    return !activeByTeam.isEmpty();
+  }
+
   /** Sends {@code response}, unless the gate is closed or {@code scope} is no longer visible. */
   public boolean trySend(
       GatedResponse response,

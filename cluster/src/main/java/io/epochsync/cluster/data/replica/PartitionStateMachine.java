@@ -137,6 +137,11 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   }
 
   @Override
+  public boolean hasReaders() {
+    return replica.leases.isRequesting() || replica.gate.isSending() || replica.watchers.hasWaiters();
+  }
+
+  @Override
   public byte[] createLeaderEntry() {
     Command start = new Command.StartTerm(context.loop.getRandom().nextLong(Long.MAX_VALUE));
     return LogEntry.encode(context.loop.getWallMillis(), List.of(Command.CODEC.encode(start)));

@@ -20,6 +20,7 @@ public final class TeamWatchers {
 
   private final DataContext context;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
+ private int waiterCount;
 
   private static final class Watch {
     Set<Runnable> waiters = new LinkedHashSet<>();
@@ -34,14 +35,14 @@ public final class TeamWatchers {
   /** Runs {@code waiter} once, after the next change of {@code team}. */
   void add(String team, Runnable waiter) {
     watches.computeIfAbsent(team, _ -> new Watch()).waiters.add(waiter);
-    context.waitingPullCount++;
+    addWaiterCount(1);
   }
 
   /** Returns whether {@code waiter} was still waiting. */
   boolean remove(String team, Runnable waiter) {
     Watch watch = watches.get(team);
     boolean wasWaiting = watch != null && watch.waiters.remove(waiter);
-    context.waitingPullCount -= wasWaiting ? 1 : 0;
+    addWaiterCount(wasWaiting ? -1 : 0);
     return wasWaiting;
   }
 
@@ -64,12 +65,21 @@ public final class TeamWatchers {
     watches.keySet().forEach(team -> notifyChange(team, true));
   }
 
+  public boolean hasWaiters() {
+    return waiterCount > 0;
+  }
+
+  private void addWaiterCount(int difference) {
+    waiterCount += difference;
+    context.waitingPullCount += difference;
+  }
+
   private void wake(Watch watch) {
     Set<Runnable> waiters = watch.waiters;
     watch.waiters = new LinkedHashSet<>();
     watch.timer = null;
     watch.lastWakeMillis = context.loop.getMonotonicMillis();
-    context.waitingPullCount -= waiters.size();
+    addWaiterCount(-waiters.size());
     waiters.forEach(Runnable::run);
   }
 }
