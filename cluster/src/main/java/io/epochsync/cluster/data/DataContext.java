@@ -1,5 +1,7 @@
 package io.epochsync.cluster.data;
 
+import io.epochsync.core.model.PartitionTable;
+
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.NodeEraser;
@@ -25,13 +27,13 @@ import java.util.concurrent.CompletableFuture;
 /** What all partitions and requests of one node share. Owned by the event loop. */
 public final class DataContext {
   /** A live write commits behind this many bytes of bulk writes from each node. */
-  private static final int SHARED_WRITE_WINDOW_BYTES = 128 << 10;
+  private static final int SHARED_WRITE_WINDOW_BYTES = 32 << 10;
 
   /** Without live writes, larger batches cost less. */
   private static final int EXCLUSIVE_WRITE_WINDOW_BYTES = 768 << 10;
 
   /** The request bodies of the bulk pushes that are parsed and unanswered. */
-  private static final int PARSED_PUSH_WINDOW_BYTES = 1536 << 10;
+  private static final int PARSED_PUSH_WINDOW_BYTES = 768 << 10;
 
   private static final long MAX_PUSH_HOLD_MILLIS = 2_000;
   private static final long MAX_HOLD_MILLIS = 500;
@@ -77,7 +79,7 @@ public final class DataContext {
   public final AdmissionQueue resyncPages;
   public final DeviceConfirmations devices;
   public final NodeEraser eraser;
-  public final NavigableMap<Integer, PartitionReplica> replicas = new TreeMap<>();
+  public final PartitionTable<PartitionReplica> replicas = new PartitionTable<>();
 
   /** The pulls on this node that wait for news. */
   public int waitingPullCount;

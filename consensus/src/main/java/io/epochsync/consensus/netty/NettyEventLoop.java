@@ -35,7 +35,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * The least duration of an iteration while the CPU is contended. Other threads evict the state
    * thread's code and data from the cache, so an iteration costs far more than one of its tasks.
    */
-  private static final long PACED_ITERATION_MICROS = 3_000;
+  private static final long PACED_ITERATION_MICROS = 1_000;
 
   private static final int PACED_TASKS_PER_WINDOW = 150;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

@@ -1,5 +1,7 @@
 package io.epochsync.consensus.runtime;
 
+import java.util.Collections;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,9 @@ public final class Futures {
   /** Starts {@code call} for each of {@code inputs}, and returns the results in order. */
   public static <T, R> CompletableFuture<List<R>> callAll(
       Collection<T> inputs, Function<T, CompletableFuture<R>> call) {
+    if (inputs.size() == 1) {
+      return call.apply(inputs.iterator().next()).thenApply(Collections::singletonList);
+    }
     List<CompletableFuture<R>> futures = inputs.stream().map(call).toList();
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());

@@ -1,5 +1,7 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.patient.HashedOperations;
+
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
@@ -51,7 +53,7 @@ final class MutationApplier {
   /** The mirrors' outboxes on which the result of the current command depends. */
   private final Set<Outbox> dependencies = new LinkedHashSet<>();
 
-  private final CopyPrefetcher prefetcher = new CopyPrefetcher();
+  private final MutationResolver resolver;
 
   /** What the mutations of one command have in common. */
   private record Context(
@@ -60,6 +62,7 @@ final class MutationApplier {
   MutationApplier(Partition partition) {
     this.partition = partition;
     hashes = partition.config.hashes();
+resolver = new MutationResolver(hashes);
   }
 
   CommandResult applyPush(Command.Push push, long timeMillis) {
@@ -77,18 +80,17 @@ final class MutationApplier {
             push.authority() instanceof Authority.Denied denied ? denied.reason() : null,
             timeMillis);
     List<WriteOutcome> outcomes = new ArrayList<>(push.mutations().size());
-    prefetcher.prefetch(team, push.mutations(), hashes);
-    for (Mutation mutation : push.mutations()) {
-      PatientCopy copy = team.findCopy(mutation.patient());
+    for (MutationResolver.Resolved resolved : resolver.resolveMutations(team, push.mutations())) {
+      PatientCopy copy = resolved.copy();
       if (copy != null
           && copy.getRole() == PatientCopy.Role.MIRROR
           && push.authority() instanceof Authority.AsMember) {
         outcomes.add(new WriteOutcome.Forward(team.getName(), copy.getAssignment().home()));
       } else if (copy != null
-          && !CommandRedaction.isWithheld(mutation)
+          && !CommandRedaction.isWithheld(resolved.mutation())
           && isAuthorityCurrent(push.authority(), copy)
           && prepareWrite(copy)) {
-        outcomes.add(new WriteOutcome.Decided(applyMutation(context, copy, mutation)));
+        outcomes.add(new WriteOutcome.Decided(applyMutation(context, copy, resolved)));
       } else {
         outcomes.add(REROUTE);
       }
@@ -155,13 +157,14 @@ final class MutationApplier {
     return true;
   }
 
-  private MutationResult applyMutation(Context context, PatientCopy copy, Mutation mutation) {
+  private MutationResult applyMutation(Context context, PatientCopy copy, MutationResolver.Resolved resolved) {
+Mutation mutation = resolved.mutation();
     PatientIndex index = copy.getIndex();
-    MutationCheck check = MutationCheck.run(mutation, index, context.authorHash, hashes);
+    MutationCheck check = MutationCheck.run(resolved.operations(), mutation.baseVersion(), index, context.authorHash);
     if (check.refusal() == Reason.PURGED) {
       return MutationResult.refused(Reason.PURGED);
     }
-    long keyHash = hashes.hashText(mutation.key());
+    long keyHash = resolved.keyHash();
     KeyOutcome previous = copy.findOutcome(mutation.key(), keyHash);
     if (previous != null) {
       return previous.contentHash() == KeyOutcome.hashContent(mutation.operations(), hashes)
@@ -203,8 +206,7 @@ final class MutationApplier {
             copy.getVersion() + 1,
             context.authorHash,
             check.conflicts(),
-            mutation.operations(),
-            null));
+            mutation.operations(), null), resolved.operations());
     return MutationResult.applied(
         copy.getVersion(),
         false,
@@ -264,12 +266,12 @@ final class MutationApplier {
             copy.getVersion() + 1,
             context.authorHash,
             JournalEntry.NO_CONFLICTS,
-            operations,
-            null));
+operations, null), new HashedOperations(operations, hashes));
     return MutationResult.applied(copy.getVersion(), false, List.of());
   }
 
-  private void commitChange(Context context, PatientCopy copy, JournalEntry entry) {
+  private void commitChange(Context context, PatientCopy copy, JournalEntry entry, HashedOperations operations) {
+copy.getIndex().applyEntry(entry, operations);
     context.team.appendChange(copy, entry, context.author.user(), context.timeMillis);
     for (TeamRef mirror : copy.getMirrors()) {
       partition.sendMessage(

@@ -1,5 +1,7 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.patient.HashedOperations;
+
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientIndex;
@@ -23,31 +25,27 @@ import org.jspecify.annotations.Nullable;
  * @param conflicts a bit for each field that another device changed after the base version
  */
 record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts) {
-  static MutationCheck run(Mutation mutation, PatientIndex index, long authorHash, Hashes hashes) {
-    Operations operations = mutation.operations();
+  static MutationCheck run(HashedOperations operations, long baseVersion, PatientIndex index, long authorHash) {
     MutationResult.Reason refusal = null;
     BitSet conflicts = null;
     Map<Long, RecordStatus> changedStatuses = null;
     int fieldNumber = 0;
-    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-      long recordHash = PatientIndex.hashRecord(hashes, operations, scanner);
+    for (int position = 0; position < operations.getEndPosition(); position = operations.getNextPosition(position)) {
+      long recordHash = operations.getRecordHash(position);
+      Operation.Kind kind = operations.getKind(position);
       RecordStatus stored = index.getStatus(recordHash);
       if (stored == RecordStatus.PURGED) {
         return new MutationCheck(MutationResult.Reason.PURGED, JournalEntry.NO_CONFLICTS);
       }
-      RecordStatus status =
-          changedStatuses == null ? stored : changedStatuses.getOrDefault(recordHash, stored);
-      refusal = refusal == null ? findRefusal(scanner.getKind(), status) : refusal;
-      if (status.apply(scanner.getKind()) != status) {
+      RecordStatus status = changedStatuses == null ? stored : changedStatuses.getOrDefault(recordHash, stored);
+      refusal = refusal == null ? findRefusal(kind, status) : refusal;
+      if (status.apply(kind) != status) {
         changedStatuses = changedStatuses == null ? new HashMap<>() : changedStatuses;
-        changedStatuses.put(recordHash, status.apply(scanner.getKind()));
+        changedStatuses.put(recordHash, status.apply(kind));
       }
-      for (;
-          mutation.baseVersion() != Mutation.NO_BASE_VERSION && scanner.nextField();
-          fieldNumber++) {
-        if (index.getForeignVersion(
-                PatientIndex.hashField(hashes, recordHash, operations, scanner), authorHash)
-            > mutation.baseVersion()) {
+      int fieldCount = baseVersion == Mutation.NO_BASE_VERSION ? 0 : operations.getFieldCount(position);
+      for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++, fieldNumber++) {
+        if (index.getForeignVersion(operations.getFieldHash(position, fieldIndex), authorHash) > baseVersion) {
           conflicts = conflicts == null ? new BitSet() : conflicts;
           conflicts.set(fieldNumber);
         }

@@ -1,5 +1,7 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.model.PartitionTable;
+
 import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
@@ -50,8 +52,8 @@ public final class Partition {
   private final Directory directory;
   private final NavigableMap<String, Team> teams = new TreeMap<>();
   private final NavigableMap<String, PatientCopy> homesWithHeldWrites = new TreeMap<>();
-  private final Map<Integer, Outbox> outboxes = new HashMap<>();
-  private final Map<Integer, Inbox> inboxes = new HashMap<>();
+  private final PartitionTable<Outbox> outboxes = new PartitionTable<>();
+  private final PartitionTable<Inbox> inboxes = new PartitionTable<>();
   private final MutationApplier mutationApplier;
   private final MessageApplier messageApplier;
   private long appliedIndex;

@@ -1,62 +1,57 @@
 package io.epochsync.core.patient;
 
 /**
- * An open-addressing table from 64-bit hashes to a fixed number of {@code long} values, in one
- * array, so that a lookup costs one cache miss and the garbage collector sees one object.
+ * An open-addressing table from 64-bit hashes to a fixed number of {@code long} values. It is a
+ * view of {@code capacity} entries of {@code width} words, from {@code start} in an array that it
+ * can share with other tables. An empty entry's first word is 0.
  */
-final class HashTable {
-  private HashTable() {}
+record HashTable(long[] words, int start, int capacity, int width) {
+  /** Returns the capacity of a table that is not full with {@code entryCount} entries. */
+  static int selectCapacity(int entryCount) {
+    return entryCount * 5 / 4 + 3;
+  }
 
-  /**
-   * Returns an empty table. Element 0 is the entry count; each entry has {@code width} elements.
-   */
-  static long[] create(int expectedEntries, int width) {
-    return new long[1 + (expectedEntries * 4 / 3 + 2) * width];
+  /** Returns whether a table with {@code entryCount} entries must grow before the next insert. */
+  boolean isFull(int entryCount) {
+    return (entryCount + 1) * 6L > capacity * 5L;
   }
 
   /**
-   * Returns the index of the entry whose first element equals {@code hash} in the bits of {@code
-   * mask}, or of the empty entry where it belongs. An empty entry's first element is 0.
+   * Returns the index of the entry whose first word equals {@code hash} in the bits of {@code mask},
+   * or of the empty entry where it belongs.
    */
-  static int findEntry(long[] table, int width, long hash, long mask) {
-    int index = getFirstIndex(table, width, hash);
-    while (table[index] != 0 && ((table[index] ^ hash) & mask) != 0) {
-      index += width;
-      if (index == table.length) {
-        index = 1;
-      }
+  int findEntry(long hash, long mask) {
+    int end = getEnd();
+    int index = getFirstIndex(hash);
+    while (words[index] != 0 && ((words[index] ^ hash) & mask) != 0) {
+      index = index + width == end ? start : index + width;
     }
     return index;
   }
 
-  /** Counts an entry that was just filled, and returns whether the table must grow. */
-  static boolean countInsert(long[] table, int width) {
-    long entryCount = ++table[0];
-    return entryCount * 8 * width >= (table.length - 1) * 7L
-        || (entryCount + 1) * width >= table.length - 1;
-  }
-
   /** Reads the first two cache lines that a search for {@code hash} visits. */
-  static long prefetch(long[] table, int width, long hash) {
-    int index = getFirstIndex(table, width, hash);
-    return table[index] + table[Math.min(index + 8, table.length - 1)];
+  long prefetch(long hash) {
+    int index = getFirstIndex(hash);
+    return words[index] + words[Math.min(index + 8, getEnd() - 1)];
   }
 
-  private static int getFirstIndex(long[] table, int width, long hash) {
-    int capacity = (table.length - 1) / width;
-    return 1 + (int) (((hash >>> 32) * capacity) >>> 32) * width;
-  }
-
-  /** Returns a larger copy of {@code table}. */
-  static long[] grow(long[] table, int width) {
-    int entryCount = (int) table[0];
-    long[] larger = create(entryCount * 3 / 2 + 2, width);
-    larger[0] = entryCount;
-    for (int index = 1; index < table.length; index += width) {
-      if (table[index] != 0) {
-        System.arraycopy(table, index, larger, findEntry(larger, width, table[index], -1), width);
+  /** Inserts every entry into the empty {@code target}. */
+  void copyEntries(HashTable target) {
+    for (int index = start; index < getEnd(); index += width) {
+      if (words[index] != 0) {
+        int targetIndex = target.findEntry(words[index], -1);
+        for (int offset = 0; offset < width; offset++) {
+          target.words[targetIndex + offset] = words[index + offset];
+        }
       }
     }
-    return larger;
+  }
+
+  private int getEnd() {
+    return start + capacity * width;
+  }
+
+  private int getFirstIndex(long hash) {
+    return start + (int) (((hash >>> 32) * capacity) >>> 32) * width;
   }
 }

@@ -16,15 +16,26 @@ public final class IdempotencyKeys {
 
   /** Returns the Unix milliseconds of a UUIDv7 {@code key}, or {@link #NO_TIMESTAMP}. */
   public static long getTimestamp(String key) {
-    if (key.length() != UUID_LENGTH || key.charAt(14) != '7') {
+    if (key.length() != UUID_LENGTH
+        || key.charAt(8) != '-'
+        || key.charAt(13) != '-'
+        || key.charAt(14) != '7'
+        || key.charAt(18) != '-'
+        || key.charAt(23) != '-') {
       return NO_TIMESTAMP;
     }
-    for (int index = 0; index < UUID_LENGTH; index++) {
-      boolean isSeparator = index == 8 || index == 13 || index == 18 || index == 23;
-      if (isSeparator ? key.charAt(index) != '-' : !HexFormat.isHexDigit(key.charAt(index))) {
-        return NO_TIMESTAMP;
-      }
+    long high = parseHex(key, 0, 8);
+    long low = parseHex(key, 9, 13);
+    long rest = parseHex(key, 15, 18) | parseHex(key, 19, 23) | parseHex(key, 24, UUID_LENGTH);
+    return (high | low | rest) < 0 ? NO_TIMESTAMP : high << 16 | low;
+  }
+
+  /** Returns the value of at most 15 digits, or a negative number if one is not hexadecimal. */
+  private static long parseHex(String text, int start, int end) {
+    long value = 0;
+    for (int index = start; index < end; index++) {
+      value = value << 4 | Character.digit(Math.min(text.charAt(index), 0x7F), 16);
     }
-    return HexFormat.fromHexDigitsToLong(key, 0, 8) << 16 | HexFormat.fromHexDigits(key, 9, 13);
+    return value;
   }
 }

@@ -29,7 +29,7 @@ public record KeyOutcome(
     Operations operations = entry.operations();
     List<Long> recordHashes = new ArrayList<>(1);
     for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-      recordHashes.add(PatientIndex.hashRecord(hashes, operations, scanner));
+      recordHashes.add(HashedOperations.hashRecord(hashes, operations, scanner));
     }
     HeldWrite held = entry.held();
     return new KeyOutcome(

@@ -27,6 +27,10 @@ public final class PatientCopy extends Persistent {
 
   private final PatientStorage storage;
   private final Admission admission;
+
+/** That of {@link #admission}, which a lookup then need not load. */
+  private final String patient;
+
   private PatientContent content;
   private Role role;
   private Assignment assignment;
@@ -72,6 +76,7 @@ public final class PatientCopy extends Persistent {
   public PatientCopy(PatientStorage storage, Row row) {
     this.storage = storage;
     admission = row.admission;
+patient = admission.patient;
     content = new PatientContent(row.content);
     updateAssignment(row.role, row.assignment);
     version = row.version;
@@ -86,12 +91,13 @@ public final class PatientCopy extends Persistent {
       PatientStorage storage, Admission admission, long contentId, Transfer transfer) {
     this.storage = storage;
     this.admission = admission;
+patient = admission.patient;
     updateAssignment(transfer.role, transfer.assignment);
     content = receiveContent(contentId, transfer);
   }
 
   public String getPatient() {
-    return admission.patient;
+    return patient;
   }
 
   public Admission getAdmission() {
@@ -159,14 +165,12 @@ public final class PatientCopy extends Persistent {
   /** Reads the objects that a write needs, and returns a number without meaning. */
   public long prefetchMembers() {
     return content.getEntryCount()
-        + mirrors.size()
-        + admission.patient.length()
         + (index == null ? 0 : index.getMemoryBytes());
   }
 
   /** Reads the index entries of the hashes, and returns a number without meaning. */
-  public long prefetchEntries(long keyHash, long recordHash, long fieldHash) {
-    return index == null ? 0 : index.prefetchEntries(keyHash, recordHash, fieldHash);
+  public long prefetchEntries(long keyHash, HashedOperations operations) {
+    return index == null ? 0 : index.prefetchEntries(keyHash, operations);
   }
 
   /** Returns the index of a home, reading the store if it is not in memory. */
@@ -251,7 +255,7 @@ public final class PatientCopy extends Persistent {
     keyHorizonMillis = Math.max(keyHorizonMillis, timeMillis);
   }
 
-  /** Appends an entry that takes the next version and has the feed position {@code offset}. */
+  /** Appends an entry that takes the next version and has the feed position {@code offset}. A home must have applied a write to its index; a mirror has none. */
   public void appendChange(JournalEntry entry, long offset) {
     Invariants.checkEqual(version + 1, entry.version(), "next version", admission);
     version++;
@@ -261,8 +265,6 @@ public final class PatientCopy extends Persistent {
       purgeEndOffset = changeEndOffset;
       addPurgedRecord(entry.key());
       index = null;
-    } else if (index != null) {
-      index.applyOperations(entry.operations(), version, entry.authorHash(), storage.hashes);
     }
   }
 

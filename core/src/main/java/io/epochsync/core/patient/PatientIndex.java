@@ -3,7 +3,6 @@ package io.epochsync.core.patient;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
-import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 
 /**
@@ -11,104 +10,73 @@ import io.epochsync.protocol.Operations;
  * typical patient. It is derived from the {@link PatientImage}, so it can be dropped and rebuilt.
  *
  * <p>Records and fields are identified by seeded hashes of at least 62 bits. Keys and sizes are
- * conservative: a possible match or excess is decided against the exact content.
+ * conservative: a possible match or excess is decided against the exact content. The three tables
+ * share one array, so that a write misses the cache less often and the collector sees one object.
  */
 public final class PatientIndex {
   private static final RecordStatus[] STATUSES = RecordStatus.values();
   private static final long STATUS_MASK = 3;
   private static final int STAMP_WIDTH = 3;
 
-  /** Hashes of keys. */
-  private long[] keys;
+  /** The writes that any index takes before it grows again. */
+  private static final int MIN_SPARE_ENTRIES = 6;
 
-  /** Hashes of record IDs, with the status in the low two bits. */
-  private long[] records;
-
-  /** The field hash, the author hash, and the version and other version as 32 bits each. */
-  private long[] stamps;
-
+  private long[] words;
+  private int recordCapacity;
+  private int keyCapacity;
+  private int stampCapacity;
+  private int recordCount;
+  private int keyCount;
+  private int stampCount;
   private long patientBytesBound;
   private long recordBytesBound;
 
   public PatientIndex(PatientImage image, Hashes hashes) {
     HomeLedger ledger = image.getLedger();
-    keys = HashTable.create(ledger.getOutcomes().size() + 2, 1);
-    records =
-        HashTable.create(
-            image.getRecords().getRecordIds().size() + ledger.removedRecords.size() + 2, 1);
-    stamps = HashTable.create(ledger.getStamps().size() + 2, STAMP_WIDTH);
+    allocateTables(
+        image.getRecords().getRecordIds().size() + ledger.removedRecords.size(),
+        ledger.getOutcomes().size() + MIN_SPARE_ENTRIES,
+        ledger.getStamps().size() + MIN_SPARE_ENTRIES);
     ledger.getOutcomes().keySet().forEach(key -> addKey(hashes.hashText(key)));
-    image
-        .getRecords()
-        .getRecordIds()
-        .forEach(record -> setStatus(hashes.hashText(record), RecordStatus.LIVE));
+    image.getRecords().getRecordIds().forEach(record -> setStatus(hashes.hashText(record), RecordStatus.LIVE));
     ledger.removedRecords.forEach((record, status) -> setStatus(hashes.hashText(record), status));
     for (FieldStamp stamp : ledger.getStamps()) {
-      putStamp(
-          findStamp(stamp.fieldHash()),
-          stamp.fieldHash(),
-          stamp.authorHash(),
-          stamp.version(),
-          stamp.otherVersion());
+      putStamp(findStamp(stamp.fieldHash()), stamp.fieldHash(), stamp.authorHash(), stamp.version(), stamp.otherVersion());
     }
     tightenBounds(image.getRecords());
   }
 
-  /** Returns the hash of the record of the operation at which {@code scanner} stands. */
-  public static long hashRecord(Hashes hashes, Operations operations, OperationScanner scanner) {
-    return hashes.hashRange(
-        operations.getBytes(), scanner.getRecordStart(), scanner.getRecordLength());
-  }
-
-  /** Returns the hash of the field at which {@code scanner} stands. */
-  public static long hashField(
-      Hashes hashes, long recordHash, Operations operations, OperationScanner scanner) {
-    return hashes.hashPair(
-        recordHash,
-        hashes.hashRange(operations.getBytes(), scanner.getNameStart(), scanner.getNameLength()));
-  }
-
   public long getMemoryBytes() {
-    return 96 + 8L * (keys.length + records.length + stamps.length);
+    return 80 + 8L * countWords();
   }
 
-  /**
-   * Reads the entries at which lookups of the hashes start, and returns a number without meaning.
-   */
-  long prefetchEntries(long keyHash, long recordHash, long fieldHash) {
-    return HashTable.prefetch(keys, 1, keyHash)
-        + HashTable.prefetch(records, 1, recordHash)
-        + HashTable.prefetch(stamps, STAMP_WIDTH, fieldHash);
+  /** Reads the entries at which a mutation's lookups start, and returns a number without meaning. */
+  long prefetchEntries(long keyHash, HashedOperations operations) {
+    long sum = getKeys().prefetch(keyHash);
+    if (operations.getEndPosition() > 0 && operations.getFieldCount(0) > 0) {
+      sum += getRecords().prefetch(operations.getRecordHash(0)) + getStamps().prefetch(operations.getFieldHash(0, 0));
+    }
+    return sum;
   }
 
   /** Returns false if the patient has never seen the key. */
   public boolean mayContainKey(long keyHash) {
-    return keys[HashTable.findEntry(keys, 1, keyHash | 1, -1)] != 0;
+    return words[getKeys().findEntry(keyHash | 1, -1)] != 0;
   }
 
   public void addKey(long keyHash) {
-    int index = HashTable.findEntry(keys, 1, keyHash | 1, -1);
-    if (keys[index] == 0) {
-      keys[index] = keyHash | 1;
-      if (HashTable.countInsert(keys, 1)) {
-        keys = HashTable.grow(keys, 1);
+    HashTable keys = getKeys();
+    int index = keys.findEntry(keyHash | 1, -1);
+    if (words[index] == 0) {
+      words[index] = keyHash | 1;
+      if (keys.isFull(++keyCount)) {
+        growTables();
       }
     }
   }
 
   public RecordStatus getStatus(long recordHash) {
-    return STATUSES[
-        (int) (records[HashTable.findEntry(records, 1, recordHash, ~STATUS_MASK)] & STATUS_MASK)];
-  }
-
-  /** Sets any status but {@code MISSING}. */
-  public void setStatus(long recordHash, RecordStatus status) {
-    int index = HashTable.findEntry(records, 1, recordHash, ~STATUS_MASK);
-    boolean isNew = records[index] == 0;
-    records[index] = (recordHash & ~STATUS_MASK) | status.ordinal();
-    if (isNew && HashTable.countInsert(records, 1)) {
-      records = HashTable.grow(records, 1);
-    }
+    return STATUSES[(int) (words[getRecords().findEntry(recordHash, ~STATUS_MASK)] & STATUS_MASK)];
   }
 
   /** Returns the last version in which another device than the author changed the field, or 0. */
@@ -122,50 +90,99 @@ public final class PatientIndex {
         || patientBytesBound + operations.getByteCount() > Limits.MAX_PATIENT_BYTES;
   }
 
-  /**
-   * Replaces the size bounds, which grow with every write, by the exact sizes of {@code actual}.
-   */
+  /** Replaces the size bounds, which grow with every write, by the exact sizes of {@code actual}. */
   public void tightenBounds(RecordSet actual) {
     patientBytesBound = actual.getByteCount();
     recordBytesBound = actual.getLargestRecordBytes();
   }
 
-  public void applyOperations(Operations operations, long version, long authorHash, Hashes hashes) {
-    patientBytesBound += operations.getByteCount();
-    recordBytesBound += operations.getByteCount();
-    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-      long recordHash = hashRecord(hashes, operations, scanner);
-      if (scanner.getKind() != Operation.Kind.UPDATE) {
-        RecordStatus status = getStatus(recordHash).apply(scanner.getKind());
+  /** Applies {@code entry}, whose operations have the hashes {@code operations}. */
+  public void applyEntry(JournalEntry entry, HashedOperations operations) {
+    patientBytesBound += entry.operations().getByteCount();
+    recordBytesBound += entry.operations().getByteCount();
+    for (int position = 0; position < operations.getEndPosition(); position = operations.getNextPosition(position)) {
+      if (operations.getKind(position) != Operation.Kind.UPDATE) {
+        long recordHash = operations.getRecordHash(position);
+        RecordStatus status = getStatus(recordHash).apply(operations.getKind(position));
         if (status != RecordStatus.MISSING) {
           setStatus(recordHash, status);
         }
       }
-      while (scanner.nextField()) {
-        long fieldHash = hashField(hashes, recordHash, operations, scanner);
+      for (int fieldIndex = 0; fieldIndex < operations.getFieldCount(position); fieldIndex++) {
+        long fieldHash = operations.getFieldHash(position, fieldIndex);
         int index = findStamp(fieldHash);
-        putStamp(index, fieldHash, authorHash, version, readForeignVersion(index, authorHash));
+        putStamp(index, fieldHash, entry.authorHash(), entry.version(), readForeignVersion(index, entry.authorHash()));
       }
     }
   }
 
+  /** Returns the hashes of record IDs, with the status in the low two bits. */
+  private HashTable getRecords() {
+    return new HashTable(words, 0, recordCapacity, 1);
+  }
+
+  private HashTable getKeys() {
+    return new HashTable(words, recordCapacity, keyCapacity, 1);
+  }
+
+  /** An entry is the field hash, the author hash, and the version and other version in one word. */
+  private HashTable getStamps() {
+    return new HashTable(words, recordCapacity + keyCapacity, stampCapacity, STAMP_WIDTH);
+  }
+
+  private int countWords() {
+    return recordCapacity + keyCapacity + stampCapacity * STAMP_WIDTH;
+  }
+
+  private void allocateTables(int expectedRecords, int expectedKeys, int expectedStamps) {
+    recordCapacity = HashTable.selectCapacity(expectedRecords);
+    keyCapacity = HashTable.selectCapacity(expectedKeys);
+    stampCapacity = HashTable.selectCapacity(expectedStamps);
+    words = new long[countWords()];
+  }
+
+  private void growTables() {
+    HashTable records = getRecords();
+    HashTable keys = getKeys();
+    HashTable stamps = getStamps();
+    // Every table gets room in proportion to all of them, so copying takes amortized constant time.
+    int spareCount = (recordCount + keyCount + stampCount) / 32;
+    allocateTables(
+        recordCount * 9 / 8 + spareCount,
+        keyCount * 4 / 3 + spareCount + MIN_SPARE_ENTRIES,
+        stampCount * 5 / 4 + spareCount + MIN_SPARE_ENTRIES);
+    records.copyEntries(getRecords());
+    keys.copyEntries(getKeys());
+    stamps.copyEntries(getStamps());
+  }
+
+  /** Sets any status but {@code MISSING}. */
+  private void setStatus(long recordHash, RecordStatus status) {
+    HashTable records = getRecords();
+    int index = records.findEntry(recordHash, ~STATUS_MASK);
+    boolean isNew = words[index] == 0;
+    words[index] = (recordHash & ~STATUS_MASK) | status.ordinal();
+    if (isNew && records.isFull(++recordCount)) {
+      growTables();
+    }
+  }
+
   private int findStamp(long fieldHash) {
-    return HashTable.findEntry(stamps, STAMP_WIDTH, fieldHash | 1, -1);
+    return getStamps().findEntry(fieldHash | 1, -1);
   }
 
   private long readForeignVersion(int index, long authorHash) {
     return FieldStamp.getForeignVersion(
-        authorHash, stamps[index + 1], stamps[index + 2] >>> 32, stamps[index + 2] & 0xFFFFFFFFL);
+        authorHash, words[index + 1], words[index + 2] >>> 32, words[index + 2] & 0xFFFFFFFFL);
   }
 
-  private void putStamp(
-      int index, long fieldHash, long authorHash, long version, long otherVersion) {
-    boolean isNew = stamps[index] == 0;
-    stamps[index] = fieldHash | 1;
-    stamps[index + 1] = authorHash;
-    stamps[index + 2] = version << 32 | otherVersion;
-    if (isNew && HashTable.countInsert(stamps, STAMP_WIDTH)) {
-      stamps = HashTable.grow(stamps, STAMP_WIDTH);
+  private void putStamp(int index, long fieldHash, long authorHash, long version, long otherVersion) {
+    boolean isNew = words[index] == 0;
+    words[index] = fieldHash | 1;
+    words[index + 1] = authorHash;
+    words[index + 2] = version << 32 | otherVersion;
+    if (isNew && getStamps().isFull(++stampCount)) {
+      growTables();
     }
   }
 }

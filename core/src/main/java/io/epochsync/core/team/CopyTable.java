@@ -1,5 +1,8 @@
 package io.epochsync.core.team;
 
+import java.util.List;
+import io.epochsync.protocol.Mutation;
+
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.PatientCopy;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,31 @@ final class CopyTable {
 
   CopyTable(Hashes hasher) {
     this.hasher = hasher;
+  }
+
+  /** Returns the copy of each mutation's patient. Separate loops let the cache misses overlap. */
+  @Nullable PatientCopy[] findAll(List<Mutation> mutations) {
+    long[] patientHashes = new long[mutations.size()];
+    @Nullable PatientCopy[] results = new PatientCopy[patientHashes.length];
+    for (int index = 0; index < results.length; index++) {
+      patientHashes[index] = hasher.hashText(mutations.get(index).patient());
+    }
+    for (int index = 0; index < results.length; index++) {
+      results[index] = findCandidate(patientHashes[index]);
+    }
+    int[] lengths = new int[results.length];
+    for (int index = 0; index < results.length; index++) {
+      PatientCopy candidate = results[index];
+      lengths[index] = candidate == null ? 0 : candidate.getPatient().length();
+    }
+    for (int index = 0; index < results.length; index++) {
+      PatientCopy candidate = results[index];
+      String patient = mutations.get(index).patient();
+      if (candidate != null && !(lengths[index] == patient.length() && candidate.getPatient().equals(patient))) {
+        results[index] = find(patient);
+      }
+    }
+    return results;
   }
 
   /** Returns the first copy whose patient ID has {@code hash}, without reading the copy. */

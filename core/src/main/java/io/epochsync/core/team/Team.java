@@ -1,5 +1,7 @@
 package io.epochsync.core.team;
 
+import io.epochsync.protocol.Mutation;
+
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.RecordCodec;
@@ -137,9 +139,9 @@ public final class Team extends Persistent {
     return copies.find(patient);
   }
 
-  /** Returns the copy whose patient ID most likely has {@code patientHash}, for prefetching. */
-  public @Nullable PatientCopy findCandidateCopy(long patientHash) {
-    return copies.findCandidate(patientHash);
+  /** As {@link #findCopy}, for the patient of each mutation. */
+  public @Nullable PatientCopy[] findCopies(List<Mutation> mutations) {
+    return copies.findAll(mutations);
   }
 
   /** Returns the copies whose patient IDs follow {@code patient}, in ID order. */
@@ -168,7 +170,7 @@ public final class Team extends Persistent {
   }
 
   public void grantMembership(String user, List<String> revokedDevices) {
-    putMember(new Member(name, user, ++membershipEpoch, feed.getHeadOffset(), revokedDevices));
+    putMember(new Member(name, user, ++membershipEpoch, feed.getHeadOffset(), List.copyOf(revokedDevices)));
     changes.markDirty(this);
   }
 

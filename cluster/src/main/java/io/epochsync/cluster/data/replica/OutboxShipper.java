@@ -1,5 +1,7 @@
 package io.epochsync.cluster.data.replica;
 
+import io.epochsync.core.model.PartitionTable;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -30,7 +32,7 @@ public final class OutboxShipper {
   private final DataContext context;
   private final int source;
   private final CommandQueue commands;
-  private final Map<Integer, Link> links = new HashMap<>();
+  private final PartitionTable<Link> links = new PartitionTable<>();
   private boolean isTrimScheduled;
   private @Nullable UnavailableException closure;
 
@@ -39,7 +41,7 @@ public final class OutboxShipper {
   /** The progress toward one destination. */
   private static final class Link {
     final Outbox outbox;
-    final Deque<Waiter> waiters = new ArrayDeque<>();
+    final Deque<Waiter> waiters = new ArrayDeque<>(2);
     long deliveredSequence;
     boolean isBusy;
 

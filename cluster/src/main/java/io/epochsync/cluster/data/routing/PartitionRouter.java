@@ -1,5 +1,7 @@
 package io.epochsync.cluster.data.routing;
 
+import io.epochsync.core.model.PartitionTable;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ClusterView;
@@ -33,7 +35,7 @@ public final class PartitionRouter {
   private final PeerRpc rpc;
   private final ClusterView view;
   private final DataPlaneConfig config;
-  private final Map<Integer, PartitionReplica> replicas;
+  private final PartitionTable<PartitionReplica> replicas;
   private final int[] leaderHints;
 
   /** The order of the constants is part of the peer protocol. */
@@ -47,7 +49,7 @@ public final class PartitionRouter {
       PeerRpc rpc,
       ClusterView view,
       DataPlaneConfig config,
-      Map<Integer, PartitionReplica> replicas) {
+      PartitionTable<PartitionReplica> replicas) {
     this.loop = loop;
     this.rpc = rpc;
     this.view = view;

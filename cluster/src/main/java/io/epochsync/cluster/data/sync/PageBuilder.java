@@ -1,5 +1,7 @@
 package io.epochsync.cluster.data.sync;
 
+import java.util.stream.Stream;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.data.DataContext;
@@ -25,6 +27,9 @@ final class PageBuilder {
   private final PartitionReplica replica;
   private final PagePlan plan;
 
+  /** The frames of the first parts, as far as {@link #buildFromCache} has found them. */
+  private final List<Frame> cachedFrames = new ArrayList<>();
+
   /** A page without its last frame. */
   record BuiltPage(PagePlan plan, List<Frame> frames, Cursor cursor) {}
 
@@ -34,17 +39,16 @@ final class PageBuilder {
     this.plan = plan;
   }
 
-  /** Returns the page if it needs no background job, or null. */
+  /** Returns the page if it needs no background job, or null. Call it at most once. */
   @Nullable BuiltPage buildFromCache() {
-    List<Frame> frames = new ArrayList<>(plan.parts().size() + 1);
     for (PagePlan.Part part : plan.parts()) {
       Frame frame = findFrame(part);
       if (frame == null) {
         return null;
       }
-      frames.add(frame);
+      cachedFrames.add(frame);
     }
-    return plan.chunk() == null ? new BuiltPage(plan, frames, plan.cursor()) : null;
+    return plan.chunk() == null ? new BuiltPage(plan, cachedFrames, plan.cursor()) : null;
   }
 
   /** Returns whether every part that is not cached is a short range of the feed. */
@@ -63,14 +67,14 @@ final class PageBuilder {
     EventLoop.Priority priority =
         plan.isResync() ? EventLoop.Priority.BULK_READ : EventLoop.Priority.READ;
     CompletableFuture<Optional<BuiltPage>> page =
-        Futures.callAll(plan.parts(), part -> loadFrame(part, priority))
+        Futures.callAll(plan.parts().subList(cachedFrames.size(), plan.parts().size()), part -> loadFrame(part, priority))
             .thenApply(
                 frames ->
                     frames.stream().allMatch(Optional::isPresent)
                         ? Optional.of(
                             new BuiltPage(
                                 plan,
-                                frames.stream().map(Optional::orElseThrow).toList(),
+                                Stream.concat(cachedFrames.stream(), frames.stream().map(Optional::orElseThrow)).toList(),
                                 plan.cursor()))
                         : Optional.empty());
     PagePlan.StateChunk chunk = plan.chunk();

@@ -135,7 +135,8 @@ final class PullSession implements GatedTransmission.Sender {
     if (team == null) {
       return;
     }
-    PagePlan plan = createPlanner(team).planPage(position);
+    PagePlan removals = pull.isStream() && isBehindHead(team) ? createPlanner(team).planRemovalsOnly(position) : null;
+    PagePlan plan = removals != null ? removals : createPlanner(team).planPage(position);
     if (plan.isEmpty() && context.loop.getMonotonicMillis() < quietUntilMillis) {
       position = new StartPosition.At(plan.cursor());
       waitForNews();
@@ -146,16 +147,21 @@ final class PullSession implements GatedTransmission.Sender {
       // A tablet applies only whole pages, so removals get a page that waits for no data.
       plan = Objects.requireNonNullElse(createPlanner(team).planRemovalsOnly(position), plan);
     }
-    PageBuilder.BuiltPage cached = new PageBuilder(context, replica, plan).buildFromCache();
+    PageBuilder builder = new PageBuilder(context, replica, plan);
+    PageBuilder.BuiltPage cached = builder.buildFromCache();
     if (cached != null) {
       sendPage(cached);
     } else {
       Futures.onComplete(
           context.loop,
-          queue.submit(1, selectQueueTime(plan), () -> buildPage(team)),
+          queue.isBusy() ? queue.submit(1, selectQueueTime(plan), () -> buildPage(team)) : queue.submit(1, builder::build),
           page -> page.ifPresentOrElse(this::sendPage, this::advance),
           pull::fail);
     }
+  }
+
+  private boolean isBehindHead(Team team) {
+    return position instanceof StartPosition.At at && at.cursor().offset() < team.getFeed().getHeadOffset();
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.epochsync.cluster.data.sync;
 
+import java.util.Objects;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.ApiCalls;
@@ -104,9 +106,16 @@ final class PushJob {
       nextIndexes[index] = queue.headIndex;
       queue.headIndex = index;
     }
+    String previousHint = null;
+    WriteRoute.ToTeam route = null;
     for (PatientQueue queue : queues.values()) {
-      TeamRef team = guessTeam(mutations.get(queue.headIndex));
-      queue.route = team == null ? null : WriteRoute.createDirectRoute(caller, team);
+      Mutation head = mutations.get(queue.headIndex);
+      if (previousHint == null || !previousHint.equals(head.team())) {
+        TeamRef team = guessTeam(head);
+        route = team == null ? null : WriteRoute.createDirectRoute(caller, team);
+        previousHint = head.team();
+      }
+      queue.route = route;
     }
     dispatch(queues.reversed().values());
     return completion;
@@ -132,12 +141,15 @@ final class PushJob {
     }
     Map<WriteRoute.ToTeam, List<PatientQueue>> byRoute = new LinkedHashMap<>();
     List<PatientQueue> unrouted = new ArrayList<>();
+    WriteRoute.ToTeam previousRoute = null;
+    List<PatientQueue> previousGroup = unrouted;
     for (PatientQueue queue : queues) {
       if (queue.headIndex >= 0) {
-        (queue.route == null
-                ? unrouted
-                : byRoute.computeIfAbsent(queue.route, _ -> new ArrayList<>()))
-            .add(queue);
+        if (!Objects.equals(queue.route, previousRoute)) {
+          previousRoute = queue.route;
+          previousGroup = previousRoute == null ? unrouted : byRoute.computeIfAbsent(previousRoute, _ -> new ArrayList<>());
+        }
+        previousGroup.add(queue);
       }
     }
     byRoute.forEach(

@@ -1,0 +1,77 @@
+package io.epochsync.core.patient;
+
+import java.util.Arrays;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.OperationScanner;
+import io.epochsync.protocol.Operations;
+
+/**
+ * The hashes by which a {@link PatientIndex} knows the records and fields of one mutation. The
+ * operations are addressed by positions, from 0 up to {@link #getEndPosition}. Immutable.
+ */
+public final class HashedOperations {
+  private static final Operation.Kind[] KINDS = Operation.Kind.values();
+  private static final int HEADER_WORDS = 2;
+  private static final int KIND_BITS = 2;
+
+  /** For each operation: its record hash, its field count and kind, and its field hashes. */
+  private final long[] words;
+
+  private final int wordCount;
+
+  public HashedOperations(Operations operations, Hashes hashes) {
+    long[] output = new long[HEADER_WORDS + 1];
+    int count = 0;
+    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
+      int position = count;
+      count += HEADER_WORDS;
+      output = ensureLength(output, count);
+      output[position] = hashRecord(hashes, operations, scanner);
+      output[position + 1] = scanner.getKind().ordinal();
+      while (scanner.nextField()) {
+        output = ensureLength(output, ++count);
+        output[position + 1] += 1 << KIND_BITS;
+        output[count - 1] =
+            hashes.hashPair(
+                output[position],
+                hashes.hashRange(operations.getBytes(), scanner.getNameStart(), scanner.getNameLength()));
+      }
+    }
+    words = output;
+    wordCount = count;
+  }
+
+  /** Returns the hash of the record of the operation at which {@code scanner} stands. */
+  static long hashRecord(Hashes hashes, Operations operations, OperationScanner scanner) {
+    return hashes.hashRange(operations.getBytes(), scanner.getRecordStart(), scanner.getRecordLength());
+  }
+
+  public int getEndPosition() {
+    return wordCount;
+  }
+
+  public int getNextPosition(int position) {
+    return position + HEADER_WORDS + getFieldCount(position);
+  }
+
+  public long getRecordHash(int position) {
+    return words[position];
+  }
+
+  public Operation.Kind getKind(int position) {
+    return KINDS[(int) words[position + 1] & ((1 << KIND_BITS) - 1)];
+  }
+
+  public int getFieldCount(int position) {
+    return (int) (words[position + 1] >>> KIND_BITS);
+  }
+
+  public long getFieldHash(int position, int fieldIndex) {
+    return words[position + HEADER_WORDS + fieldIndex];
+  }
+
+  private static long[] ensureLength(long[] array, int minLength) {
+    return array.length >= minLength ? array : Arrays.copyOf(array, 2 * minLength);
+  }
+}
