@@ -7,6 +7,16 @@ import java.util.concurrent.CompletableFuture;
  * exception from {@link #applyEntry} stops the replica.
  */
 public interface ReplicatedStateMachine {
+  /** When committed entries are applied. It affects only timing, because reads await an index. */
+  enum ApplyUrgency {
+    /** At once, because a request may wait for them. */
+    AWAITED,
+    /** In batches, within a heartbeat interval. */
+    BATCHED,
+    /** After the node's overload, unless too many accumulate. */
+    POSTPONED
+  }
+
   /** A consistent copy of the state, as a sequence of chunks of about 1 MiB. */
   interface SnapshotSource {
     /** Returns the applied index of the copy. */
@@ -44,9 +54,9 @@ public interface ReplicatedStateMachine {
    */
   Object applyEntry(long index, byte[] payload);
 
-  /** Returns false if a follower may delay applying entries for a part of a heartbeat interval. */
-  default boolean hasReaders() {
-    return true;
+  /** Returns how soon a follower must apply its committed entries. */
+  default ApplyUrgency getApplyUrgency() {
+    return ApplyUrgency.AWAITED;
   }
 
   /** Returns the payload of the first entry of this replica's term as leader. */

@@ -173,6 +173,10 @@ public final class GroupLog {
     return index > entries.getEvictedIndex();
   }
 
+  public long getCachedBytes() {
+    return entries.getCachedBytes();
+  }
+
   public List<Entry> getCachedEntries(long firstIndex, long lastIndex) {
     List<Entry> result = new ArrayList<>((int) (lastIndex - firstIndex + 1));
     for (long index = firstIndex; index <= lastIndex; index++) {

@@ -28,7 +28,11 @@ public sealed interface RaftMessage {
    */
   record Heartbeat(LogPosition committed, long sequence) implements RaftMessage {}
 
-  /** Sent without waiting for a sync, so it says nothing about durability. */
+  /**
+   * Sent without waiting for a sync, so it says nothing about durability.
+   *
+   * @param appliedIndex includes the entries that the follower has postponed, which are few
+   */
   record HeartbeatResponse(long sequence, long lastIndex, long appliedIndex, boolean isDiskFull)
       implements RaftMessage {}
 

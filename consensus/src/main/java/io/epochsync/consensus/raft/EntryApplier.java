@@ -1,6 +1,7 @@
 package io.epochsync.consensus.raft;
 
 import io.epochsync.consensus.ReplicatedStateMachine;
+import io.epochsync.consensus.ReplicatedStateMachine.ApplyUrgency;
 import io.epochsync.consensus.log.Entry;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -20,9 +21,15 @@ final class EntryApplier {
   private static final int TURN_BYTES = 16 << 10;
   private static final int READ_BYTES = 256 << 10;
 
+  /** A new leader applies this many postponed bytes in about 100 ms. */
+  private static final int MAX_POSTPONED_BYTES = 3 << 20;
+
+  private static final long MAX_POSTPONED_MILLIS = 20_000;
+
 
   private final ReplicaScheduler scheduler;
   private final EventLoop loop;
+  private final WriteAheadLog wal;
   private final GroupLog log;
   private final ReplicatedStateMachine stateMachine;
   private final Listener listener;
@@ -37,6 +44,8 @@ final class EntryApplier {
 
   private long appliedIndex;
   private long backlogStartMillis;
+  private long dueMillis;
+  private boolean isPostponing;
   private boolean hasBacklog;
   private boolean isLazyTurnScheduled;
   private boolean isBusy;
@@ -44,8 +53,7 @@ final class EntryApplier {
 
   /** Receives the results. */
   interface Listener {
-    /** Returns whether a request may wait for the next entry. */
-    boolean isStateAwaited();
+    ApplyUrgency getApplyUrgency();
 
     void onApplied(long index, Object result);
 
@@ -56,7 +64,8 @@ final class EntryApplier {
       HostContext context, GroupLog log, ReplicatedStateMachine stateMachine, Listener listener) {
     this.scheduler = context.scheduler();
     this.loop = context.loop();
-    this.log = log;
+    this.wal = context.wal();
+this.log = log;
     this.stateMachine = stateMachine;
     this.listener = listener;
  this.maxLazyMillis = context.config().heartbeatMillis() * 3 / 4;
@@ -88,15 +97,22 @@ final class EntryApplier {
     boolean hadBacklog = hasBacklog;
     hasBacklog = !isPaused && appliedIndex < log.getCommitIndex() && log.isSynced(appliedIndex + 1);
     if (!hasBacklog) {
+      isPostponing = false;
       return;
     }
+    long nowMillis = scheduler.getActiveMillis();
     if (!hadBacklog) {
-      backlogStartMillis = scheduler.getActiveMillis();
+      backlogStartMillis = nowMillis;
     }
-    if (listener.isStateAwaited() || scheduler.getActiveMillis() - backlogStartMillis >= maxLazyMillis) {
+    ApplyUrgency urgency = listener.getApplyUrgency();
+    isPostponing = urgency == ApplyUrgency.POSTPONED && mayPostpone();
+    if (!hadBacklog || isPostponing) {
+      dueMillis = nowMillis + maxLazyMillis;
+    }
+    if (urgency == ApplyUrgency.AWAITED || nowMillis >= dueMillis) {
       isBusy = true;
-      scheduler.scheduleApply(turn);
-    } else if (!isLazyTurnScheduled) {
+      scheduler.scheduleApply(turn, urgency == ApplyUrgency.AWAITED);
+    } else if (!isPostponing && !isLazyTurnScheduled) {
       isLazyTurnScheduled = true;
       if (hadBacklog) {
         loop.executeBulk(lazyTurn);
@@ -104,6 +120,17 @@ final class EntryApplier {
         scheduler.scheduleLazyApply(lazyTurn);
       }
     }
+  }
+
+  boolean isPostponing() {
+    return isPostponing;
+  }
+
+  private boolean mayPostpone() {
+    return log.isCached(appliedIndex + 1)
+        && log.getCachedBytes() < MAX_POSTPONED_BYTES
+        && wal.getCachedBytes() < Replica.MAX_CACHED_BYTES * 2 / 5
+        && scheduler.getActiveMillis() - backlogStartMillis < MAX_POSTPONED_MILLIS;
   }
 
   private void runLazyTurn() {

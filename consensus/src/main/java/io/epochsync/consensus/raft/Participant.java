@@ -241,7 +241,7 @@ final class Participant {
             new RaftMessage.HeartbeatResponse(
                 sequence,
                 log.getLastIndex(),
-                replica.getAppliedIndex(),
+                replica.getReadyIndex(),
                 context.wal().isDiskFull()));
   }
 

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica implements RaftReplica, EntryApplier.Listener {
   /** The size of a node's entries in memory above which synced ones are read from disk instead. */
-  static final long MAX_CACHED_BYTES = 96 << 20;
+  static final long MAX_CACHED_BYTES = 128 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final int REBUILD_DELAY_FACTOR = 4;
@@ -170,8 +170,8 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   }
 
   @Override
-  public boolean isStateAwaited() {
-    return !isFollowing() || !isServing() || stateMachine.hasReaders();
+  public ReplicatedStateMachine.ApplyUrgency getApplyUrgency() {
+    return isFollowing() && isServing() && getLeaderNode() != NO_LEADER ? stateMachine.getApplyUrgency() : ReplicatedStateMachine.ApplyUrgency.AWAITED;
   }
 
   @Override
@@ -216,6 +216,11 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
 
   long getAppliedIndex() {
     return applier.getAppliedIndex();
+  }
+
+  /** Returns the applied index, counting the few entries that are only postponed. */
+  long getReadyIndex() {
+    return applier.isPostponing() ? log.getCommitIndex() : getAppliedIndex();
   }
 
   boolean isStopped() {

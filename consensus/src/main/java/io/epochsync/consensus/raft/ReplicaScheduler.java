@@ -12,12 +12,14 @@ final class ReplicaScheduler {
   private static final long APPLY_SLICE_MILLIS = 2;
   private static final long MAX_DEFERRAL_MILLIS = 20;
   private static final long LAZY_APPLY_MILLIS = 60;
+  private static final int FOLLOWERS_PER_LEADER = 2;
 
   private final EventLoop loop;
   private final Messenger messenger;
   private final Deque<Runnable> flushTasks = new ArrayDeque<>();
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private final Deque<Runnable> applyTasks = new ArrayDeque<>();
+  private final Deque<Runnable> overdueApplyTasks = new ArrayDeque<>();
   private final List<Runnable> lazyApplyTasks = new ArrayList<>();
   private final Runnable applySlice = this::runApplySlice;
   private boolean isApplyScheduled;
@@ -70,8 +72,8 @@ final class ReplicaScheduler {
   }
 
   /** Runs {@code task} ahead of the loop's backlog, in time slices that leave room for I/O. */
-  void scheduleApply(Runnable task) {
-    applyTasks.add(task);
+  void scheduleApply(Runnable task, boolean isAwaited) {
+    (isAwaited ? applyTasks : overdueApplyTasks).add(task);
     if (!isApplyScheduled) {
       isApplyScheduled = true;
       loop.executeAfterBatch(applySlice);
@@ -91,12 +93,18 @@ final class ReplicaScheduler {
     lazyApplyTasks.add(task);
   }
 
+  private void runTasksUntil(Deque<Runnable> tasks, long deadlineMillis) {
+    while (!tasks.isEmpty() && loop.getMonotonicMillis() < deadlineMillis) {
+      tasks.remove().run();
+    }
+  }
+
   private void runApplySlice() {
-    long deadlineMillis = loop.getMonotonicMillis() + APPLY_SLICE_MILLIS;
-    do {
-      applyTasks.remove().run();
-    } while (!applyTasks.isEmpty() && loop.getMonotonicMillis() < deadlineMillis);
-    isApplyScheduled = !applyTasks.isEmpty();
+    long startMillis = loop.getMonotonicMillis();
+    runTasksUntil(applyTasks, startMillis + APPLY_SLICE_MILLIS);
+    long nowMillis = loop.getMonotonicMillis();
+    runTasksUntil(overdueApplyTasks, nowMillis + APPLY_SLICE_MILLIS + FOLLOWERS_PER_LEADER * Math.min(APPLY_SLICE_MILLIS, nowMillis - startMillis));
+    isApplyScheduled = !applyTasks.isEmpty() || !overdueApplyTasks.isEmpty();
     if (isApplyScheduled) {
       loop.schedule(0, applySlice);
     }

@@ -33,9 +33,7 @@ public final class HashedOperations {
         output = ensureLength(output, ++count);
         output[position + 1] += 1 << KIND_BITS;
         output[count - 1] =
-            hashes.hashPair(
-                output[position],
-                hashes.hashRange(operations.getBytes(), scanner.getNameStart(), scanner.getNameLength()));
+hashField(hashes, output[position], operations, scanner);
       }
     }
     words = output;
@@ -45,6 +43,11 @@ public final class HashedOperations {
   /** Returns the hash of the record of the operation at which {@code scanner} stands. */
   static long hashRecord(Hashes hashes, Operations operations, OperationScanner scanner) {
     return hashes.hashRange(operations.getBytes(), scanner.getRecordStart(), scanner.getRecordLength());
+  }
+
+  /** Returns the hash of the field at which {@code scanner} stands. */
+  static long hashField(Hashes hashes, long recordHash, Operations operations, OperationScanner scanner) {
+    return hashes.hashPair(recordHash, hashes.hashRange(operations.getBytes(), scanner.getNameStart(), scanner.getNameLength()));
   }
 
   public int getEndPosition() {

@@ -120,10 +120,10 @@ public final class HomeLedger {
   void stampFields(JournalEntry entry, Hashes hashes) {
     Operations operations = entry.operations();
     for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-      long recordHash = PatientIndex.hashRecord(hashes, operations, scanner);
+      long recordHash = HashedOperations.hashRecord(hashes, operations, scanner);
       while (scanner.nextField()) {
         stampField(
-            entry, recordHash, PatientIndex.hashField(hashes, recordHash, operations, scanner));
+            entry, recordHash, HashedOperations.hashField(hashes, recordHash, operations, scanner));
       }
     }
   }

@@ -265,15 +265,16 @@ public record NodeConfig(
     }
 
     public int getHttpCount() {
-      return resolveCount(http);
+      // The state thread needs a core of its own.
+return resolveCount(http, Runtime.getRuntime().availableProcessors() - 1);
     }
 
     public int getWorkerCount() {
-      return resolveCount(workers);
+      return resolveCount(workers, Runtime.getRuntime().availableProcessors());
     }
 
-    private static int resolveCount(int count) {
-      return count > 0 ? count : Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8);
+    private static int resolveCount(int count, int coreCount) {
+      return count > 0 ? count : Math.clamp(coreCount, 1, 8);
     }
   }
 

@@ -129,15 +129,12 @@ public final class NodeEraser {
         .entrySet()
         .removeIf(entry -> !entry.getValue().isFor(sweep.partitions().get(entry.getKey())));
     List<ReplicaErasure> affected = new ArrayList<>();
-    context.replicas.forEach(
-        (partition, replica) -> {
-          Sweep.Task task = sweep.partitions().get(partition);
+    for (PartitionReplica replica : context.replicas.values()) {
+          Sweep.Task task = sweep.partitions().get(replica.partition);
           if (!task.teams().isEmpty()) {
             affected.add(
                 erasures.computeIfAbsent(
-                    partition, _ -> new ReplicaErasure(context, throttle, replica, task)));
-          }
-        });
+replica.partition, _ -> new ReplicaErasure(context, throttle, replica, task)));}}
     return affected;
   }
 

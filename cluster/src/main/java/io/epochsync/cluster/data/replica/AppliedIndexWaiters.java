@@ -48,6 +48,10 @@ public final class AppliedIndexWaiters {
         });
   }
 
+  boolean hasWaiters() {
+    return !waiters.isEmpty();
+  }
+
   void advance(long index) {
     appliedIndex = index;
     while (!waiters.isEmpty() && waiters.firstKey() <= index) {

@@ -137,8 +137,11 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public boolean hasReaders() {
-    return replica.leases.isRequesting() || replica.gate.isSending() || replica.watchers.hasWaiters();
+  public ApplyUrgency getApplyUrgency() {
+    if (replica.leases.isRequesting() || replica.gate.isSending() || replica.watchers.hasWaiters() || replica.appliedIndex.hasWaiters()) {
+      return ApplyUrgency.AWAITED;
+    }
+    return context.hasWaitingCatchUps() ? ApplyUrgency.POSTPONED : ApplyUrgency.BATCHED;
   }
 
   @Override
