@@ -1,5 +1,7 @@
 package io.epochsync.consensus.raft;
 
+import io.epochsync.consensus.log.WriteAheadLog;
+
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.consensus.ReplicatedStateMachine.ApplyUrgency;
 import io.epochsync.consensus.log.Entry;

@@ -5,7 +5,6 @@ import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operations;
-import java.lang.invoke.MethodHandle;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
@@ -30,44 +29,39 @@ import org.jspecify.annotations.Nullable;
  * therefore changes the storage format. Thread-safe.
  */
 public final class RecordCodec<T> {
-  private final MethodHandle encoder;
-  private final MethodHandle decoder;
+  private static final Map<Class<?>, RecordCodec<?>> BASIC_CODECS =
+      Map.of(
+          long.class, create((value, writer) -> writer.writeVarint(value), ByteReader::readVarint),
+          int.class,
+              create((value, writer) -> writer.writeVarint(value), ByteReader::readVarintAsInt),
+          boolean.class,
+              create((value, writer) -> writer.writeBoolean(value), ByteReader::readBoolean),
+          String.class,
+              create((value, writer) -> writer.writeString(value), ByteReader::readString),
+          byte[].class, create((value, writer) -> writer.writeBytes(value), ByteReader::readBytes),
+          Operations.class, RecordCodec.<Operations>create(Operations::write, Operations::read),
+          Mutation.class, create(RecordCodec::writeMutation, RecordCodec::readMutation));
 
+  private final BiConsumer<T, ByteWriter> encoder;
+  private final Function<ByteReader, T> decoder;
 
-  private RecordCodec(RecordHandles handles) {
-    RecordHandles erased = handles.castTo(Object.class);
-    encoder = erased.writer();
-    decoder = erased.reader();
+  private RecordCodec(BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder) {
+    this.encoder = encoder;
+    this.decoder = decoder;
   }
 
   /** Returns the codec of a record or of a sealed interface of records. Keep it in a constant. */
+  @SuppressWarnings("unchecked") // createCodec returns the codec of the given type.
   public static <T> RecordCodec<T> of(Class<T> type) {
-    try {
-      return new RecordCodec<>(createHandles(type));
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException("cannot access the components of " + type, e);
-    }
+    return (RecordCodec<T>) createCodec(type);
   }
 
   public void write(T value, ByteWriter writer) {
-    try {
-      encoder.invokeExact(value, writer);
-    } catch (RuntimeException | Error e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new IllegalStateException("an accessor threw a checked exception", e);
-    }
+    encoder.accept(value, writer);
   }
 
-  @SuppressWarnings("unchecked") // The decoder was composed for T.
   public T read(ByteReader reader) {
-    try {
-      return (T) decoder.invokeExact(reader);
-    } catch (MalformedDataException | Error e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new MalformedDataException("a record has invalid components", e);
-    }
+    return decoder.apply(reader);
   }
 
   public byte[] encode(T value) {
@@ -80,95 +74,134 @@ public final class RecordCodec<T> {
     return read(new ByteReader(bytes));
   }
 
-  private static RecordHandles createHandles(Class<?> type) throws ReflectiveOperationException {
-    if (type == long.class || type == Long.class) {
-      return RecordHandles.findPrimitive("Varint", long.class, "readVarint");
-    } else if (type == int.class || type == Integer.class) {
-      return RecordHandles.findPrimitive("Varint", long.class, "readVarintAsInt");
-    } else if (type == boolean.class) {
-      return RecordHandles.findPrimitive("Boolean", type, "readBoolean");
-    } else if (type == String.class) {
-      return RecordHandles.findPrimitive("String", type, "readString");
-    } else if (type == byte[].class) {
-      return RecordHandles.findPrimitive("Bytes", type, "readBytes");
-    } else if (type == Operations.class) {
-      return RecordHandles.<Operations>bindFunctions(Operations::write, Operations::read);
-    } else if (type == Mutation.class) {
-      return RecordHandles.bindFunctions(RecordCodec::writeMutation, RecordCodec::readMutation);
-    } else if (type.isEnum()) {
-      Enum<?>[] values = (Enum<?>[]) type.getEnumConstants();
-      return RecordHandles.<Enum<?>>bindFunctions(
-          (value, writer) -> writer.writeEnum(value), reader -> values[reader.readBoundedInt(values.length - 1)]);
-    } else if (type.isSealed()) {
-      return createUnionHandles(type);
-    } else if (type.isRecord()) {
-      List<RecordHandles> components = new ArrayList<>();
-      for (RecordComponent component : type.getRecordComponents()) {
-        AnnotatedType componentType = component.getAnnotatedType();
-        RecordHandles handles = createHandles(componentType);
-        components.add(componentType.isAnnotationPresent(Nullable.class) ? createNullableHandles(handles) : handles);
-      }
-      return RecordHandles.composeRecord(type, components);
+  private static <T> RecordCodec<T> create(
+      BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder) {
+    return new RecordCodec<>(encoder, decoder);
+  }
+
+  @SuppressWarnings("unchecked") // Each branch builds the codec of the given type.
+  private static RecordCodec<Object> createCodec(Class<?> type) {
+    RecordCodec<?> basic =
+        BASIC_CODECS.get(
+            type == Long.class ? long.class : type == Integer.class ? int.class : type);
+    if (basic != null) {
+      return (RecordCodec<Object>) basic;
+    }
+    if (type.isEnum()) {
+      Object[] values = type.getEnumConstants();
+      return create(
+          (value, writer) -> writer.writeEnum((Enum<?>) value),
+          reader -> values[reader.readBoundedInt(values.length - 1)]);
+    }
+    if (type.isSealed()) {
+      return createUnionCodec(type);
+    }
+    if (type.isRecord()) {
+      return createRecordCodec(type);
     }
     throw new IllegalArgumentException(type + " has no codec");
   }
 
-  private static RecordHandles createHandles(AnnotatedType type) throws ReflectiveOperationException {
+  @SuppressWarnings("unchecked") // The only parameterized type is List.
+  private static RecordCodec<Object> createCodec(AnnotatedType type) {
     if (type instanceof AnnotatedParameterizedType listType
         && ((ParameterizedType) type.getType()).getRawType() == List.class) {
-      RecordCodec<Object> element = new RecordCodec<>(createHandles(listType.getAnnotatedActualTypeArguments()[0]));
-      return RecordHandles.bindFunctions(element::writeList, element::readList);
+      RecordCodec<Object> element = createCodec(listType.getAnnotatedActualTypeArguments()[0]);
+      return create(
+          (value, writer) -> writer.writeList((List<Object>) value, element.encoder),
+          reader -> reader.readList(element.decoder));
     }
-    return createHandles((Class<?>) type.getType());
+    return createCodec((Class<?>) type.getType());
   }
 
-  private static RecordHandles createNullableHandles(RecordHandles handles) throws ReflectiveOperationException {
-    RecordCodec<Object> codec = new RecordCodec<>(handles);
-    return RecordHandles.<@Nullable Object>bindFunctions(
-        (value, writer) -> {
-          writer.writeBoolean(value != null);
-          if (value != null) {
-            codec.write(value, writer);
-          }
-        },
-        reader -> reader.readBoolean() ? codec.read(reader) : null);
-  }
-
-  private static RecordHandles createUnionHandles(Class<?> type) throws ReflectiveOperationException {
-    Class<?>[] subclasses = type.getPermittedSubclasses();
-    int[] tags = Arrays.stream(subclasses).mapToInt(subclass -> subclass.getSimpleName().hashCode() & 0xFFFF).toArray();
-    if (Arrays.stream(tags).distinct().count() < tags.length) {
-      throw new IllegalArgumentException("two records of " + type + " have the same tag");
+  private static RecordCodec<Object> createUnionCodec(Class<?> type) {
+    record Variant(int tag, RecordCodec<Object> codec) {}
+    Map<Class<?>, Variant> variantsByClass = new HashMap<>();
+    Map<Integer, Variant> variantsByTag = new HashMap<>();
+    for (Class<?> subclass : type.getPermittedSubclasses()) {
+      Variant variant =
+          new Variant(subclass.getSimpleName().hashCode() & 0xFFFF, createCodec(subclass));
+      variantsByClass.put(subclass, variant);
+      if (variantsByTag.put(variant.tag, variant) != null) {
+        throw new IllegalArgumentException("the tag of " + subclass + " is not unique");
+      }
     }
-    List<RecordCodec<Object>> codecs = new ArrayList<>();
-    for (Class<?> subclass : subclasses) {
-      codecs.add(new RecordCodec<>(createHandles(subclass)));
-    }
-    return RecordHandles.bindFunctions(
+    return create(
         (value, writer) -> {
-          int index = Arrays.asList(subclasses).indexOf(value.getClass());
-          codecs.get(index).write(value, writer.writeByte(tags[index] >> 8).writeByte(tags[index]));
+          Variant variant = Objects.requireNonNull(variantsByClass.get(value.getClass()));
+          variant.codec.write(value, writer.writeByte(variant.tag >> 8).writeByte(variant.tag));
         },
         reader -> {
           int tag = reader.readByte() << 8 | reader.readByte();
-          for (int index = 0; index < tags.length; index++) {
-            if (tags[index] == tag) {
-              return codecs.get(index).read(reader);
-            }
+          Variant variant = variantsByTag.get(tag);
+          if (variant == null) {
+            throw new MalformedDataException("unknown tag " + tag + " of " + type.getSimpleName());
           }
-          throw new MalformedDataException("unknown tag " + tag + " of " + type.getSimpleName());
+          return variant.codec.read(reader);
         });
   }
 
-  private void writeList(List<T> values, ByteWriter writer) {
-    writer.writeList(values, this::write);
+  private static RecordCodec<Object> createRecordCodec(Class<?> type) {
+    record Component(Method accessor, boolean isNullable, RecordCodec<Object> codec) {}
+    List<Component> components = new ArrayList<>();
+    for (RecordComponent component : type.getRecordComponents()) {
+      AnnotatedType componentType = component.getAnnotatedType();
+      component.getAccessor().setAccessible(true);
+      components.add(
+          new Component(
+              component.getAccessor(),
+              componentType.isAnnotationPresent(Nullable.class),
+              createCodec(componentType)));
+    }
+    Constructor<?> constructor = findCanonicalConstructor(type);
+    return create(
+        (value, writer) -> {
+          try {
+            for (Component component : components) {
+              Object member = component.accessor.invoke(value);
+              if (component.isNullable) {
+                writer.writeBoolean(member != null);
+              }
+              if (member != null || !component.isNullable) {
+                component.codec.write(Objects.requireNonNull(member), writer);
+              }
+            }
+          } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot read a component of " + type, e);
+          }
+        },
+        reader -> {
+          Object[] arguments = new Object[components.size()];
+          for (int index = 0; index < arguments.length; index++) {
+            Component component = components.get(index);
+            if (!component.isNullable || reader.readBoolean()) {
+              arguments[index] = component.codec.read(reader);
+            }
+          }
+          try {
+            return constructor.newInstance(arguments);
+          } catch (ReflectiveOperationException e) {
+            throw new MalformedDataException("invalid components of " + type.getSimpleName(), e);
+          }
+        });
   }
 
-  private List<T> readList(ByteReader reader) {
-    return reader.readList(this::read);
+  private static Constructor<?> findCanonicalConstructor(Class<?> type) {
+    try {
+      Constructor<?> constructor =
+          type.getDeclaredConstructor(
+              Arrays.stream(type.getRecordComponents())
+                  .map(RecordComponent::getType)
+                  .toArray(Class<?>[]::new));
+      constructor.setAccessible(true);
+      return constructor;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalArgumentException(type + " has no canonical constructor", e);
+    }
   }
 
-    private static void writeMutation(Mutation mutation, ByteWriter writer) {
+  /** Every replica decodes every mutation, so this one record avoids reflection. */
+  private static void writeMutation(Mutation mutation, ByteWriter writer) {
     mutation.operations().write(writer.writeString(mutation.key()).writeString(mutation.patient()));
     writer.writeSignedVarint(mutation.baseVersion()).writeBoolean(mutation.holdOnConflict());
   }
