@@ -1,7 +1,5 @@
 package io.epochsync.cluster.data;
 
-import io.epochsync.core.model.PartitionTable;
-
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.NodeEraser;
@@ -16,33 +14,17 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Lists;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** What all partitions and requests of one node share. Owned by the event loop. */
 public final class DataContext {
-  /** A live write commits behind this many bytes of bulk writes from each node. */
-  private static final int SHARED_WRITE_WINDOW_BYTES = 32 << 10;
-
-  /** Without live writes, larger batches cost less. */
-  private static final int EXCLUSIVE_WRITE_WINDOW_BYTES = 768 << 10;
-
-  /** The request bodies of the bulk pushes that are parsed and unanswered. */
-  private static final int PARSED_PUSH_WINDOW_BYTES = 768 << 10;
-
   private static final long MAX_PUSH_HOLD_MILLIS = 2_000;
   private static final long MAX_HOLD_MILLIS = 500;
-  private static final long LIVE_PUSH_MEMORY_MILLIS = 2_000;
-
-  /** A purge costs several commits and fences, so a batch of them would delay live writes. */
-  private static final int SHARED_PURGE_WINDOW = 1;
-
-  private static final int EXCLUSIVE_PURGE_WINDOW = 256;
   private static final int MAX_WAITING_PURGES = 1_024;
 
   /** Each node starts at least 40 waiting purges per second, however slow they are. */
@@ -62,6 +44,7 @@ public final class DataContext {
   public final Directories directories;
   public final SharedBuilds builds;
   public final PageMemory pageMemory;
+  public final WriteWindows windows;
 
   /** Where bulk pushes wait before they are parsed, as one array each. */
   public final AdmissionQueue bulkPushes;
@@ -84,8 +67,6 @@ public final class DataContext {
   /** The pulls on this node that wait for news. */
   public int waitingPullCount;
 
-  private long lastLivePushMillis = Long.MIN_VALUE / 2;
-
   DataContext(EventLoop loop, RaftHost host, ClusterView view, DataPlaneConfig config) {
     this.loop = loop;
     this.host = host;
@@ -100,22 +81,19 @@ public final class DataContext {
             loop, router, hashes, view.getPartitionCount(), config.requestTimeoutMillis());
     builds = new SharedBuilds(config.cacheBytes());
     pageMemory = new PageMemory(config.pageBytes());
+    windows = new WriteWindows(loop::getMonotonicMillis);
     bulkPushes =
         new AdmissionQueue(
             loop,
             "pushes",
-            () -> PARSED_PUSH_WINDOW_BYTES,
+            windows::getParsedWindowBytes,
             config.pushBytes(),
             MAX_PUSH_HOLD_MILLIS);
     forwardedPushes = createWriteQueue("forwarded pushes");
     bulkWrites = createWriteQueue("writes");
     purges =
         new AdmissionQueue(
-            loop,
-            "purges",
-            () -> hasLivePushes() ? SHARED_PURGE_WINDOW : EXCLUSIVE_PURGE_WINDOW,
-            MAX_WAITING_PURGES,
-            MAX_PURGE_HOLD_MILLIS);
+            loop, "purges", windows::getPurgeWindow, MAX_WAITING_PURGES, MAX_PURGE_HOLD_MILLIS);
     changePages = createPageQueue("pages");
     resyncPages = createPageQueue("resync pages");
     devices = new DeviceConfirmations(this);
@@ -152,26 +130,14 @@ public final class DataContext {
         + resyncPages.getQueuedWeight();
   }
 
-  public void recordLivePush() {
-    lastLivePushMillis = loop.getMonotonicMillis();
-  }
-
   private AdmissionQueue createWriteQueue(String name) {
     return new AdmissionQueue(
-        loop, name, this::getBulkWriteWindowBytes, config.pushBytes(), MAX_HOLD_MILLIS);
+        loop, name, windows::getWriteWindowBytes, config.pushBytes(), MAX_HOLD_MILLIS);
   }
 
   private AdmissionQueue createPageQueue(String name) {
     return new AdmissionQueue(
         loop, name, () -> MAX_BUILDING_PAGES, MAX_WAITING_PAGES, MAX_HOLD_MILLIS);
-  }
-
-  private boolean hasLivePushes() {
-    return loop.getMonotonicMillis() - lastLivePushMillis < LIVE_PUSH_MEMORY_MILLIS;
-  }
-
-  private long getBulkWriteWindowBytes() {
-    return hasLivePushes() ? SHARED_WRITE_WINDOW_BYTES : EXCLUSIVE_WRITE_WINDOW_BYTES;
   }
 
   /** Returns the base URLs of the replicas of {@code partition}, leader first. */

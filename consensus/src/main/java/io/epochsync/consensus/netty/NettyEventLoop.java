@@ -69,7 +69,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             thread, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
           @Override
           protected boolean canBlock() {
-            return tasks.isEmpty() && urgentTasks.isEmpty() && bulkTasks.isEmpty() && afterBatchTasks.isEmpty();
+            return tasks.isEmpty()
+                && urgentTasks.isEmpty()
+                && bulkTasks.isEmpty()
+                && afterBatchTasks.isEmpty();
           }
         };
     thread.start();
@@ -116,10 +119,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                   T result = job.get();
                   queue.add(() -> continuation.accept(result));
                   if (!isPaced) {
-ioLoop.wakeup();
-} else if (queue == urgentTasks) {
-LockSupport.unpark(thread);
-}
+                    ioLoop.wakeup();
+                  } else if (queue == urgentTasks) {
+                    LockSupport.unpark(thread);
+                  }
                 }));
   }
 

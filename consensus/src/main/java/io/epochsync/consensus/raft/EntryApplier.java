@@ -1,11 +1,10 @@
 package io.epochsync.consensus.raft;
 
-import io.epochsync.consensus.log.WriteAheadLog;
-
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.consensus.ReplicatedStateMachine.ApplyUrgency;
 import io.epochsync.consensus.log.Entry;
 import io.epochsync.consensus.log.GroupLog;
+import io.epochsync.consensus.log.WriteAheadLog;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import java.util.ArrayDeque;
@@ -15,8 +14,8 @@ import java.util.Deque;
  * Feeds a state machine with the entries that are committed and on this node's disk, in order. It
  * reads entries that are no longer in memory from the log's files. Owned by the event loop.
  *
- * <p>A follower whose state nobody reads applies lazily: in batches, which cost less, and behind the
- * entries that a write waits for.
+ * <p>A follower whose state nobody reads applies lazily: in batches, which cost less, and behind
+ * the entries that a write waits for.
  */
 final class EntryApplier {
   private static final byte[] EMPTY_PAYLOAD = new byte[0];
@@ -27,7 +26,6 @@ final class EntryApplier {
   private static final int MAX_POSTPONED_BYTES = 3 << 20;
 
   private static final long MAX_POSTPONED_MILLIS = 20_000;
-
 
   private final ReplicaScheduler scheduler;
   private final EventLoop loop;
@@ -67,10 +65,10 @@ final class EntryApplier {
     this.scheduler = context.scheduler();
     this.loop = context.loop();
     this.wal = context.wal();
-this.log = log;
+    this.log = log;
     this.stateMachine = stateMachine;
     this.listener = listener;
- this.maxLazyMillis = context.config().heartbeatMillis() * 3 / 4;
+    this.maxLazyMillis = context.config().heartbeatMillis() * 3 / 4;
     this.appliedIndex = stateMachine.getAppliedIndex();
   }
 

@@ -239,10 +239,7 @@ final class Participant {
             log,
             leader,
             new RaftMessage.HeartbeatResponse(
-                sequence,
-                log.getLastIndex(),
-                replica.getReadyIndex(),
-                context.wal().isDiskFull()));
+                sequence, log.getLastIndex(), replica.getReadyIndex(), context.wal().isDiskFull()));
   }
 
   private void followLeader(Member leader) {

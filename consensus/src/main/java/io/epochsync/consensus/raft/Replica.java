@@ -171,7 +171,9 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
 
   @Override
   public ReplicatedStateMachine.ApplyUrgency getApplyUrgency() {
-    return isFollowing() && isServing() && getLeaderNode() != NO_LEADER ? stateMachine.getApplyUrgency() : ReplicatedStateMachine.ApplyUrgency.AWAITED;
+    return isFollowing() && isServing() && getLeaderNode() != NO_LEADER
+        ? stateMachine.getApplyUrgency()
+        : ReplicatedStateMachine.ApplyUrgency.AWAITED;
   }
 
   @Override

@@ -103,7 +103,11 @@ final class ReplicaScheduler {
     long startMillis = loop.getMonotonicMillis();
     runTasksUntil(applyTasks, startMillis + APPLY_SLICE_MILLIS);
     long nowMillis = loop.getMonotonicMillis();
-    runTasksUntil(overdueApplyTasks, nowMillis + APPLY_SLICE_MILLIS + FOLLOWERS_PER_LEADER * Math.min(APPLY_SLICE_MILLIS, nowMillis - startMillis));
+    runTasksUntil(
+        overdueApplyTasks,
+        nowMillis
+            + APPLY_SLICE_MILLIS
+            + FOLLOWERS_PER_LEADER * Math.min(APPLY_SLICE_MILLIS, nowMillis - startMillis));
     isApplyScheduled = !applyTasks.isEmpty() || !overdueApplyTasks.isEmpty();
     if (isApplyScheduled) {
       loop.schedule(0, applySlice);

@@ -1,8 +1,7 @@
 package io.epochsync.consensus.runtime;
 
-import java.util.Collections;
-
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

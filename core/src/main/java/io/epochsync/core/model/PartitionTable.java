@@ -1,10 +1,10 @@
 package io.epochsync.core.model;
 
 import java.util.ArrayList;
-import java.util.function.IntFunction;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A map from partition numbers to values, in one array. Not thread-safe. */
 public final class PartitionTable<T> {

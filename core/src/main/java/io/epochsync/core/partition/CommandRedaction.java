@@ -60,12 +60,11 @@ public final class CommandRedaction {
 
   private static Command redactPush(@Nullable Team team, Command.Push push) {
     List<Mutation> redacted = null;
-@Nullable PatientCopy[] copies = team == null ? new PatientCopy[push.mutations().size()] : team.findCopies(push.mutations());
+    @Nullable PatientCopy[] copies =
+        team == null ? new PatientCopy[push.mutations().size()] : team.findCopies(push.mutations());
     for (int index = 0; index < push.mutations().size(); index++) {
       Mutation mutation = push.mutations().get(index);
-      Operations replacement =
-          findReplacement(
-              copies[index], mutation.operations());
+      Operations replacement = findReplacement(copies[index], mutation.operations());
       if (replacement != null) {
         redacted = redacted == null ? new ArrayList<>(push.mutations()) : redacted;
         redacted.set(index, Mutation.of(mutation.key(), mutation.patient(), replacement));

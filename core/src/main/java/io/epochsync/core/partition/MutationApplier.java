@@ -1,7 +1,5 @@
 package io.epochsync.core.partition;
 
-import io.epochsync.core.patient.HashedOperations;
-
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
@@ -13,6 +11,7 @@ import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.HashedOperations;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.HomeLedger;
 import io.epochsync.core.patient.IdempotencyKeys;
@@ -62,7 +61,7 @@ final class MutationApplier {
   MutationApplier(Partition partition) {
     this.partition = partition;
     hashes = partition.config.hashes();
-resolver = new MutationResolver(hashes);
+    resolver = new MutationResolver(hashes);
   }
 
   CommandResult applyPush(Command.Push push, long timeMillis) {
@@ -157,10 +156,12 @@ resolver = new MutationResolver(hashes);
     return true;
   }
 
-  private MutationResult applyMutation(Context context, PatientCopy copy, MutationResolver.Resolved resolved) {
-Mutation mutation = resolved.mutation();
+  private MutationResult applyMutation(
+      Context context, PatientCopy copy, MutationResolver.Resolved resolved) {
+    Mutation mutation = resolved.mutation();
     PatientIndex index = copy.getIndex();
-    MutationCheck check = MutationCheck.run(resolved.operations(), mutation.baseVersion(), index, context.authorHash);
+    MutationCheck check =
+        MutationCheck.run(resolved.operations(), mutation.baseVersion(), index, context.authorHash);
     if (check.refusal() == Reason.PURGED) {
       return MutationResult.refused(Reason.PURGED);
     }
@@ -206,7 +207,9 @@ Mutation mutation = resolved.mutation();
             copy.getVersion() + 1,
             context.authorHash,
             check.conflicts(),
-            mutation.operations(), null), resolved.operations());
+            mutation.operations(),
+            null),
+        resolved.operations());
     return MutationResult.applied(
         copy.getVersion(),
         false,
@@ -266,12 +269,15 @@ Mutation mutation = resolved.mutation();
             copy.getVersion() + 1,
             context.authorHash,
             JournalEntry.NO_CONFLICTS,
-operations, null), new HashedOperations(operations, hashes));
+            operations,
+            null),
+        new HashedOperations(operations, hashes));
     return MutationResult.applied(copy.getVersion(), false, List.of());
   }
 
-  private void commitChange(Context context, PatientCopy copy, JournalEntry entry, HashedOperations operations) {
-copy.getIndex().applyEntry(entry, operations);
+  private void commitChange(
+      Context context, PatientCopy copy, JournalEntry entry, HashedOperations operations) {
+    copy.getIndex().applyEntry(entry, operations);
     context.team.appendChange(copy, entry, context.author.user(), context.timeMillis);
     for (TeamRef mirror : copy.getMirrors()) {
       partition.sendMessage(

@@ -1,8 +1,6 @@
 package io.epochsync.core.partition;
 
 import io.epochsync.core.patient.HashedOperations;
-
-import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientIndex;
 import io.epochsync.core.patient.RecordStatus;
@@ -25,27 +23,33 @@ import org.jspecify.annotations.Nullable;
  * @param conflicts a bit for each field that another device changed after the base version
  */
 record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts) {
-  static MutationCheck run(HashedOperations operations, long baseVersion, PatientIndex index, long authorHash) {
+  static MutationCheck run(
+      HashedOperations operations, long baseVersion, PatientIndex index, long authorHash) {
     MutationResult.Reason refusal = null;
     BitSet conflicts = null;
     Map<Long, RecordStatus> changedStatuses = null;
     int fieldNumber = 0;
-    for (int position = 0; position < operations.getEndPosition(); position = operations.getNextPosition(position)) {
+    for (int position = 0;
+        position < operations.getEndPosition();
+        position = operations.getNextPosition(position)) {
       long recordHash = operations.getRecordHash(position);
       Operation.Kind kind = operations.getKind(position);
       RecordStatus stored = index.getStatus(recordHash);
       if (stored == RecordStatus.PURGED) {
         return new MutationCheck(MutationResult.Reason.PURGED, JournalEntry.NO_CONFLICTS);
       }
-      RecordStatus status = changedStatuses == null ? stored : changedStatuses.getOrDefault(recordHash, stored);
+      RecordStatus status =
+          changedStatuses == null ? stored : changedStatuses.getOrDefault(recordHash, stored);
       refusal = refusal == null ? findRefusal(kind, status) : refusal;
       if (status.apply(kind) != status) {
         changedStatuses = changedStatuses == null ? new HashMap<>() : changedStatuses;
         changedStatuses.put(recordHash, status.apply(kind));
       }
-      int fieldCount = baseVersion == Mutation.NO_BASE_VERSION ? 0 : operations.getFieldCount(position);
+      int fieldCount =
+          baseVersion == Mutation.NO_BASE_VERSION ? 0 : operations.getFieldCount(position);
       for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++, fieldNumber++) {
-        if (index.getForeignVersion(operations.getFieldHash(position, fieldIndex), authorHash) > baseVersion) {
+        if (index.getForeignVersion(operations.getFieldHash(position, fieldIndex), authorHash)
+            > baseVersion) {
           conflicts = conflicts == null ? new BitSet() : conflicts;
           conflicts.set(fieldNumber);
         }

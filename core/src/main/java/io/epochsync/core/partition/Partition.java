@@ -1,7 +1,5 @@
 package io.epochsync.core.partition;
 
-import io.epochsync.core.model.PartitionTable;
-
 import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
@@ -11,6 +9,7 @@ import io.epochsync.core.message.Inbox;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.model.Invariants;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientStorage;
 import io.epochsync.core.store.ChangeTracker;
@@ -24,9 +23,7 @@ import io.epochsync.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

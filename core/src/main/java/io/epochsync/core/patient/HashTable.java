@@ -17,8 +17,8 @@ record HashTable(long[] words, int start, int capacity, int width) {
   }
 
   /**
-   * Returns the index of the entry whose first word equals {@code hash} in the bits of {@code mask},
-   * or of the empty entry where it belongs.
+   * Returns the index of the entry whose first word equals {@code hash} in the bits of {@code
+   * mask}, or of the empty entry where it belongs.
    */
   int findEntry(long hash, long mask) {
     int end = getEnd();

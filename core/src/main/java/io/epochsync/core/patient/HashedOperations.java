@@ -1,10 +1,10 @@
 package io.epochsync.core.patient;
 
-import java.util.Arrays;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
+import java.util.Arrays;
 
 /**
  * The hashes by which a {@link PatientIndex} knows the records and fields of one mutation. The
@@ -32,8 +32,7 @@ public final class HashedOperations {
       while (scanner.nextField()) {
         output = ensureLength(output, ++count);
         output[position + 1] += 1 << KIND_BITS;
-        output[count - 1] =
-hashField(hashes, output[position], operations, scanner);
+        output[count - 1] = hashField(hashes, output[position], operations, scanner);
       }
     }
     words = output;
@@ -42,12 +41,16 @@ hashField(hashes, output[position], operations, scanner);
 
   /** Returns the hash of the record of the operation at which {@code scanner} stands. */
   static long hashRecord(Hashes hashes, Operations operations, OperationScanner scanner) {
-    return hashes.hashRange(operations.getBytes(), scanner.getRecordStart(), scanner.getRecordLength());
+    return hashes.hashRange(
+        operations.getBytes(), scanner.getRecordStart(), scanner.getRecordLength());
   }
 
   /** Returns the hash of the field at which {@code scanner} stands. */
-  static long hashField(Hashes hashes, long recordHash, Operations operations, OperationScanner scanner) {
-    return hashes.hashPair(recordHash, hashes.hashRange(operations.getBytes(), scanner.getNameStart(), scanner.getNameLength()));
+  static long hashField(
+      Hashes hashes, long recordHash, Operations operations, OperationScanner scanner) {
+    return hashes.hashPair(
+        recordHash,
+        hashes.hashRange(operations.getBytes(), scanner.getNameStart(), scanner.getNameLength()));
   }
 
   public int getEndPosition() {

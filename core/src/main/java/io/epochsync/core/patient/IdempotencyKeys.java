@@ -1,7 +1,5 @@
 package io.epochsync.core.patient;
 
-import java.util.HexFormat;
-
 /** The expiry rules of idempotency keys. */
 public final class IdempotencyKeys {
   /** How long a key that carries a timestamp is remembered. */

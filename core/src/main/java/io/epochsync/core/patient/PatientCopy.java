@@ -28,7 +28,7 @@ public final class PatientCopy extends Persistent {
   private final PatientStorage storage;
   private final Admission admission;
 
-/** That of {@link #admission}, which a lookup then need not load. */
+  /** That of {@link #admission}, which a lookup then need not load. */
   private final String patient;
 
   private PatientContent content;
@@ -76,7 +76,7 @@ public final class PatientCopy extends Persistent {
   public PatientCopy(PatientStorage storage, Row row) {
     this.storage = storage;
     admission = row.admission;
-patient = admission.patient;
+    patient = admission.patient;
     content = new PatientContent(row.content);
     updateAssignment(row.role, row.assignment);
     version = row.version;
@@ -91,7 +91,7 @@ patient = admission.patient;
       PatientStorage storage, Admission admission, long contentId, Transfer transfer) {
     this.storage = storage;
     this.admission = admission;
-patient = admission.patient;
+    patient = admission.patient;
     updateAssignment(transfer.role, transfer.assignment);
     content = receiveContent(contentId, transfer);
   }
@@ -164,8 +164,7 @@ patient = admission.patient;
 
   /** Reads the objects that a write needs, and returns a number without meaning. */
   public long prefetchMembers() {
-    return content.getEntryCount()
-        + (index == null ? 0 : index.getMemoryBytes());
+    return content.getEntryCount() + (index == null ? 0 : index.getMemoryBytes());
   }
 
   /** Reads the index entries of the hashes, and returns a number without meaning. */
@@ -255,7 +254,10 @@ patient = admission.patient;
     keyHorizonMillis = Math.max(keyHorizonMillis, timeMillis);
   }
 
-  /** Appends an entry that takes the next version and has the feed position {@code offset}. A home must have applied a write to its index; a mirror has none. */
+  /**
+   * Appends an entry that takes the next version and has the feed position {@code offset}. A home
+   * must have applied a write to its index; a mirror has none.
+   */
   public void appendChange(JournalEntry entry, long offset) {
     Invariants.checkEqual(version + 1, entry.version(), "next version", admission);
     version++;

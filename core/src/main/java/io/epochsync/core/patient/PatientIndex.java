@@ -38,10 +38,18 @@ public final class PatientIndex {
         ledger.getOutcomes().size() + MIN_SPARE_ENTRIES,
         ledger.getStamps().size() + MIN_SPARE_ENTRIES);
     ledger.getOutcomes().keySet().forEach(key -> addKey(hashes.hashText(key)));
-    image.getRecords().getRecordIds().forEach(record -> setStatus(hashes.hashText(record), RecordStatus.LIVE));
+    image
+        .getRecords()
+        .getRecordIds()
+        .forEach(record -> setStatus(hashes.hashText(record), RecordStatus.LIVE));
     ledger.removedRecords.forEach((record, status) -> setStatus(hashes.hashText(record), status));
     for (FieldStamp stamp : ledger.getStamps()) {
-      putStamp(findStamp(stamp.fieldHash()), stamp.fieldHash(), stamp.authorHash(), stamp.version(), stamp.otherVersion());
+      putStamp(
+          findStamp(stamp.fieldHash()),
+          stamp.fieldHash(),
+          stamp.authorHash(),
+          stamp.version(),
+          stamp.otherVersion());
     }
     tightenBounds(image.getRecords());
   }
@@ -50,11 +58,15 @@ public final class PatientIndex {
     return 80 + 8L * countWords();
   }
 
-  /** Reads the entries at which a mutation's lookups start, and returns a number without meaning. */
+  /**
+   * Reads the entries at which a mutation's lookups start, and returns a number without meaning.
+   */
   long prefetchEntries(long keyHash, HashedOperations operations) {
     long sum = getKeys().prefetch(keyHash);
     if (operations.getEndPosition() > 0 && operations.getFieldCount(0) > 0) {
-      sum += getRecords().prefetch(operations.getRecordHash(0)) + getStamps().prefetch(operations.getFieldHash(0, 0));
+      sum +=
+          getRecords().prefetch(operations.getRecordHash(0))
+              + getStamps().prefetch(operations.getFieldHash(0, 0));
     }
     return sum;
   }
@@ -90,7 +102,9 @@ public final class PatientIndex {
         || patientBytesBound + operations.getByteCount() > Limits.MAX_PATIENT_BYTES;
   }
 
-  /** Replaces the size bounds, which grow with every write, by the exact sizes of {@code actual}. */
+  /**
+   * Replaces the size bounds, which grow with every write, by the exact sizes of {@code actual}.
+   */
   public void tightenBounds(RecordSet actual) {
     patientBytesBound = actual.getByteCount();
     recordBytesBound = actual.getLargestRecordBytes();
@@ -100,7 +114,9 @@ public final class PatientIndex {
   public void applyEntry(JournalEntry entry, HashedOperations operations) {
     patientBytesBound += entry.operations().getByteCount();
     recordBytesBound += entry.operations().getByteCount();
-    for (int position = 0; position < operations.getEndPosition(); position = operations.getNextPosition(position)) {
+    for (int position = 0;
+        position < operations.getEndPosition();
+        position = operations.getNextPosition(position)) {
       if (operations.getKind(position) != Operation.Kind.UPDATE) {
         long recordHash = operations.getRecordHash(position);
         RecordStatus status = getStatus(recordHash).apply(operations.getKind(position));
@@ -111,7 +127,12 @@ public final class PatientIndex {
       for (int fieldIndex = 0; fieldIndex < operations.getFieldCount(position); fieldIndex++) {
         long fieldHash = operations.getFieldHash(position, fieldIndex);
         int index = findStamp(fieldHash);
-        putStamp(index, fieldHash, entry.authorHash(), entry.version(), readForeignVersion(index, entry.authorHash()));
+        putStamp(
+            index,
+            fieldHash,
+            entry.authorHash(),
+            entry.version(),
+            readForeignVersion(index, entry.authorHash()));
       }
     }
   }
@@ -176,7 +197,8 @@ public final class PatientIndex {
         authorHash, words[index + 1], words[index + 2] >>> 32, words[index + 2] & 0xFFFFFFFFL);
   }
 
-  private void putStamp(int index, long fieldHash, long authorHash, long version, long otherVersion) {
+  private void putStamp(
+      int index, long fieldHash, long authorHash, long version, long otherVersion) {
     boolean isNew = words[index] == 0;
     words[index] = fieldHash | 1;
     words[index + 1] = authorHash;

@@ -1,10 +1,9 @@
 package io.epochsync.core.team;
 
-import java.util.List;
-import io.epochsync.protocol.Mutation;
-
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.protocol.Mutation;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +40,8 @@ final class CopyTable {
     for (int index = 0; index < results.length; index++) {
       PatientCopy candidate = results[index];
       String patient = mutations.get(index).patient();
-      if (candidate != null && !(lengths[index] == patient.length() && candidate.getPatient().equals(patient))) {
+      if (candidate != null
+          && !(lengths[index] == patient.length() && candidate.getPatient().equals(patient))) {
         results[index] = find(patient);
       }
     }

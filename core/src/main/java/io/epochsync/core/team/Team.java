@@ -1,7 +1,5 @@
 package io.epochsync.core.team;
 
-import io.epochsync.protocol.Mutation;
-
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.RecordCodec;
@@ -14,6 +12,7 @@ import io.epochsync.core.store.Persistent;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operations;
 import java.util.Collection;
 import java.util.Collections;
@@ -170,7 +169,9 @@ public final class Team extends Persistent {
   }
 
   public void grantMembership(String user, List<String> revokedDevices) {
-    putMember(new Member(name, user, ++membershipEpoch, feed.getHeadOffset(), List.copyOf(revokedDevices)));
+    putMember(
+        new Member(
+            name, user, ++membershipEpoch, feed.getHeadOffset(), List.copyOf(revokedDevices)));
     changes.markDirty(this);
   }
 

@@ -266,7 +266,7 @@ public record NodeConfig(
 
     public int getHttpCount() {
       // The state thread needs a core of its own.
-return resolveCount(http, Runtime.getRuntime().availableProcessors() - 1);
+      return resolveCount(http, Runtime.getRuntime().availableProcessors() - 1);
     }
 
     public int getWorkerCount() {

@@ -130,11 +130,13 @@ public final class NodeEraser {
         .removeIf(entry -> !entry.getValue().isFor(sweep.partitions().get(entry.getKey())));
     List<ReplicaErasure> affected = new ArrayList<>();
     for (PartitionReplica replica : context.replicas.values()) {
-          Sweep.Task task = sweep.partitions().get(replica.partition);
-          if (!task.teams().isEmpty()) {
-            affected.add(
-                erasures.computeIfAbsent(
-replica.partition, _ -> new ReplicaErasure(context, throttle, replica, task)));}}
+      Sweep.Task task = sweep.partitions().get(replica.partition);
+      if (!task.teams().isEmpty()) {
+        affected.add(
+            erasures.computeIfAbsent(
+                replica.partition, _ -> new ReplicaErasure(context, throttle, replica, task)));
+      }
+    }
     return affected;
   }
 

@@ -123,10 +123,12 @@ public final class CommandQueue {
       byteCount += pending.command.length;
     }
     uncommittedEntries++;
+    long proposalMillis = context.loop.getMonotonicMillis();
     Futures.onComplete(
         context.loop,
         replica.getGroup().propose(LogEntry.encode(context.loop.getWallMillis(), commands)),
         results -> {
+          context.windows.recordCommit(proposalMillis);
           finishEntry();
           for (int index = 0; index < futures.size(); index++) {
             futures.get(index).complete((CommandResult) ((List<?>) results).get(index));

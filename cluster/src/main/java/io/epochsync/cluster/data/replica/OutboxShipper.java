@@ -1,7 +1,5 @@
 package io.epochsync.cluster.data.replica;
 
-import io.epochsync.core.model.PartitionTable;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -12,11 +10,10 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxPosition;
+import io.epochsync.core.model.PartitionTable;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -138,7 +138,10 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
   @Override
   public ApplyUrgency getApplyUrgency() {
-    if (replica.leases.isRequesting() || replica.gate.isSending() || replica.watchers.hasWaiters() || replica.appliedIndex.hasWaiters()) {
+    if (replica.leases.isRequesting()
+        || replica.gate.isSending()
+        || replica.watchers.hasWaiters()
+        || replica.appliedIndex.hasWaiters()) {
       return ApplyUrgency.AWAITED;
     }
     return context.hasWaitingCatchUps() ? ApplyUrgency.POSTPONED : ApplyUrgency.BATCHED;

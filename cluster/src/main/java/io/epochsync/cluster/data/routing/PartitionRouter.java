@@ -1,7 +1,5 @@
 package io.epochsync.cluster.data.routing;
 
-import io.epochsync.core.model.PartitionTable;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ClusterView;
@@ -14,11 +12,11 @@ import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.Lists;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 

@@ -74,7 +74,7 @@ public final class NodeSyncService implements SyncService {
           }
           pendingPushBytes += byteCount;
           if (!isBulk) {
-            context.recordLivePush();
+            context.windows.recordLivePush();
           }
           return new PushJob(context, caller, mutations)
               .run()

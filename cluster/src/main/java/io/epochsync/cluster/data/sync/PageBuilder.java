@@ -1,7 +1,5 @@
 package io.epochsync.cluster.data.sync;
 
-import java.util.stream.Stream;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.data.DataContext;
@@ -19,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a {@link PagePlan} into frames, from the cache or through background jobs. */
@@ -67,14 +66,19 @@ final class PageBuilder {
     EventLoop.Priority priority =
         plan.isResync() ? EventLoop.Priority.BULK_READ : EventLoop.Priority.READ;
     CompletableFuture<Optional<BuiltPage>> page =
-        Futures.callAll(plan.parts().subList(cachedFrames.size(), plan.parts().size()), part -> loadFrame(part, priority))
+        Futures.callAll(
+                plan.parts().subList(cachedFrames.size(), plan.parts().size()),
+                part -> loadFrame(part, priority))
             .thenApply(
                 frames ->
                     frames.stream().allMatch(Optional::isPresent)
                         ? Optional.of(
                             new BuiltPage(
                                 plan,
-                                Stream.concat(cachedFrames.stream(), frames.stream().map(Optional::orElseThrow)).toList(),
+                                Stream.concat(
+                                        cachedFrames.stream(),
+                                        frames.stream().map(Optional::orElseThrow))
+                                    .toList(),
                                 plan.cursor()))
                         : Optional.empty());
     PagePlan.StateChunk chunk = plan.chunk();

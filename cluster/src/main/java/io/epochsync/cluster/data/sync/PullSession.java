@@ -135,7 +135,10 @@ final class PullSession implements GatedTransmission.Sender {
     if (team == null) {
       return;
     }
-    PagePlan removals = pull.isStream() && isBehindHead(team) ? createPlanner(team).planRemovalsOnly(position) : null;
+    PagePlan removals =
+        pull.isStream() && isBehindHead(team)
+            ? createPlanner(team).planRemovalsOnly(position)
+            : null;
     PagePlan plan = removals != null ? removals : createPlanner(team).planPage(position);
     if (plan.isEmpty() && context.loop.getMonotonicMillis() < quietUntilMillis) {
       position = new StartPosition.At(plan.cursor());
@@ -154,14 +157,17 @@ final class PullSession implements GatedTransmission.Sender {
     } else {
       Futures.onComplete(
           context.loop,
-          queue.isBusy() ? queue.submit(1, selectQueueTime(plan), () -> buildPage(team)) : queue.submit(1, builder::build),
+          queue.isBusy()
+              ? queue.submit(1, selectQueueTime(plan), () -> buildPage(team))
+              : queue.submit(1, builder::build),
           page -> page.ifPresentOrElse(this::sendPage, this::advance),
           pull::fail);
     }
   }
 
   private boolean isBehindHead(Team team) {
-    return position instanceof StartPosition.At at && at.cursor().offset() < team.getFeed().getHeadOffset();
+    return position instanceof StartPosition.At at
+        && at.cursor().offset() < team.getFeed().getHeadOffset();
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.epochsync.cluster.data.sync;
 
-import java.util.Objects;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.ApiCalls;
@@ -34,6 +32,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -147,7 +146,10 @@ final class PushJob {
       if (queue.headIndex >= 0) {
         if (!Objects.equals(queue.route, previousRoute)) {
           previousRoute = queue.route;
-          previousGroup = previousRoute == null ? unrouted : byRoute.computeIfAbsent(previousRoute, _ -> new ArrayList<>());
+          previousGroup =
+              previousRoute == null
+                  ? unrouted
+                  : byRoute.computeIfAbsent(previousRoute, _ -> new ArrayList<>());
         }
         previousGroup.add(queue);
       }

@@ -20,7 +20,7 @@ public final class TeamWatchers {
 
   private final DataContext context;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
- private int waiterCount;
+  private int waiterCount;
 
   private static final class Watch {
     Set<Runnable> waiters = new LinkedHashSet<>();
