@@ -81,6 +81,7 @@ public final class Node implements AutoCloseable {
   private void startComponents(boolean createsCluster) throws IOException {
     ClusterNodeConfig clusterConfig = config.toClusterConfig();
     lockDataDirectory();
+    addResource(HeapReserve.startChecks());
     Authenticator authenticator = addResource(new Authenticator(config.auth()));
     TlsContexts tls = config.tls() == null ? null : addResource(new TlsContexts(config.tls()));
     addResource(NodeMetrics.registerMeters(registry, config.dataDirectory()));

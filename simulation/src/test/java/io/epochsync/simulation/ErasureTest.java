@@ -94,7 +94,7 @@ final class ErasureTest {
     fixture.scheduler.runFor(60_000);
 
     String purge = fixture.createAndPurgePatient();
-    setMaintenanceDuration(slowNodes, 30_000_000);
+    setMaintenanceSuspended(slowNodes, true);
     fixture.callAdminService(AdminService::startErasureSweep);
     fixture.scheduler.runFor(2_000);
     assertThat(fixture.readStatus(purge).pendingReplicas()).containsExactly(0, 1, 2);
@@ -103,18 +103,18 @@ final class ErasureTest {
     SimulatedNode added = fixture.cluster.getNodes().getLast();
     fixture.scheduler.runUntil(
         "node 3 receives the purged data", 30_000, () -> !scanNode(added).isEmpty());
-    setMaintenanceDuration(slowNodes, 1_000);
+    setMaintenanceSuspended(slowNodes, false);
     fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
 
     assertThat(fixture.findMarkers()).isEmpty();
   }
 
-  private static void setMaintenanceDuration(List<SimulatedNode> nodes, int durationMicros) {
+  private static void setMaintenanceSuspended(List<SimulatedNode> nodes, boolean isSuspended) {
     nodes.forEach(
         node ->
             node.getMachine()
                 .getLoop()
-                .setJobDurationMicros(EventLoop.Priority.MAINTENANCE, durationMicros));
+                .setJobsSuspended(EventLoop.Priority.MAINTENANCE, isSuspended));
   }
 
   private static List<String> scanNode(SimulatedNode node) {

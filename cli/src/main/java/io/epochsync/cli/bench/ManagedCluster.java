@@ -68,7 +68,7 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
     @Option(
         names = "--server-memory-gib",
         paramLabel = "N",
-        description = "Memory for each server, 11/16 of it heap: 8, or less on a small machine.")
+        description = "Memory for each server, 13/16 of it heap: 8, or less on a small machine.")
     @Nullable Double serverMemoryGibibytes;
 
     @Option(
@@ -247,8 +247,8 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
         new ArrayList<>(
             List.of(
                 "-XX:+AlwaysPreTouch",
-                "-Xms" + memoryMebibytes * 11 / 16 + "m",
-                "-Xmx" + memoryMebibytes * 11 / 16 + "m",
+                "-Xms" + memoryMebibytes * 13 / 16 + "m",
+                "-Xmx" + memoryMebibytes * 13 / 16 + "m",
                 "-XX:MaxDirectMemorySize=" + memoryMebibytes / 8 + "m"));
     if (options.serverCoreCount > 0) {
       // The servers load on all cores, but must size their thread pools for the pinned ones.

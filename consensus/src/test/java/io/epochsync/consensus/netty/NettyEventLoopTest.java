@@ -6,6 +6,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -20,6 +21,22 @@ final class NettyEventLoopTest {
   @AfterEach
   void closeLoop() {
     loop.close();
+  }
+
+  @Test
+  void taskOvertakesBulkTasks() throws Exception {
+    List<String> order = new ArrayList<>();
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+
+    loop.execute(
+        () -> {
+          loop.executeBulk(() -> order.add("bulk"));
+          loop.executeBulk(() -> completion.complete(null));
+          loop.execute(() -> order.add("live"));
+        });
+
+    completion.get(60, TimeUnit.SECONDS);
+    assertThat(order).containsExactly("live", "bulk");
   }
 
   @Test

@@ -29,6 +29,7 @@ final class HashChainStateMachine implements ReplicatedStateMachine {
   private long durableIndex;
   int installCount;
   int flushCount;
+  ApplyUrgency urgency = ApplyUrgency.AWAITED;
   Predicate<byte[]> isPoison = _ -> false;
 
   record State(long index, long hash) {
@@ -71,6 +72,11 @@ final class HashChainStateMachine implements ReplicatedStateMachine {
     state = new State(index, state.hash() * 0x9E3779B97F4A7C15L + Arrays.hashCode(payload));
     observer.accept(state);
     return state;
+  }
+
+  @Override
+  public ApplyUrgency getApplyUrgency() {
+    return urgency;
   }
 
   @Override

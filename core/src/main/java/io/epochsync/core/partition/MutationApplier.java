@@ -65,10 +65,8 @@ final class MutationApplier {
   }
 
   CommandResult applyPush(Command.Push push, long timeMillis) {
-    Team team = partition.findTeam(push.team());
-    if (team == null
-        || (push.authority() instanceof Authority.AsMember
-            && team.findDenial(push.author()) != null)) {
+    Team team = findPermittedTeam(push);
+    if (team == null) {
       return createResult(Collections.nCopies(push.mutations().size(), REROUTE));
     }
     Context context =
@@ -81,10 +79,9 @@ final class MutationApplier {
     List<WriteOutcome> outcomes = new ArrayList<>(push.mutations().size());
     for (MutationResolver.Resolved resolved : resolver.resolveMutations(team, push.mutations())) {
       PatientCopy copy = resolved.copy();
-      if (copy != null
-          && copy.getRole() == PatientCopy.Role.MIRROR
-          && push.authority() instanceof Authority.AsMember) {
-        outcomes.add(new WriteOutcome.Forward(team.getName(), copy.getAssignment().home()));
+      WriteOutcome forward = findForward(push, copy);
+      if (forward != null) {
+        outcomes.add(forward);
       } else if (copy != null
           && !CommandRedaction.isWithheld(resolved.mutation())
           && isAuthorityCurrent(push.authority(), copy)
@@ -96,6 +93,21 @@ final class MutationApplier {
     }
     partition.listener.onTeamChanged(team);
     return createResult(outcomes);
+  }
+
+  /** See {@link Partition#previewForwards}. */
+  @Nullable CommandResult previewForwards(Command.Push push) {
+    Team team = partition.findTeam(push.team());
+    List<WriteOutcome> outcomes = new ArrayList<>(1);
+    for (Mutation mutation : push.mutations()) {
+      WriteOutcome forward =
+          findForward(push, team == null ? null : team.findCopy(mutation.patient()));
+      if (forward == null) {
+        return null;
+      }
+      outcomes.add(forward);
+    }
+    return findPermittedTeam(push) == null ? null : createResult(outcomes);
   }
 
   CommandResult resolveHeldWrite(Command.ResolveHeld resolve, long timeMillis) {
@@ -131,6 +143,23 @@ final class MutationApplier {
     partition.updateHeldListing(copy);
     partition.listener.onTeamChanged(team);
     return createResult(List.of(new WriteOutcome.Decided(result)));
+  }
+
+  private @Nullable Team findPermittedTeam(Command.Push push) {
+    Team team = partition.findTeam(push.team());
+    return team != null
+            && push.authority() instanceof Authority.AsMember
+            && team.findDenial(push.author()) != null
+        ? null
+        : team;
+  }
+
+  private static @Nullable WriteOutcome findForward(Command.Push push, @Nullable PatientCopy copy) {
+    return copy != null
+            && copy.getRole() == PatientCopy.Role.MIRROR
+            && push.authority() instanceof Authority.AsMember
+        ? new WriteOutcome.Forward(push.team(), copy.getAssignment().home())
+        : null;
   }
 
   private static boolean isAuthorityCurrent(Authority authority, PatientCopy copy) {

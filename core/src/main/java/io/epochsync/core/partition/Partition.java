@@ -151,6 +151,14 @@ public final class Partition {
     return results;
   }
 
+  /**
+   * Returns the result of applying {@code push} now if that only forwards its mutations to their
+   * homes, which changes nothing. Otherwise returns null.
+   */
+  public @Nullable CommandResult previewForwards(Command.Push push) {
+    return mutationApplier.previewForwards(push);
+  }
+
   /** Returns the changes since the previous checkpoint, which must have finished. */
   public Checkpoint captureCheckpoint() {
     Checkpoint checkpoint = changes.captureCheckpoint();

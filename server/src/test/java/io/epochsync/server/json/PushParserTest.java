@@ -46,6 +46,15 @@ class PushParserTest {
   }
 
   @Test
+  void shortParseStopsBeforeTheFirstExcessMutation() {
+    byte[] body =
+        "{\"mutations\":[{\"key\":\"a\"},{\"key\":\"b\"}]}".getBytes(StandardCharsets.UTF_8);
+
+    assertThat(PushParser.parseIfShort(body, 1)).isEmpty();
+    assertThat(PushParser.parseIfShort(body, 2).orElseThrow().entries()).hasSize(2);
+  }
+
+  @Test
   void equivalentTextsHaveTheSameEncoding() {
     Push push =
         parseMutations(

@@ -55,6 +55,9 @@ public final class CacheWarmer {
     long blocksEpoch = -1;
     long completionMillis;
 
+    /** Few tablets need the older half of a feed, so it waits for the newer halves of all teams. */
+    boolean defersOldBlocks;
+
     Target(PartitionReplica replica, Team team) {
       this.replica = replica;
       this.team = team;
@@ -93,6 +96,7 @@ public final class CacheWarmer {
     for (Target target : targets.values()) {
       if (target.observedEpoch != (isInWave ? target.statesEpoch : target.blocksEpoch)
           || nowMillis - target.completionMillis > RECHECK_MILLIS) {
+        target.defersOldBlocks = !isInWave && !target.isPaced();
         remainingTeams.add(target);
       }
     }
@@ -123,7 +127,9 @@ public final class CacheWarmer {
     remainingBuilds.clear();
     remainingBuilds.addAll(PagePlanner.listGainedStates(target.team));
     if (!isInWave) {
-      remainingBuilds.addAll(target.team.getFeed().listSealedBlocks());
+      List<SharedBuild<byte[]>> blocks = target.team.getFeed().listSealedBlocks();
+      remainingBuilds.addAll(
+          target.defersOldBlocks ? blocks.subList(0, blocks.size() / 2) : blocks);
     }
     remainingBuilds.removeIf(build -> !context.builds.isWorthPreparing(build));
     runStep(target, target.team.getAccessEpoch());
@@ -136,6 +142,10 @@ public final class CacheWarmer {
   private void runStep(Target target, long accessEpoch) {
     // After another access change, the list can name a patient that has left.
     if (target.team.getAccessEpoch() != accessEpoch || !target.replica.isServing(target.state)) {
+      context.loop.executeBulk(this::visitNextTeam);
+    } else if (remainingBuilds.isEmpty() && target.defersOldBlocks) {
+      target.defersOldBlocks = false;
+      remainingTeams.add(target);
       context.loop.executeBulk(this::visitNextTeam);
     } else if (remainingBuilds.isEmpty()) {
       target.statesEpoch = accessEpoch;

@@ -22,7 +22,7 @@ public final class PartitionLeader {
           RpcTypes.EXECUTE_COMMAND,
           Command.class,
           CommandResult.class,
-          (replica, command) -> replica.getLeadership().execute(command));
+          (target, command) -> target.getLeadership().execute(command));
 
   public final CommandQueue commands;
   public final OutboxShipper shipper;
@@ -30,7 +30,10 @@ public final class PartitionLeader {
   final AccessDriver access;
   public final @Nullable SweepCoordinator sweeps;
 
+  private final PartitionReplica replica;
+
   PartitionLeader(DataContext context, PartitionReplica replica) {
+    this.replica = replica;
     commands = new CommandQueue(context, replica);
     shipper = new OutboxShipper(context, replica.partition, commands);
     leases = new LeaseGrantor(context, replica);
@@ -52,7 +55,23 @@ public final class PartitionLeader {
     }
   }
 
+  /** A mirror only checks the author's membership, for which a current state is enough. */
   private CompletableFuture<CommandResult> execute(Command command) {
+    if (!(command instanceof Command.Push push)
+        || replica.getState().previewForwards(push) == null) {
+      return commitCommand(command);
+    }
+    return replica
+        .getGroup()
+        .confirmLeadership()
+        .thenCompose(
+            _ -> {
+              CommandResult result = replica.getState().previewForwards(push);
+              return result == null ? commitCommand(push) : completedFuture(result);
+            });
+  }
+
+  private CompletableFuture<CommandResult> commitCommand(Command command) {
     return commands
         .commit(command)
         .thenCompose(
