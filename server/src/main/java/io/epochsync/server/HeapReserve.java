@@ -18,7 +18,7 @@ final class HeapReserve {
   private static final double MIN_USED_FRACTION = 0.58;
 
   private static final double MIN_GARBAGE_FRACTION = 0.08;
-  private static final double MAX_CALM_GROWTH_FRACTION = 0.002;
+  private static final double MAX_CALM_GROWTH_FRACTION = 0.004;
 
   private final long heapBytes;
   private long previousUsedBytes;

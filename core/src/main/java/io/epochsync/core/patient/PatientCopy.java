@@ -176,7 +176,7 @@ public final class PatientCopy extends Persistent {
   public PatientIndex getIndex() {
     wasIndexUsed = true;
     if (index == null) {
-      index = new PatientIndex(getImage(), storage.hashes);
+      index = new PatientIndex(getImage(), storage.hashes, storage.indexArena);
     }
     return index;
   }
@@ -186,18 +186,24 @@ public final class PatientCopy extends Persistent {
     return index == null ? 0 : index.getMemoryBytes();
   }
 
-  /** Accepts an index that was built from a snapshot with {@code entryCount} entries. */
+  /**
+   * Accepts an index, with an arena of its own, that was built from a snapshot with {@code
+   * entryCount} entries.
+   */
   public void offerIndex(PatientIndex loaded, ContentSnapshot source, long entryCount) {
     if (index == null
         && source.contentId() == content.getId()
         && entryCount == content.getEntryCount()) {
+      loaded.moveToArena(storage.indexArena);
       index = loaded;
     }
   }
 
   /** Drops the index unless it was used since the previous call. */
   public void releaseIdleIndex() {
-    index = wasIndexUsed ? index : null;
+    if (!wasIndexUsed) {
+      releaseIndex();
+    }
     wasIndexUsed = false;
   }
 
@@ -266,7 +272,7 @@ public final class PatientCopy extends Persistent {
     if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
       purgeEndOffset = changeEndOffset;
       addPurgedRecord(entry.key());
-      index = null;
+      releaseIndex();
     }
   }
 
@@ -329,7 +335,10 @@ public final class PatientCopy extends Persistent {
         PatientImage.decode(transfer.image, PatientImage.Scope.RECORDS_AND_LEDGER);
     version = received.getVersion();
     keyHorizonMillis = transfer.keyHorizonMillis;
-    index = transfer.role == Role.MIRROR ? null : new PatientIndex(received, storage.hashes);
+    index =
+        transfer.role == Role.MIRROR
+            ? null
+            : new PatientIndex(received, storage.hashes, storage.indexArena);
     setHeldWrites(received.getLedger().listHeldWrites());
     received.getLedger().listPurgedRecords().forEach(this::addPurgedRecord);
     storage.changes.addBufferedBytes(transfer.image.length);
@@ -343,12 +352,19 @@ public final class PatientCopy extends Persistent {
     mirrors = assignment.getMirrors();
   }
 
+  private void releaseIndex() {
+    if (index != null) {
+      index.releaseWords();
+      index = null;
+    }
+  }
+
   private void deleteContent() {
     Checkpoint checkpoint = storage.changes.getNextCheckpoint();
     content.captureDeletion(checkpoint);
     checkpoint.deleteRow(Table.PATIENT_HEADER.createKey(content.getId()));
     image = null;
-    index = null;
+    releaseIndex();
   }
 
   private void setHeldWrites(List<HeldWrite> writes) {

@@ -11,9 +11,9 @@ import io.epochsync.protocol.Operations;
  *
  * <p>Records and fields are identified by seeded hashes of at least 62 bits. Keys and sizes are
  * conservative: a possible match or excess is decided against the exact content. The three tables
- * share one array, so that a write misses the cache less often and the collector sees one object.
+ * share one block, so that a write misses the cache less often.
  */
-public final class PatientIndex {
+public final class PatientIndex extends IndexArena.Block {
   private static final RecordStatus[] STATUSES = RecordStatus.values();
   private static final long STATUS_MASK = 3;
   private static final int STAMP_WIDTH = 3;
@@ -21,7 +21,6 @@ public final class PatientIndex {
   /** The writes that any index takes before it grows again. */
   private static final int MIN_SPARE_ENTRIES = 6;
 
-  private long[] words;
   private int recordCapacity;
   private int keyCapacity;
   private int stampCapacity;
@@ -31,7 +30,8 @@ public final class PatientIndex {
   private long patientBytesBound;
   private long recordBytesBound;
 
-  public PatientIndex(PatientImage image, Hashes hashes) {
+  public PatientIndex(PatientImage image, Hashes hashes, IndexArena arena) {
+    super(arena);
     HomeLedger ledger = image.getLedger();
     allocateTables(
         image.getRecords().getRecordIds().size() + ledger.removedRecords.size(),
@@ -55,7 +55,7 @@ public final class PatientIndex {
   }
 
   public long getMemoryBytes() {
-    return 80 + 8L * countWords();
+    return 80 + 8L * getLength();
   }
 
   /**
@@ -73,11 +73,12 @@ public final class PatientIndex {
 
   /** Returns false if the patient has never seen the key. */
   public boolean mayContainKey(long keyHash) {
-    return words[getKeys().findEntry(keyHash | 1, -1)] != 0;
+    return getWords()[getKeys().findEntry(keyHash | 1, -1)] != 0;
   }
 
   public void addKey(long keyHash) {
     HashTable keys = getKeys();
+    long[] words = keys.words();
     int index = keys.findEntry(keyHash | 1, -1);
     if (words[index] == 0) {
       words[index] = keyHash | 1;
@@ -88,7 +89,8 @@ public final class PatientIndex {
   }
 
   public RecordStatus getStatus(long recordHash) {
-    return STATUSES[(int) (words[getRecords().findEntry(recordHash, ~STATUS_MASK)] & STATUS_MASK)];
+    return STATUSES[
+        (int) (getWords()[getRecords().findEntry(recordHash, ~STATUS_MASK)] & STATUS_MASK)];
   }
 
   /** Returns the last version in which another device than the author changed the field, or 0. */
@@ -139,27 +141,24 @@ public final class PatientIndex {
 
   /** Returns the hashes of record IDs, with the status in the low two bits. */
   private HashTable getRecords() {
-    return new HashTable(words, 0, recordCapacity, 1);
+    return new HashTable(getWords(), getStart(), recordCapacity, 1);
   }
 
   private HashTable getKeys() {
-    return new HashTable(words, recordCapacity, keyCapacity, 1);
+    return new HashTable(getWords(), getStart() + recordCapacity, keyCapacity, 1);
   }
 
   /** An entry is the field hash, the author hash, and the version and other version in one word. */
   private HashTable getStamps() {
-    return new HashTable(words, recordCapacity + keyCapacity, stampCapacity, STAMP_WIDTH);
-  }
-
-  private int countWords() {
-    return recordCapacity + keyCapacity + stampCapacity * STAMP_WIDTH;
+    return new HashTable(
+        getWords(), getStart() + recordCapacity + keyCapacity, stampCapacity, STAMP_WIDTH);
   }
 
   private void allocateTables(int expectedRecords, int expectedKeys, int expectedStamps) {
     recordCapacity = HashTable.selectCapacity(expectedRecords);
     keyCapacity = HashTable.selectCapacity(expectedKeys);
     stampCapacity = HashTable.selectCapacity(expectedStamps);
-    words = new long[countWords()];
+    allocateWords(recordCapacity + keyCapacity + stampCapacity * STAMP_WIDTH);
   }
 
   private void growTables() {
@@ -180,6 +179,7 @@ public final class PatientIndex {
   /** Sets any status but {@code MISSING}. */
   private void setStatus(long recordHash, RecordStatus status) {
     HashTable records = getRecords();
+    long[] words = records.words();
     int index = records.findEntry(recordHash, ~STATUS_MASK);
     boolean isNew = words[index] == 0;
     words[index] = (recordHash & ~STATUS_MASK) | status.ordinal();
@@ -193,12 +193,14 @@ public final class PatientIndex {
   }
 
   private long readForeignVersion(int index, long authorHash) {
+    long[] words = getWords();
     return FieldStamp.getForeignVersion(
         authorHash, words[index + 1], words[index + 2] >>> 32, words[index + 2] & 0xFFFFFFFFL);
   }
 
   private void putStamp(
       int index, long fieldHash, long authorHash, long version, long otherVersion) {
+    long[] words = getWords();
     boolean isNew = words[index] == 0;
     words[index] = fieldHash | 1;
     words[index + 1] = authorHash;

@@ -17,6 +17,7 @@ public final class PatientStorage {
   final Hashes hashes;
   final ChangeTracker changes;
   final AssignmentInterner assignments = new AssignmentInterner();
+  final IndexArena indexArena = new IndexArena();
   JournalBuffer journal = new JournalBuffer();
   private final Deque<PatientCopy> copiesWithImage = new ArrayDeque<>();
 

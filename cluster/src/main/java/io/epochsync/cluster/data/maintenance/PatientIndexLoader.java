@@ -6,6 +6,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.ContentSnapshot;
+import io.epochsync.core.patient.IndexArena;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.PatientIndex;
@@ -13,6 +14,7 @@ import io.epochsync.core.store.Store;
 import io.epochsync.core.team.Team;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
@@ -47,7 +49,11 @@ public final class PatientIndexLoader {
         () -> {
           estimatedBytes = passBytes;
           passBytes = 0;
-          for (PartitionReplica replica : context.replicas.values()) {
+          // A write waits for its leader's index, and not for those of the followers.
+          for (PartitionReplica replica :
+              context.replicas.values().stream()
+                  .sorted(Comparator.comparing(candidate -> !candidate.isLeader()))
+                  .toList()) {
             replica
                 .getState()
                 .getTeams()
@@ -126,7 +132,7 @@ public final class PatientIndexLoader {
       if (image == null) {
         return () -> {};
       }
-      PatientIndex index = new PatientIndex(image, context.hashes);
+      PatientIndex index = new PatientIndex(image, context.hashes, new IndexArena());
       return () -> {
         copy.offerIndex(index, snapshot, entryCount);
         estimatedBytes += index.getMemoryBytes();
