@@ -52,7 +52,7 @@ public final class AdmissionQueue {
     return isPaused || runningWeight >= window.getAsLong() || !queue.isEmpty();
   }
 
-  long getQueuedWeight() {
+  public long getQueuedWeight() {
     return queuedWeight;
   }
 

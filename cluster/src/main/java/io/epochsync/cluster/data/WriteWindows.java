@@ -30,6 +30,7 @@ public final class WriteWindows {
   private static final long NO_COMMIT = Long.MAX_VALUE;
 
   private final LongSupplier clock;
+  private final DrainController drain = new DrainController();
   private long lastLivePushMillis = Long.MIN_VALUE / 2;
   private long periodStartMillis = Long.MIN_VALUE / 2;
   private long fastestCommitMillis = NO_COMMIT;
@@ -42,6 +43,11 @@ public final class WriteWindows {
 
   public void recordLivePush() {
     lastLivePushMillis = clock.getAsLong();
+  }
+
+  /** Records the admission of a bulk push, while pushes of {@code queuedBytes} still wait. */
+  public void recordBulkPush(long waitMillis, int bodyBytes, long queuedBytes) {
+    drain.recordAdmission(clock.getAsLong(), waitMillis, bodyBytes, queuedBytes);
   }
 
   /** Records the commit of an entry that was proposed at {@code proposalMillis}. */
@@ -61,12 +67,12 @@ public final class WriteWindows {
       return EXCLUSIVE_WRITE_WINDOW_BYTES;
     }
     long commitMillis = Math.min(fastestCommitMillis, previousFastestCommitMillis);
-    return commitMillis == NO_COMMIT
-        ? SHARED_WRITE_WINDOW_BYTES
-        : Math.clamp(
-            SHARED_WRITE_WINDOW_BYTES * commitMillis / NEARBY_COMMIT_MILLIS,
-            SHARED_WRITE_WINDOW_BYTES,
-            EXCLUSIVE_WRITE_WINDOW_BYTES);
+    long baseBytes =
+        commitMillis == NO_COMMIT || commitMillis < NEARBY_COMMIT_MILLIS
+            ? SHARED_WRITE_WINDOW_BYTES
+            : SHARED_WRITE_WINDOW_BYTES * commitMillis / NEARBY_COMMIT_MILLIS;
+    return Math.min(
+        EXCLUSIVE_WRITE_WINDOW_BYTES, (long) (baseBytes * drain.getFactor(clock.getAsLong())));
   }
 
   /** Returns the size of the request bodies of bulk pushes that may be parsed and unanswered. */

@@ -30,6 +30,41 @@ final class WriteWindowsTest {
     assertThat(commitRepeatedly(2, 2)).isEqualTo(nearbyBytes);
   }
 
+  @Test
+  void windowStaysSmallIfTheQueueDrainsBeforeClientsTimeOut() {
+    long baseBytes = commitRepeatedly(2, 2);
+
+    assertThat(drainQueue(300 * baseBytes, 50)).isEqualTo(300 * 50);
+  }
+
+  @Test
+  void windowGrowsOnlyUntilALongQueueHasDrained() {
+    long baseBytes = commitRepeatedly(2, 2);
+
+    assertThat(drainQueue(1_200 * baseBytes, 50)).isBetween(15_000L, 20_000L);
+    assertThat(commitRepeatedly(2, 3_000)).isEqualTo(baseBytes);
+  }
+
+  @Test
+  void windowIsBoundedForAQueueThatCannotDrainInTime() {
+    long baseBytes = commitRepeatedly(2, 2);
+
+    assertThat(drainQueue(60_000 * baseBytes, 5)).isGreaterThan(60_000 * 5 / 6);
+  }
+
+  /** Admits one window for each commit, and returns the wait of the last push in milliseconds. */
+  private long drainQueue(long queuedBytes, long commitMillis) {
+    long startMillis = nowMillis;
+    for (long remainingBytes = queuedBytes; remainingBytes > 0; ) {
+      nowMillis += commitMillis;
+      windows.recordLivePush();
+      int admittedBytes = (int) Math.min(remainingBytes, windows.getWriteWindowBytes());
+      remainingBytes -= admittedBytes;
+      windows.recordBulkPush(nowMillis - startMillis, admittedBytes, remainingBytes);
+    }
+    return nowMillis - startMillis;
+  }
+
   private long commitRepeatedly(long commitMillis, long durationMillis) {
     for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += commitMillis) {
       nowMillis += commitMillis;

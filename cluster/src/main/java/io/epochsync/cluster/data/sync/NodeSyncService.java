@@ -89,12 +89,14 @@ public final class NodeSyncService implements SyncService {
     return ApiCalls.runOnLoop(
         context.loop,
         () ->
-            context.bulkPushes.submit(bodyBytes, () -> startBulkPush(queuedMillis, parseAndPush)));
+            context.bulkPushes.submit(
+                bodyBytes, () -> startBulkPush(queuedMillis, bodyBytes, parseAndPush)));
   }
 
   private <T> CompletableFuture<T> startBulkPush(
-      long queuedMillis, Supplier<CompletableFuture<T>> parseAndPush) {
+      long queuedMillis, int bodyBytes, Supplier<CompletableFuture<T>> parseAndPush) {
     long waitMillis = context.loop.getMonotonicMillis() - queuedMillis;
+    context.windows.recordBulkPush(waitMillis, bodyBytes, context.bulkPushes.getQueuedWeight());
     if (waitMillis > MAX_ADMISSION_WAIT_MILLIS) {
       return failedFuture(
           new ApiException(
