@@ -22,7 +22,7 @@ public record ControlConfig(
     long handoverTimeoutMillis) {
 
   /** The settings for production. */
-  public static final ControlConfig DEFAULT = new ControlConfig(500, 300_000, 2, 60_000, 5_000);
+  public static final ControlConfig DEFAULT = new ControlConfig(500, 300_000, 2, 1_800_000, 5_000);
 
   public ControlConfig {
     requireAtLeast("heartbeatMillis", heartbeatMillis, 50);

@@ -6,7 +6,7 @@ cluster:
   spare: false
   replacementTimeoutSeconds: 300
   maxMovesPerNode: 2
-  loadWindowSeconds: 60
+  loadWindowSeconds: 1800
   transferMegabytesPerSecond: 100
   retentionHours: 336
 auth:

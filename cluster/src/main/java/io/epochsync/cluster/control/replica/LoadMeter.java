@@ -7,16 +7,19 @@ import java.util.Deque;
 
 /** Turns a replica's load counter into rates over the load window. Not thread-safe. */
 final class LoadMeter {
-  private static final int INTERVALS_PER_WINDOW = 10;
+  private static final int MIN_INTERVAL_COUNT = 10;
+  private static final long MAX_INTERVAL_MILLIS = 6_000;
 
   private final long intervalMillis;
+  private final long intervalCount;
   private final Deque<Long> rates = new ArrayDeque<>();
   private long intervalStartMillis;
   private long intervalStartCounter;
   private boolean wasLeader;
 
   LoadMeter(long windowMillis, long nowMillis) {
-    intervalMillis = windowMillis / INTERVALS_PER_WINDOW;
+    intervalMillis = Math.min(MAX_INTERVAL_MILLIS, windowMillis / MIN_INTERVAL_COUNT);
+    intervalCount = windowMillis / intervalMillis;
     intervalStartMillis = nowMillis;
   }
 
@@ -28,7 +31,7 @@ final class LoadMeter {
       rates.clear();
       startInterval(counter, nowMillis);
     } else if (elapsedMillis >= intervalMillis) {
-      if (rates.size() == INTERVALS_PER_WINDOW) {
+      if (rates.size() == intervalCount) {
         rates.removeFirst();
       }
       rates.addLast((counter - intervalStartCounter) * 1_000 / elapsedMillis);
@@ -39,7 +42,7 @@ final class LoadMeter {
     }
     return new ReplicaReport.Load(
         rates.getLast(),
-        rates.size() == INTERVALS_PER_WINDOW ? Collections.min(rates) : ReplicaReport.Load.UNKNOWN);
+        rates.size() == intervalCount ? Collections.min(rates) : ReplicaReport.Load.UNKNOWN);
   }
 
   private void startInterval(long counter, long nowMillis) {
