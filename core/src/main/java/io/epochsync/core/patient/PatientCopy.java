@@ -192,6 +192,7 @@ public final class PatientCopy extends Persistent {
    */
   public void offerIndex(PatientIndex loaded, ContentSnapshot source, long entryCount) {
     if (index == null
+        && !isEvicted
         && source.contentId() == content.getId()
         && entryCount == content.getEntryCount()) {
       loaded.moveToArena(storage.indexArena);
