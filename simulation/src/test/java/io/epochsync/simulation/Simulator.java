@@ -83,6 +83,7 @@ final class Simulator {
     FaultInjector faults = new FaultInjector(cluster);
     workload.startTraffic();
     faults.startFaults();
+    new OverloadInjector(cluster).startOverloads(FAULT_PHASE_MILLIS);
     scheduler.runFor(FAULT_PHASE_MILLIS);
     faults.stopFaults();
     workload.stopTraffic();

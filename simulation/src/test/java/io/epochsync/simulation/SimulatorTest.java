@@ -23,10 +23,12 @@ final class SimulatorTest {
         .containsAll(
             Stream.of(FaultInjector.Fault.values()).map(fault -> "faults " + fault).toList())
         .contains(
+            "bulk pushes that waited for admission",
             "connections reset by the send gate",
             "erased purges",
             "membership changes",
             "later chunks of states",
+            "postponements ended by the loss of a leader",
             "resyncs ACCESS_GAINED",
             "resyncs MEMBERSHIP_CHANGED",
             "resyncs TOMBSTONE_HORIZON_PASSED",

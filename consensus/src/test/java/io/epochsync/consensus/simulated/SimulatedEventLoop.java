@@ -25,7 +25,9 @@ public final class SimulatedEventLoop implements EventLoop {
   private final SplittableRandom timingRandom;
   private final SplittableRandom processRandom;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Runnable> bulkTasks = new ArrayDeque<>();
   private final Map<Priority, JobQueue> jobQueues = new EnumMap<>(Priority.class);
+  private long bulkDelayMicros;
   private boolean isBatchScheduled;
   private boolean isPaused;
   private boolean isTerminated;
@@ -47,6 +49,17 @@ public final class SimulatedEventLoop implements EventLoop {
     if (!isTerminated) {
       tasks.add(task);
       scheduleBatch();
+    }
+  }
+
+  @Override
+  public void executeBulk(Runnable task) {
+    if (bulkDelayMicros == 0 && bulkTasks.isEmpty()) {
+      execute(task);
+    } else {
+      bulkTasks.add(task);
+      scheduler.scheduleMicros(
+          timingRandom.nextLong(bulkDelayMicros + 1), () -> execute(bulkTasks.remove()));
     }
   }
 
@@ -113,6 +126,11 @@ public final class SimulatedEventLoop implements EventLoop {
   /** Sets the usual upper bound of a job's duration. With {@code LOG_WRITE} it slows the disk. */
   public void setJobDurationMicros(Priority priority, long durationMicros) {
     jobQueues.get(priority).durationMicros = durationMicros;
+  }
+
+  /** Delays each bulk task by up to {@code delayMicros}. Bulk tasks keep their own order. */
+  public void setBulkDelayMicros(long delayMicros) {
+    bulkDelayMicros = delayMicros;
   }
 
   /** Stops or restarts the threads of {@code priority}, so that a test can force a race. */

@@ -7,8 +7,10 @@ import io.epochsync.simulation.check.Checkers;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -19,6 +21,7 @@ final class ReplicaObserver {
   private final Checkers checkers;
   private final Map<Integer, RaftReplica> replicas = new TreeMap<>();
   private final Map<Integer, Long> configurationTimes = new HashMap<>();
+  private final Set<Integer> postponingPartitions = new HashSet<>();
   private final Consumer<LeaderEvent> leaderListener;
 
   /** Sees a call that has returned, and gives the result that the caller gets. */
@@ -91,8 +94,14 @@ final class ReplicaObserver {
                       (long) arguments[0],
                       (byte[]) arguments[1],
                       (List<?>) result);
+              countPostponement(partition);
               if (replicas.get(partition).isLeader()) {
                 leaderListener.accept(LeaderEvent.COMMIT);
+              }
+            }
+            case "getApplyUrgency" -> {
+              if (result == ReplicatedStateMachine.ApplyUrgency.POSTPONED) {
+                postponingPartitions.add(partition);
               }
             }
             case "receiveSnapshot" -> checkers.statistics().countEvent("snapshot transfers");
@@ -104,6 +113,15 @@ final class ReplicaObserver {
           }
           return result;
         });
+  }
+
+  private void countPostponement(int partition) {
+    if (postponingPartitions.remove(partition)) {
+      checkers.statistics().countEvent("postponements");
+      if (replicas.get(partition).getLeaderNode() == RaftReplica.NO_LEADER) {
+        checkers.statistics().countEvent("postponements ended by the loss of a leader");
+      }
+    }
   }
 
   private static <T> T createProxy(Class<T> type, T target, CallListener listener) {

@@ -6,6 +6,7 @@ import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
@@ -129,7 +130,7 @@ public final class SimulatedCluster {
     mutations.forEach(mutation -> checkers.writes().recordPush(author, mutation));
     CompletableFuture<List<MutationResult>> checkedResults = new CompletableFuture<>();
     handleResult(
-        callNode(node, process -> process.getSyncService().push(createCaller(author), mutations)),
+        callNode(node, _ -> submitPush(node, createCaller(author), mutations)),
         results -> {
           for (int index = 0; index < mutations.size(); index++) {
             checkers.writes().checkResponse(mutations.get(index).key(), results.get(index));
@@ -183,6 +184,28 @@ public final class SimulatedCluster {
                         .map(status -> "\n  " + status)
                         .collect(Collectors.joining()))
         .collect(Collectors.joining());
+  }
+
+  /** Like the HTTP server, submits a bulk push after its admission and a job that parses it. */
+  private CompletableFuture<List<MutationResult>> submitPush(
+      SimulatedNode node, Caller caller, List<Mutation> mutations) {
+    SyncService service = node.getProcess().getSyncService();
+    if (mutations.size() <= SyncService.MAX_LIVE_MUTATIONS) {
+      return service.push(caller, mutations);
+    }
+    long arrivalMillis = scheduler.getTimeMillis();
+    return service.admitBulkPush(
+        mutations.stream().mapToInt(mutation -> mutation.operations().getByteCount()).sum(),
+        () -> {
+          if (scheduler.getTimeMillis() > arrivalMillis + 1) {
+            checkers.statistics().countEvent("bulk pushes that waited for admission");
+          }
+          CompletableFuture<List<Mutation>> parsed = new CompletableFuture<>();
+          node.getMachine()
+              .getLoop()
+              .runInBackground(EventLoop.Priority.READ, () -> mutations, parsed::complete);
+          return parsed.thenCompose(_ -> service.push(caller, mutations));
+        });
   }
 
   private SimulatedSocket openSocket(

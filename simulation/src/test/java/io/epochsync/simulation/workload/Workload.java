@@ -152,7 +152,8 @@ public final class Workload {
   private void writeOnTablet() {
     Tablet tablet = choices.selectElement(tablets);
     List<String> patients = tablet.listSeenPatients();
-    if (!patients.isEmpty()) {
+    int editCount = choices.drawBoolean(0.03) ? 2 * SyncService.MAX_LIVE_MUTATIONS : 1;
+    for (int count = 0; count < editCount && !patients.isEmpty(); count++) {
       tablet.writeEdit(
           new Edit(
               choices.selectElement(patients),
