@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 /** Makes and records the pushes of one tablet, whatever access it has. Owned by one thread. */
 final class PushLoad {
   private static final int MAX_MUTATIONS_PER_PUSH = 5;
+  private static final int MAX_MUTATIONS_PER_BULK_PUSH = 100;
+  private static final int PUSHES_PER_BULK_PUSH = 100;
   private static final int MAX_NOTE_BYTES = 1500;
   private static final int REPEAT_DISTANCE = 8;
 
@@ -59,9 +61,11 @@ final class PushLoad {
    */
   void pushRandomMutations(Device device) {
     int firstSlot = drawInt(Population.PATIENT_COUNT - 1);
+    int maxCount =
+        drawInt(PUSHES_PER_BULK_PUSH) == 0 ? MAX_MUTATIONS_PER_BULK_PUSH : MAX_MUTATIONS_PER_PUSH;
     List<Mutation> mutations =
         Stream.generate(() -> drawMutation(device, firstSlot + drawInt(2)))
-            .limit(1L + drawInt(MAX_MUTATIONS_PER_PUSH))
+            .limit(1L + drawInt(maxCount))
             .toList();
     List<Outcome> outcomes = pushMutations(device, mutations);
     MutationResult.Reason reason = outcomes.getFirst().reason();
