@@ -3,7 +3,6 @@ package io.epochsync.server;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -30,11 +29,8 @@ final class HeapReserve {
     this.heapBytes = heapBytes;
   }
 
-  /** Starts the checks, unless an explicit collection would pause this JVM. */
-  static AutoCloseable startChecks() {
-    ScheduledExecutorService executor =
-        Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("heap-reserve").daemon().factory());
+  /** Schedules the checks, unless an explicit collection would pause this JVM. */
+  static void scheduleChecks(ScheduledExecutorService executor) {
     boolean isConcurrent =
         Boolean.parseBoolean(
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
@@ -52,7 +48,6 @@ final class HeapReserve {
         var _ = executor.scheduleWithFixedDelay(check, 0, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
       }
     }
-    return executor::shutdownNow;
   }
 
   /** Records the size of the old generation, and returns whether to collect it now. */

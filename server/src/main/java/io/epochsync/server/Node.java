@@ -28,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,7 +82,7 @@ public final class Node implements AutoCloseable {
   private void startComponents(boolean createsCluster) throws IOException {
     ClusterNodeConfig clusterConfig = config.toClusterConfig();
     lockDataDirectory();
-    addResource(HeapReserve.startChecks());
+    startProcessTuning();
     Authenticator authenticator = addResource(new Authenticator(config.auth()));
     TlsContexts tls = config.tls() == null ? null : addResource(new TlsContexts(config.tls()));
     addResource(NodeMetrics.registerMeters(registry, config.dataDirectory()));
@@ -109,6 +110,19 @@ public final class Node implements AutoCloseable {
         config.nodeId(),
         config.getClientUrl(),
         config.peer().getReachableAddress());
+  }
+
+  private void startProcessTuning() {
+    // A collection blocks its thread until marking ends.
+    ScheduledExecutorService executor =
+        Executors.newScheduledThreadPool(2, new DefaultThreadFactory("tuning", true));
+    addResource(executor::shutdownNow);
+    HeapReserve.scheduleChecks(executor);
+    if (CoreReservation.isSupported()) {
+      var _ =
+          executor.scheduleWithFixedDelay(
+              new CoreReservation(config)::updateAffinities, 1, 1, TimeUnit.SECONDS);
+    }
   }
 
   /** Two processes on one directory would corrupt the write-ahead log. */

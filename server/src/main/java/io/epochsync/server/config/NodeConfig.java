@@ -258,7 +258,7 @@ public record NodeConfig(
   }
 
   /** Thread counts. A count of 0 is derived from the available processors. */
-  public record Threads(int http, int workers) {
+  public record Threads(int http, int workers, @Nullable Boolean reserveCore) {
     public Threads {
       requireRange("threads.http", http, 0, 1024);
       requireRange("threads.workers", workers, 0, 1024);
@@ -267,6 +267,15 @@ public record NodeConfig(
     public int getHttpCount() {
       // The state thread needs a core of its own.
       return resolveCount(http, Runtime.getRuntime().availableProcessors() - 1);
+    }
+
+    /**
+     * Returns whether the state thread gets one of {@code coreCount} cores. On two cores that
+     * shortens a storm by 10 to 20%. On more it is off by default, because the core may be shared
+     * with another program; enable it on dedicated cores. See journal/storm.md.
+     */
+    public boolean reservesCore(int coreCount) {
+      return reserveCore == null ? coreCount == 2 : reserveCore && coreCount > 1;
     }
 
     public int getWorkerCount() {
