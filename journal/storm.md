@@ -113,7 +113,7 @@ of these machines. Fixed costs, such as compilation, weigh twice as much as on t
 `0b2ce74` added the short slices, spilling, level 1 and the ordering of page builds. Its losses prompted the factorial test.
 Grouping a team's resyncs, so that its states are built once, gained less than the noise.
 
-## What remains
+## The profile after these steps
 
 Samples of one server in the first 10 s of the reference storm at scale 0.125, on `0a9bac2`:
 
@@ -126,5 +126,4 @@ Samples of one server in the first 10 s of the reference storm at scale 0.125, o
 | Collector | 7% | Pauses of 12 to 60 ms, about three a second |
 | Log | 3% | |
 
-Not tried: a separate lane for live writes through replication and apply, which the 100 ms target probably needs; patient indexes
-outside the heap; and blocks that drop a patient without compressing again.
+[storm-scheduling.md](storm-scheduling.md) and [heap.md](heap.md) continue from here.
