@@ -34,6 +34,10 @@ import java.util.stream.Stream;
 public final class SaturationRun {
   private static final int ROUND_COUNT = 8;
   private static final int WARM_UP_ROUND_COUNT = 4;
+
+  /** The warm-up rounds alone have too few pulls for the JVM to compile their code. */
+  private static final int WARM_UP_CATCH_UP_COUNT = 30;
+
   private static final int SINGLE_WRITES_PER_TEAM = 4_000;
   private static final int QUEUED_WRITES_PER_TEAM = 8_000;
   private static final int QUEUED_PUSH_SIZE = 100;
@@ -148,6 +152,11 @@ public final class SaturationRun {
       startCpuSeconds = readCpuSeconds();
       CatchUp warm = runCatchUp(false);
       recordRound(warmBytes, round, warm.byteCount, warm.endCpuSeconds - startCpuSeconds);
+      if (round == 0) {
+        for (int count = 0; count < WARM_UP_CATCH_UP_COUNT; count++) {
+          runCatchUp(false);
+        }
+      }
     }
   }
 

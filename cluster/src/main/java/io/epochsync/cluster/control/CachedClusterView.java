@@ -10,8 +10,10 @@ import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeRecord;
+import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.Succession;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.cursor.CursorKey;
 import io.epochsync.core.model.TeamRef;
@@ -87,12 +89,18 @@ final class CachedClusterView implements ClusterView {
     if (route == null
         || route.leaderNode() != leader
         || route.topologyVersion() != state.getTopologyVersion()) {
+      Placement placement = state.getPlacement(partition);
       route =
           new Route(
               state.getTopologyVersion(),
               leader,
-              state.getPlacement(partition).getHostedNodes().stream()
-                  .sorted(Comparator.comparing(node -> node != leader))
+              placement.getHostedNodes().stream()
+                  .sorted(
+                      Comparator.comparingInt(
+                          node ->
+                              node == leader
+                                  ? -1
+                                  : Succession.getRank(partition, placement.voters(), node)))
                   .toList());
       routes[partition] = route;
     }

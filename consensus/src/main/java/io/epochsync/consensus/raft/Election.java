@@ -2,6 +2,7 @@ package io.epochsync.consensus.raft;
 
 import io.epochsync.consensus.ConsensusConfig;
 import io.epochsync.consensus.Member;
+import io.epochsync.consensus.Succession;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.mitigation.VoteQuorum;
 import io.epochsync.consensus.peer.RaftMessage;
@@ -170,12 +171,9 @@ final class Election {
     campaignMillis = context.getActiveMillis() + delayMillis;
   }
 
-  /** Orders the voters differently in each group, so that a failed node's groups are spread. */
   private long computeStaggerMillis(Member member) {
     List<Member> voters = log.getConfiguration().voters();
-    int rank =
-        Math.floorMod(voters.indexOf(member) + log.getGroup() / voters.size(), voters.size());
-    return (log.getGroup() % 2 == 0 ? rank : voters.size() - 1 - rank)
+    return Succession.getRank(log.getGroup(), voters, member.node())
         * config.heartbeatMillis()
         / voters.size();
   }

@@ -25,8 +25,8 @@ import java.util.function.Supplier;
 public final class NodeSyncService implements SyncService {
   private static final int MUTATION_OVERHEAD_BYTES = 300;
 
-  /** Less than the 30 s after which a client repeats an unanswered request. */
-  private static final long MAX_ADMISSION_WAIT_MILLIS = 25_000;
+  /** Less than the 20 s after which a client repeats an unanswered request. */
+  private static final long MAX_ADMISSION_WAIT_MILLIS = 19_500;
 
   private final DataContext context;
   private final ReaderSpill spill;
