@@ -74,3 +74,36 @@ No seed has lost an acknowledged write, skipped a change or sent revoked data on
 Of the 63 cases of `FenceTest`, 40 fail without the wait for the fence, and 30 fail when the send gate neither aborts nor
 rechecks pages. Each test in `RegressionTest` fails without its fix. 150 seeds gave the same trace hashes in two processes
 with different thread counts and different identity hash codes.
+
+## Overload
+
+The work on the storm added three states that no seed was built to reach. Simulated pushes called `SyncService.push`
+directly, so none waited in `admitBulkPush`. A follower postpones entries only while that queue or the queue of pages is
+busy. And the simulated loop ran bulk tasks in submission order, although in production other tasks overtake them.
+
+A real storm in each seed would multiply its cost, and smaller windows would need a production setting that only tests use.
+`OverloadInjector` instead occupies a node's admission window through the public call, with a push that has a large size
+and no mutations, and delays bulk tasks meanwhile. Tablets also write bursts of 16 edits, so that they send bulk pushes.
+
+On `538bd65`, 50,000 seeds passed with 795,350 postponements, 48,113 of which ended because the leader was lost. All nine
+deliberate bugs were still found, the last at seed 254. The late continuations of read jobs were already covered by
+their random durations. The time slices and the pacing of `NettyEventLoop` are still not simulated.
+
+A review of the same changes, by someone who did not write them, found one bug that no check can see. An index that was
+loaded in the background for a copy that was evicted meanwhile entered the partition's arena, and nothing released it.
+Before the arena, the collector had freed it. `PatientCopyTest` covers the fix.
+
+## Independent check of a changed test
+
+`ErasureTest.nodeThatGainsAReplicaAfterItsReportErasesAgain` held back three nodes with maintenance jobs of up to 30 s.
+It began to time out, and was changed to suspend those jobs. Both versions ran on the same code with seeds 1 to 40.
+The test itself uses seed 1.
+
+| Code | Old test | New test |
+| --- | --- | --- |
+| Unchanged | 3 timeouts, seed 1 included | No failure |
+| Unchanged, and no job of 30 s draws the simulator's slow factor of 30 | No failure | |
+| `NodeEraser.invalidatePartition` does nothing | 19 find the purged value; the same 3 time out | 23 find it, seed 1 included |
+
+The old test was wrong: a job that had drawn the slow factor kept its duration after the test had made the nodes fast
+again. The new test is as strict.
