@@ -19,7 +19,7 @@ Only the chosen designs were built. The alternatives were rejected by reasoning,
 | Formation | The seed with the lowest ID creates the cluster after every seed has reported a new directory. The state names those directories, and only they bootstrap groups. | Bootstrapping from the seed list alone: a wiped node would start a second history. |
 | A wiped or corrupt replica | It rejoins under its old member ID, behind the restart guard. | A learner with a new ID. A disk that was rolled back cannot be recognized, so the guard must make the old ID safe anyway, and an empty disk is the oldest rollback. A new ID also needs a committed membership change, which two wiped replicas of three cannot get. Moves do use learners with new IDs. |
 | Deleting a corrupt replica | Only after a leader has confirmed a majority without it. | At once: an entry that fails on every replica would delete every copy. |
-| Load | The lowest rate of ten intervals in a 60 s window; swaps only. | A moving average, which follows a storm and moves leaders as it ends. One-way moves, which the balancing of counts would undo. |
+| Load | The lowest rate of any 6 s in a 30 minute window; swaps only. | A window of 60 s, which [followed an import](scale-out.md#bugs-found). A moving average, which follows a storm and moves leaders as it ends. One-way moves, which the balancing of counts would undo. |
 | Team creation | One batch in flight per node. 12,000 concurrent calls for 6,000 teams on three nodes take at most three entries. | One entry and one fsync per team. |
 
 ## Cost of a planning round

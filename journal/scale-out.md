@@ -31,10 +31,77 @@ finished had zero violations.
 | 16 | 1, full | 12 × 4 | As 13 with a fixed window of 96 KiB; one server killed at 3 s | 88.9 | 4.0 | 48,000 |
 | 17 | 1, 14 hours | 200 × 1 | As 15 with 18 million records; ten servers killed and restarted at least twice | 68.0 | 21.3 | 32,000 |
 
-Loading scale 1 with the full backlog took 22 minutes on 12 × 4 cores and 30 minutes on 24 × 2.
+Loading scale 1 with the full backlog took 22 minutes on 12 × 4 cores and 30 minutes on 24 × 2. Runs 11, 12 and 14 gave a ratio of 1.69
+between the largest and the smallest p99. Run 13 had a p50 of 40.1 s, sent 61 GB, and had a revoke p99 of 5.4 s. Runs 11 to 13 and 16
+were restored, with sweeps disabled.
+
+### After the tuning on one machine
+
+Each of these loaded its data in the processes that served the storm. "Tiny" is 9 million records and a backlog of 15 writes/s,
+which leaves mostly handshakes and pushes.
+
+| # | Scale, backlog | Servers × cores | Build and conditions | Catch-up p50, p99, s | Live write p99, s | Revoke p99, s | Queued writes/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 18 | 0.25, short | 3 × 4 | `8b0f954`, a window of 48 KiB | 13.1, 28.8 | 0.25 | 0.5 | 36,000 |
+| 19 | 1, tiny | 12 × 4 | `8b0f954` with 256 KiB; 24 generator cores, saturated | 16.4, 27.0 | 10.6 | 2.2 | 159,000 |
+| 20 | 1, tiny | 12 × 4 | As 19 with 60 generator cores | 10.0, 28.6 | 1.9 | 2.9 | 163,000 |
+| 21 | 1, full | 16 × 3 | `8b0f954` with 256 KiB | 31.2, 70.3 | 7.4 | 2.5 | 174,000 |
+| 22 | 1, full | 12 × 4 | The same; the hypervisor took 0.7 to 1.2 cores of one server | 27.9, 95.9 | 11.3 | 2.9 | 140,000 |
+| 23 | 1, tiny | 12 × 4 | `dd8d32b` with `DrainController` | 12.3, 22.5 | 0.38 | 0.9 | 185,000 |
+| 24 | 0.25, short | 3 × 4 | The same | 11.4, 26.0 | 0.58 | 1.1 | 46,000 |
+| 25 | 1, tiny | 12 × 4 | `f32020d`; one machine destroyed at 3 s | 12.5, 38.8 | 7.0 | 30.3 | 103,000 |
+| 26 | 1, full | 12 × 4 | `7581be3`; one machine destroyed at 3 s | 30.8, 68.0 | 6.4 | 30.9 | 65,000 |
+| 27 | 1, full | 8 × 6 | `7581be3` | stopped while loading | | | |
+| 28 | 0.25, short | 3 × 4 | `538bd65` | 12.2, 25.4 | 1.5 | 2.3 | 47,000 |
+| 29 | 1, short | 12 × 4 | `538bd65` | 13.9, 33.1 | 1.7 | 1.3 | 165,000 |
+| 30 | 3, short | 36 × 4 | `538bd65` | 15.6, 51.9 | 6.1 | 2.7 | 348,000 |
+
+Loading the full backlog took 14 to 17 minutes. In run 27, eight servers in three zones put a whole copy on two servers, whose
+32 GB disks filled.
+
+## Sizing the bulk write window
+
+A window of 48 KiB suits a commit of a few milliseconds. Here a live write takes 20 ms without a storm, so in run 18 the servers were half idle
+while pushes waited for up to 27 s, longer than the client's timeout. Scaling the window by the fastest commit had not prevented that.
+
+`DrainController` compares, once a second, the time that the queue needs at the measured rate with the time left until its oldest push
+has waited 18 s. It multiplies the window by that ratio, up to six times in all. A storm that drains in time keeps the small window.
+
+- Against 48 KiB (runs 18 and 24), the push step's p99 fell from 24.2 to 19.1 s, and live write p99 rose from 245 to 584 ms.
+- Against a fixed 256 KiB (runs 20 and 23), the push step's p99 was about equal, and live write p99 fell from 1,909 to 383 ms.
+
+The collector's options also changed within both pairs.
+
+## Where the full storm's time goes
+
+Pushes end after 20 to 28 s, and the rest is pulls on saturated machines. These are the samples of one server in the first minute of run 26:
+
+| Threads | Share | Largest items |
+| --- | --- | --- |
+| Workers | 29% | Filtering and compressing blocks, and reading patient states from the store |
+| I/O | 27% | TLS, egress and live requests |
+| State | 20% | Applying entries, 6% |
+| Collector | 13% | |
+| Compaction | 5% | |
+| JIT compiler | 4% | |
+
+- The state thread used 0.3 to 0.55 cores, so it was not the limit. The median catch-up shows no gain from 16 servers over 12.
+- The live load and the wave leave `CacheWarmer` about 0.4 cores, so blocks are still being filtered during the storm.
+- A 12 GiB heap leaves about 2 GB of page cache for 17 GB of files, so states are read from the disk.
+- The 30 s timeout set the p99 of run 25, but not that of run 26, in which most surviving servers were saturated for over 50 s. The clients'
+  detection of a lost machine was therefore not changed.
+
+Not tried: moving a pull that already waits on a slow server to an idle follower. `ReaderSpill` decides only when a pull arrives, and all
+followers are busy then. In run 22 one server was mostly idle from 45 s, while the storm lasted 116 s.
 
 ## Bugs found
 
+- **Loading triggered the balancer.** With a load window of 60 s, the controller swapped leaders every few minutes of the import, and then
+  replicas. Runs 21 and 22 began with recently moved leaders, whose caches are empty, and with replica moves that had started up to two minutes
+  earlier. The window is now 30 minutes, and run 26 moved nothing in the minute before its storm. The gain was not measured alone.
+- **The generator's `busyPercent` hid a saturated machine.** It was 52% in run 19, while the tunnel and the kernel used the rest. The
+  warning about event loop lag did appear.
+- **Not explained:** in run 26, the controller needed three attempts to transfer one leader during the storm. The old leader won the next election twice.
 - **Congestion collapse of bulk pushes.** In run 4, one generator had 297 queued writes answered in 20 s. A forwarded
   push timed out after 1.5 s in its leader's admission queue, and the router queued it twice more. The tablet then got
   `retry` and moved to a follower, which forwarded it again. A push now waits at the node that received it, and is
@@ -68,8 +135,8 @@ These are extrapolations from the measured costs.
 
 - Messages between partitions stop sharing frames. A node's mirrors and directories are on any other node, so each such
   message becomes its own packet. Under the same load per node, one of 3 servers sent about 4,500 packets/s and one of
-  12 about 7,400. From scale 1 to 3, queued writes per server fell from 14,900/s to 12,100/s.
-- The slowest machine sets the tail. From 12 to 36 servers the median catch-up rose by 4% and the p99 by 26%.
+  12 about 7,400. From scale 1 to 3, queued writes per server fell from 13,800/s to 9,700/s.
+- The slowest machine sets the tail. From 12 to 36 servers the median catch-up rose by 12% and the p99 by 57%.
 - A team is served by its three replicas only. With 200 one-core servers, a first download took up to 97 s while the
   processes used about a third of the cores. 2,000 teams cannot load 1,000 machines evenly.
 - The controller is a smaller limit. 200 nodes formed and balanced, and their status has 321 KB. Its planning pause at
@@ -77,12 +144,12 @@ These are extrapolations from the measured costs.
 
 **At ten times the customer:**
 
-- CPU: the reference storm cost 2,040 CPU-seconds with the live load, so ten times that in 30 s needs up to 680
+- CPU: the reference storm cost 1,990 CPU-seconds with the live load, so ten times that in 30 s needs up to 660
   cores that the processes really get.
 - Memory: a server with 750,000 patient replicas retained 5.2 GB of heap, or 7 KB each, so the cluster needs about 620 GB of
   live heap. A patient whose index is not in memory is read from disk on the state thread.
 - One state thread per node used 0.5 to 0.65 cores at 2,100 live writes/s and a storm or reassignment wave. Larger
   machines therefore help less than more machines.
-- Egress: 610 GB in 30 s is 20 GB/s, the static limit of 42 such servers.
-- Disk: 1.75 TB with three replicas, which a sweep rewrites if purges touched all of it.
+- Egress: 510 GB in 30 s is 17 GB/s, the static limit of 35 such servers.
+- Disk: 2 TB with three replicas, which a sweep rewrites if purges touched all of it.
 - 20,000 teams are a tenth of the controller's limit.
