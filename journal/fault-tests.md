@@ -96,8 +96,7 @@ state for each patient and waits for the same unreachable team.
 
 Commit `ef8e634` ran once, with the restored checks and the machine sizes, load and schedule of run 2. The recording
 took 650 s instead of 595 s, in case the network faults started late; they did by 2.3 s. Four of the 210 faults were
-disk faults that were skipped because full redundancy was not confirmed. [The results](../docs/guarantees.md#results)
-are those of this run.
+disk faults that were skipped because full redundancy was not confirmed.
 
 - All 12 histories passed. The two restored checks had failed in run 1, `complete_catch_up` in 7 of 8 histories.
 - **Server bug.** One of the 12 processes with a full disk exited. The disk filled during an erasure's compaction, and
@@ -109,3 +108,28 @@ are those of this run.
   2.1 s and revokes up to 7.0 s. A power loss of all nodes cost at most 12.3 s.
 - The outages of run 2 that outlasted their interval did not recur, so their cause stays unconfirmed.
 - The recorders were stalled for 4 to 14 s of 650 s.
+
+## Run 4: 207 faults, no violation, no process exit
+
+Commit `538bd65` ran once, with the checks, limits, machine sizes and schedule of run 3, for 620 s. Three of the 210
+faults were skipped because full redundancy was not confirmed. [The results](../docs/guarantees.md#results) are those of
+this run.
+
+Since run 3, followers postpone entries while bulk pushes wait. No recorded push had more than 5 mutations, so none
+was a bulk push. The load gained two parts before the run:
+
+- One recorded push in 100 has up to 100 mutations.
+- In three groups, a script sent each node two simultaneous pushes of 100 mutations every 0.8 s, to teams of its own.
+  Spaces padded each body to 900 kB, above the admission window of 768 KiB, so that one push would wait for the other.
+  It repeated each push until it was answered, and all 42,427 got exactly the expected versions.
+
+No metric counts postponed entries, so the evidence for them is indirect. In samples of the 3-replica clusters' status,
+a median of 9 to 12 replicas lagged by at least 20 entries with the script, and 5 or 6 without it. A replica with a waiting
+pull never postpones, and the recorded teams had many. Reads from a replica that had postponed are therefore covered
+mainly by the [simulation](simulation.md#overload).
+
+- All 12 histories passed. All 12 processes with a full disk waited and resumed.
+- All 12 corrupt stores were rebuilt, and all 10 corrupt logs were cut and refilled. No other replica reported damage,
+  so no power loss found a log that was compacted beyond its store's durable state.
+- After all 30 kills, writes resumed within 0.7 s and revokes within 3.2 s. After pauses and partitions, writes took up to
+  2.1 s and revokes up to 6.9 s. A power loss of all nodes cost at most 11.3 s.
