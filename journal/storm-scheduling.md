@@ -1,0 +1,79 @@
+# Scheduling the storm
+
+## Problem
+
+After [the first tuning](storm.md), `c7e3a97` had a catch-up p99 of 19.1 s and a live write p99 of 2.4 s on an idle machine, with a
+profiler on one node. The targets are 10 s and 100 ms. In 5 s, the state thread ran for 2.5 s and waited 2.1 s for a core.
+
+A pointer chase explained why every profile is flat. A load takes 11 to 23 ns within 1 MB, 170 to 190 ns within 4 MB and about 370 ns
+within 1 GB. These virtual cores have no usable L3 cache, so each switch of threads leaves code and data cold.
+
+## Method
+
+A *full* run is the reference storm at scale 0.125 and takes 8 minutes. A *short* run has the same tablets and writes, a sixth of the
+records and an eighth of the backlog, and takes 3. Two ran at a time, each on 6 server and 6 generator cores. Most stopped when 99% of
+the tablets were current, **without the checker**. The machine's speed drifts: three runs of one build and window took 11.1 to 12.2 s, and
+other jobs cost up to 25% more. Only large differences below are evidence. [docs/performance.md](../docs/performance.md) has the checked,
+alternated figures.
+
+Restoring saved data was tried first and abandoned. A restarted node has a cold JIT and rebuilds its indexes for minutes. Storms that began
+80 s after a restart took 29 and 38 s.
+
+## Steps
+
+| Step | Run | Window, KiB | Catch-up, s | Live write p50, p99, ms |
+| --- | --- | --- | --- | --- |
+| `c7e3a97` | full | 192 | 19.1 | 104, 2,372 |
+| Parse after admission, a bulk task queue, resyncs yield, the warmer waits for the wave's end | restored | 128 | 16.3, 17.4 | 37, 665; 38, 581 |
+| Followers apply in batches; one I/O thread; 3 ms iterations | restored | 80 | 14.9 | 35, 283 |
+| Columnar blocks; 1 ms iterations | short | 128 | 11.8, 11.1 | 53, 310; 54, 289 |
+| The same | short | 512 | 10.5 | 129, 732 |
+| The same | short | 28 | 13.6 | 24, 103 |
+| One array per index, each hash computed once, arrays for maps by partition | short | 32 | 15.1, 13.8 | 31, 157; 30, 120 |
+| The same | full | 192 | 11.4 | 47, 359 |
+| **Followers postpone applying**; no concurrent refinement; fewer other jobs | short | 64 | 7.4, 7.7 | 22, 100; 24, 101 |
+| The same, which met [long mixed collections](heap.md) | full | 48 | 14.5 | 25, 203 |
+| Refinement again, `HeapReserve`, a mirror forwards without a commit | full | 48 | 10.3 | 29, 118 |
+| `IndexArena` | full | 48 | 7.6 | 19, 86 |
+| **The state thread has its own core** | full | 48 | 6.1 | 16, 62 |
+
+Changes in one row were not measured separately.
+
+- **Postponing** was the largest step. Two thirds of all applying happens on followers, where nobody waits for it, and it was 24% of the state
+  thread. It is not saved: it runs after the storm, or when a follower becomes leader. Under sustained overload it gains nothing.
+- **The window sets the latency.** With 18 times the window, the storm was 23% shorter and live writes 7 times slower. Before the bulk queue,
+  live pushes also waited behind every page continuation, which is why no window had helped.
+- **Wrong guess: live writes need their own lane through Raft.** A partition gets a live write every 20 ms, so it would promote nearly every bulk
+  entry ahead of it. A window of three pushes is enough.
+- **Resyncs yield.** Twenty first or expired syncs build 40,000 states. They now wait for up to 15 s after their first page. That is
+  shortest-job-first: it improves the p99, and those tablets finish 15 to 20 s after the others.
+- **The warmer** filtered each block several times during a wave. It now starts when the wave ends, with the newer half of every feed.
+- A mirror changes nothing when it forwards a write, so a ReadIndex replaces the first of that write's three commits.
+
+## Thread placement
+
+Linux often kept the state and I/O threads on one core, while the compiler at niceness 8 had the other for a third of the time.
+
+| Variant, short run, window 28-32 KiB | Catch-up, s | Live write p99, ms |
+| --- | --- | --- |
+| Default | 13.6, 15.1, 13.8 | 103, 157, 120 |
+| Workers and compiler in `SCHED_IDLE` | 13.4 | 150 |
+| That, with the state and I/O threads pinned apart | 11.4, 12.6, 13.2 | 89, 138, 133 |
+
+Pinning alone gave 6.1 against 7.6 s in one pair of full runs. With windows of 80 and 128 KiB it lost in two pairs (18.7 against 14.9 s, and 12.2
+against 11.1 s), so the evidence is for small windows only. It is the default on exactly two cores, where it was measured. `SCHED_IDLE` was
+dropped: beside another busy process, such a thread could hold up a safepoint for seconds.
+
+## No gain
+
+| Attempt | Result |
+| --- | --- |
+| Record codecs composed from method handles (`7d30c3c`, removed by the next commit but one) | 10.5% of the state thread, against 11.5% with reflection. Each handle is compiled separately, and stays as cold. |
+| Iterations of at least 2.5 or 3 ms | The same CPU under live load alone, and twice the latency. 1 ms stays. |
+| Syncs paced at 1 instead of 3 ms | 13.8 s against 13.6 and 15.1 s |
+| The JVM's default inlining limits | 12.6 s against 11.4 s |
+| Higher C2 thresholds, and the compiler at niceness 16 | 7.7 s against 7.4 s |
+| The rewrite of the index | Not visible in the storm's time. Bulk applying was only a fifth of the state thread. |
+
+A push of 108 writes causes about 16 further commands: forwards, mirror deliveries and held writes. Each costs as much as a live write, about
+35 µs per node, and together they outweigh the push. Batching them across pushes was estimated at 3% of the CPU, and not built.
