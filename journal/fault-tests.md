@@ -133,3 +133,7 @@ mainly by the [simulation](simulation.md#overload).
   so no power loss found a log that was compacted beyond its store's durable state.
 - After all 30 kills, writes resumed within 0.7 s and revokes within 3.2 s. After pauses and partitions, writes took up to
   2.1 s and revokes up to 6.9 s. A power loss of all nodes cost at most 11.3 s.
+- The recorders were stalled for 4 to 16 s of 620 s.
+
+The run was not repeated after two later changes: the order in which replicas campaign and are listed, and a shorter
+limit on a push's wait for admission. The simulation was.

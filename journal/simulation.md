@@ -86,7 +86,8 @@ A real storm in each seed would multiply its cost, and smaller windows would nee
 and no mutations, and delays bulk tasks meanwhile. Tablets also write bursts of 16 edits, so that they send bulk pushes.
 
 On `538bd65`, 50,000 seeds passed with 795,350 postponements, 48,113 of which ended because the leader was lost. All nine
-deliberate bugs were still found, the last at seed 254. The late continuations of read jobs were already covered by
+deliberate bugs were still found, the last at seed 254. Both results held on `44b76b9`, after the order of campaigns changed.
+The late continuations of read jobs were already covered by
 their random durations. The time slices and the pacing of `NettyEventLoop` are still not simulated.
 
 A review of the same changes, by someone who did not write them, found one bug that no check can see. An index that was
