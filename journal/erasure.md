@@ -124,7 +124,7 @@ compaction rate grows with the store. No run reached either bound.
 
 ### Every run
 
-The p99 covers the time from the first purge until the last was `erased`, against the 60 or 90 s before. All builds but the last
+The p99 covers the time from the first purge until the last was `erased`, against the 60 or 90 s before. Runs 1 to 6
 derive from `b8c8fe8` or its parent. Runs 1 to 5 restarted from a loaded copy, with the automatic sweep postponed so that the backlog's
 purges would not start one. An early run on the slowest machines and one with longer pauses only tried the settings above.
 
@@ -137,9 +137,14 @@ purges would not start one. An early run on the slowest machines and one with lo
 | 5 | All changes, and Bloom filters | 691 s | 38.8 ms, 39.1 ms | 0 violations |
 | 6 | That of run 2, freshly loaded | over 1,048 s | unknown | A node appears to have stalled, and a script's timeout ended the generator. |
 | 7 | `bceefa1`, freshly loaded | over 781 s | unknown | A node was stalled when the machines were released. |
+| 8 | `8b0f954`, freshly loaded | 492 s | 31.7 ms, 55.7 ms | 0 violations. This build had long mixed collector pauses in other runs. |
+| 9 | `538bd65`, freshly loaded | 618 s | 30.1 ms, 35.8 ms | 0 violations |
+| 10 | The same | 671 s | 29.3 ms, 35.2 ms | 0 violations |
+| 11 | The same, on slower machines | 763 s | 47.7 ms, 47.6 ms | 0 violations |
 
-The stalls were an older [bug in the store](storage-engine.md#bugs). A test covers its fix, but no run had it. The p99 falls
+The stalls were an older [bug in the store](storage-engine.md#bugs). A test covers its fix, which runs 8 to 11 have. The p99 falls
 while a server warms up, as run 1 shows, so these ratios are somewhat optimistic. Against 27 ms, runs 2, 3 and 5 give 1.96, 1.71 and 1.45.
+Against their best 5 s before the purges, runs 9 to 11 give 1.5, 1.8 and 1.4.
 
 Not measured: a sweep at full customer size, or during a storm.
 

@@ -57,7 +57,8 @@ which leaves mostly handshakes and pushes.
 | 30 | 3, short | 36 × 4 | `538bd65` | 15.6, 51.9 | 6.1 | 2.7 | 348,000 |
 
 Loading the full backlog took 14 to 17 minutes. In run 27, eight servers in three zones put a whole copy on two servers, whose
-32 GB disks filled.
+32 GB disks filled. Sweeps were enabled. Every storm began less than 15 minutes after its first purge, and only run 22 could have
+reached that time, in its last 45 s.
 
 ## Sizing the bulk write window
 
