@@ -3,7 +3,7 @@
 ## Problem
 
 Rates on a shared machine vary by a factor of two, so the targets are ratios to PostgreSQL and nginx in the same run.
-[docs/peers.md](../docs/peers.md) has the method and the current figures. Three of the four required figures are missed.
+[docs/peers.md](../docs/peers.md) has the method and the current figures. Two of the four required figures are missed.
 
 ## Steps
 
@@ -45,6 +45,17 @@ async-profiler on one node in the second step, as a percentage of its samples:
 - **Queued writes.** A write costs 41 µs, and 30,000 allows 33. There is no profile with 8 GiB.
 
 None of the misses has been shown to be a hardware limit.
+
+## After the storm's second tuning
+
+| Run | After a wave | Warm bytes | Single writes | Queued writes |
+| --- | --- | --- | --- | --- |
+| Columnar blocks and batched follower applies; 8 generator cores (two runs) | 6.7, 6.5 million | 558, 569 MB | 8,500, 8,870 | 32,000, 29,600 |
+| `b90d744`, 30 more warm-up catch-ups; 2 generator cores (three runs) | 7.7-8.2 million | 835-923 MB | 6,870-7,940 | 31,400-35,500 |
+
+The compiler had 25% of the measured catch-ups' samples, so the warm-up was lengthened. That is a change of method, and probably most of the gain
+in the first two columns. The ratio did not improve, because PostgreSQL did 1.0 to 1.15 million changes in those runs, against 0.87 million in the
+first. The measured rounds also send each tablet 50 to 80 gained states, which PostgreSQL does not.
 
 ## Wrong guesses and bugs
 

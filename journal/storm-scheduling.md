@@ -64,6 +64,28 @@ Pinning alone gave 6.1 against 7.6 s in one pair of full runs. With windows of 8
 against 11.1 s), so the evidence is for small windows only. It is the default on exactly two cores, where it was measured. `SCHED_IDLE` was
 dropped: beside another busy process, such a thread could hold up a safepoint for seconds.
 
+## A lost server
+
+| Build | Catch-up p99, s |
+| --- | --- |
+| With the long mixed collections | 26.9 |
+| `538bd65` | 21.9 |
+| Replicas are listed in the order in which they campaign, so that a tablet's next attempt reaches the new leader | 25.8 |
+| Also workers and concurrent marking at niceness 5, and the compiler at 16 | 18.6, 15.2 |
+
+- **Wrong guess: the survivors both build each team's blocks.** The ordering showed no gain. It stays because it saves forwarding pushes.
+- The profile showed the workers with 5.5 s of the first 20, against 4.2 s for the compiler and 3.3 s for marking. Hence the niceness.
+- Its cost is not established. One run without a fault had 9.2 s and a live write p99 of 181 ms, both within the range of `538bd65`. A node that
+  restarts under full load will compile more slowly; that was not measured.
+
+## Left
+
+- Live writes were slowest after the bulk of the storm in the one checked run with a timeline, probably because followers then apply their postponed
+  entries in slices of 2 to 6 ms. The runs in the table of steps ended before that, so their p99 is too favorable. Spreading that backlog over
+  some seconds is the next step.
+- In `hot-teams`, the busiest node used 140 CPU-seconds and the others 91 and 103. Followers refuse spilled readers while they have waiting work.
+- In `full-resync`, 4,247 requests got no response and were repeated. The cause was not examined.
+
 ## No gain
 
 | Attempt | Result |
