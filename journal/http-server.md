@@ -139,6 +139,11 @@ compiler used most of the rest.
 | 10,000 stalled binary readers | 217 MB of heap, 199 MB of direct buffers and 0.96 GB in the kernel. The median of another tablet's connect, push and two pulls stayed at 40 to 60 ms. |
 | A reassignment that affects all of them | Acknowledged after 0.6 to 1.0 s, with every connection reset |
 
+The run was repeated on `c7829f2`, with two such nodes on the machine at once. Every refusal took at most 0.41 s. In five rounds of 10,000 stalled
+binary or JSON readers, the old generation held at most 397 MB. Another tablet's sync had a median of 44 to 51 ms, against 48 to 53 ms without them.
+The slowest of each round's 20 syncs took 0.1 to 6.1 s, and the reassignment 0.6 to 1.1 s. The probe had expected more than 2 MB, but columnar
+blocks need 1.7 MB, so it now checks that the stream's cursor is at the head.
+
 ## Bugs
 
 | Bug | Found by | Fix |
