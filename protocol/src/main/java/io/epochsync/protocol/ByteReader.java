@@ -46,14 +46,7 @@ public final class ByteReader {
   /** Advances by {@code length} bytes and returns the position before them. */
   public int skip(int length) {
     if (length < 0 || length > limit - position) {
-      throw new MalformedDataException(
-          "expected "
-              + length
-              + " bytes at position "
-              + position
-              + ", but "
-              + getRemaining()
-              + " remain");
+      throw createLengthError(length);
     }
     int start = position;
     position += length;
@@ -95,8 +88,7 @@ public final class ByteReader {
   public int readBoundedInt(int maximum) {
     long value = readVarint();
     if (value < 0 || value > maximum) {
-      throw new MalformedDataException(
-          "value " + value + " before position " + position + " exceeds the maximum " + maximum);
+      throw createRangeError(value, maximum);
     }
     return (int) value;
   }
@@ -162,5 +154,14 @@ public final class ByteReader {
       throw new MalformedDataException(
           formatName + " has format version " + actual + ", expected " + expected);
     }
+  }
+
+  private MalformedDataException createLengthError(int length) {
+    return new MalformedDataException("expected " + length + " bytes at position " + position + ", but " + getRemaining() + " remain");
+  }
+
+  private MalformedDataException createRangeError(long value, int maximum) {
+    return new MalformedDataException(
+        "value " + value + " before position " + position + " exceeds the maximum " + maximum);
   }
 }

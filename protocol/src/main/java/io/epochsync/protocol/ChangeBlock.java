@@ -1,5 +1,6 @@
 package io.epochsync.protocol;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +57,12 @@ public final class ChangeBlock {
     BlockWriter writer = BlockWriter.acquireWriter();
     boolean isModified = false;
     BlockReader reader = new BlockReader(payload, CONTENT::acquireArray);
-    while (reader.nextChange()) {
-      if (filter.affectsPatient(reader.getPatient())) {
+    BitSet affectedPatients = new BitSet();
+    for (int patientCount = 0; reader.nextChange(); ) {
+      if (reader.getPatientIndex() == patientCount) {
+        affectedPatients.set(patientCount++, filter.affectsPatient(reader.getPatient()));
+      }
+      if (affectedPatients.get(reader.getPatientIndex())) {
         isModified |= writer.writeFilteredChange(reader.readChange(), filter);
       } else {
         writer.copyChange(reader);

@@ -21,9 +21,10 @@ final class NameReader {
   /** Reads a reference and returns the index of its name, in order of first use. */
   int readIndex() {
     int reference = references.readBoundedInt(nameCount);
-    if (reference > 0) {
-      return reference - 1;
-    }
+    return reference > 0 ? reference - 1 : readNewName();
+  }
+
+  private int readNewName() {
     if (2 * nameCount == ranges.length) {
       ranges = Arrays.copyOf(ranges, 2 * ranges.length);
     }

@@ -26,6 +26,9 @@ final class NameWriter {
   private int[] slotIndexes = new int[INITIAL_CAPACITY];
   private int nameCount;
 
+  /** The number of names in {@link #slots}. It is 0 while all names come from one source. */
+  private int hashedCount;
+
   /** For each index of the source of {@link #copyName}, the reference here, or 0 if unknown. */
   private int[] copiedReferences = new int[INITIAL_CAPACITY];
 
@@ -38,9 +41,10 @@ final class NameWriter {
 
   /** Removes all names, in time proportional to their count. The caller clears the columns. */
   void clear() {
-    for (; nameCount > 0; nameCount--) {
-      slots[slotIndexes[nameCount - 1]] = 0;
+    for (; hashedCount > 0; hashedCount--) {
+      slots[slotIndexes[hashedCount - 1]] = 0;
     }
+    nameCount = 0;
     Arrays.fill(copiedReferences, 0, copiedLimit, 0);
     copiedLimit = 0;
   }
@@ -52,35 +56,45 @@ final class NameWriter {
 
   /** Writes a name and returns its index, in order of first use. */
   int writeName(byte[] bytes, int start, int length) {
-    if (nameCount == starts.length) {
-      doubleCapacity();
+    reserveName();
+    while (hashedCount < nameCount) {
+      fillSlot(findSlot(names.getArray(), starts[hashedCount], lengths[hashedCount]));
     }
     int slot = findSlot(bytes, start, length);
     references.writeVarint(slots[slot]);
     if (slots[slot] == 0) {
-      starts[nameCount] = names.writeVarint(length).size();
-      names.writeRaw(bytes, start, length);
-      lengths[nameCount] = length;
-      slotIndexes[nameCount] = slot;
-      slots[slot] = ++nameCount;
+      appendName(bytes, start, length);
+      fillSlot(slot);
     }
     return slots[slot] - 1;
   }
 
   /**
-   * Like {@link #writeName}, but hashes each name only once. {@code source} must be the same in all
-   * calls until {@link #clear}.
+   * Like {@link #writeName}, but hashes each name at most once. {@code source} must have
+   * distinct names, and be the same in all calls until {@link #clear}.
    */
   int copyName(NameReader source, int sourceIndex) {
     if (sourceIndex < copiedLimit && copiedReferences[sourceIndex] != 0) {
       references.writeVarint(copiedReferences[sourceIndex]);
       return copiedReferences[sourceIndex] - 1;
     }
+    return copyNewName(source, sourceIndex);
+  }
+
+  private int copyNewName(NameReader source, int sourceIndex) {
     if (sourceIndex >= copiedReferences.length) {
       copiedReferences = Arrays.copyOf(copiedReferences, 2 * sourceIndex);
     }
-    int index =
-        writeName(source.getArray(), source.getStart(sourceIndex), source.getLength(sourceIndex));
+    int start = source.getStart(sourceIndex);
+    int length = source.getLength(sourceIndex);
+    int index = nameCount;
+    if (hashedCount > 0) {
+      index = writeName(source.getArray(), start, length);
+    } else {
+      reserveName();
+      references.writeVarint(0);
+      appendName(source.getArray(), start, length);
+    }
     copiedReferences[sourceIndex] = index + 1;
     copiedLimit = Math.max(copiedLimit, sourceIndex + 1);
     return index;
@@ -114,14 +128,27 @@ final class NameWriter {
     return true;
   }
 
-  private void doubleCapacity() {
+  private void appendName(byte[] bytes, int start, int length) {
+    starts[nameCount] = names.writeVarint(length).size();
+    lengths[nameCount++] = length;
+    names.writeRaw(bytes, start, length);
+  }
+
+  /** Puts the first name that is not hashed yet into the empty {@code slot}. */
+  private void fillSlot(int slot) {
+    slotIndexes[hashedCount] = slot;
+    slots[slot] = ++hashedCount;
+  }
+
+  /** Makes room for one more name. Growing empties the hash table. */
+  private void reserveName() {
+    if (nameCount < starts.length) {
+      return;
+    }
     starts = Arrays.copyOf(starts, 2 * nameCount);
     lengths = Arrays.copyOf(lengths, 2 * nameCount);
     slotIndexes = new int[2 * nameCount];
     slots = new int[2 * slots.length];
-    for (int index = 0; index < nameCount; index++) {
-      slotIndexes[index] = findSlot(names.getArray(), starts[index], lengths[index]);
-      slots[slotIndexes[index]] = index + 1;
-    }
+    hashedCount = 0;
   }
 }
