@@ -36,6 +36,8 @@ import org.slf4j.LoggerFactory;
  * the read lock, so {@link #close} never frees a handle that is in use.
  */
 final class Database implements AutoCloseable {
+  private static final int MAX_WRITE_HEADER_BYTES = 12;
+
   /** Adds writes to a batch. */
   interface BatchBuilder {
     void addWrites(WriteBatch batch) throws RocksDBException;
@@ -151,7 +153,12 @@ final class Database implements AutoCloseable {
 
   /** Applies a batch atomically and returns its number for {@link #flush}. */
   long write(BatchBuilder builder) {
-    try (WriteBatch batch = new WriteBatch()) {
+    return write(0, builder);
+  }
+
+  /** A batch that exceeds {@code expectedBytes} is copied to new memory each time it doubles. */
+  private long write(int expectedBytes, BatchBuilder builder) {
+    try (WriteBatch batch = new WriteBatch(expectedBytes)) {
       runUntilSpaceIsAvailable(
           () -> {
             batch.clear();
@@ -165,7 +172,11 @@ final class Database implements AutoCloseable {
 
   /** Applies {@code rows} with {@code prefix} before each key, and returns the batch's number. */
   long writeRows(byte[] prefix, RowBatch rows) {
+    long expectedBytes =
+        rows.getByteCount()
+            + (rows.getWrites().size() + 1L) * (prefix.length + MAX_WRITE_HEADER_BYTES);
     return write(
+        Math.clamp(expectedBytes, 0, Integer.MAX_VALUE),
         batch -> {
           for (RowBatch.Write write : rows.getWrites()) {
             byte[] key = Keys.concatenate(prefix, write.key());
