@@ -11,6 +11,7 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,9 @@ public final class CommandRedaction {
   private static Command redactPush(@Nullable Team team, Command.Push push) {
     List<Mutation> redacted = null;
     @Nullable PatientCopy[] copies =
-        team == null ? new PatientCopy[push.mutations().size()] : team.findCopies(push.mutations());
+        team == null
+            ? new PatientCopy[push.mutations().size()]
+            : Team.findCopies(Collections.nCopies(push.mutations().size(), team), push.mutations());
     for (int index = 0; index < push.mutations().size(); index++) {
       Mutation mutation = push.mutations().get(index);
       Operations replacement = findReplacement(copies[index], mutation.operations());

@@ -28,8 +28,10 @@ import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -64,11 +66,41 @@ final class MutationApplier {
     resolver = new MutationResolver(hashes);
   }
 
-  CommandResult applyPush(Command.Push push, long timeMillis) {
-    Team team = findPermittedTeam(push);
-    if (team == null) {
-      return createResult(Collections.nCopies(push.mutations().size(), REROUTE));
+  /**
+   * Applies {@code pushes} in order, and appends the result of each to {@code results}. A push
+   * changes neither the members nor the set of copies of a team, so all are resolved first.
+   */
+  void applyPushes(List<Command.Push> pushes, long timeMillis, List<CommandResult> results) {
+    @Nullable Team[] pushTeams = new Team[pushes.size()];
+    List<Team> mutationTeams = new ArrayList<>();
+    List<Mutation> mutations = new ArrayList<>();
+    for (int index = 0; index < pushTeams.length; index++) {
+      Team team = findPermittedTeam(pushes.get(index));
+      pushTeams[index] = team;
+      if (team != null) {
+        for (Mutation mutation : pushes.get(index).mutations()) {
+          mutationTeams.add(team);
+          mutations.add(mutation);
+        }
+      }
     }
+    Iterator<MutationResolver.Resolved> resolved =
+        Arrays.asList(resolver.resolveMutations(mutationTeams, mutations)).iterator();
+    for (int index = 0; index < pushTeams.length; index++) {
+      Command.Push push = pushes.get(index);
+      Team team = pushTeams[index];
+      results.add(
+          team == null
+              ? createResult(Collections.nCopies(push.mutations().size(), REROUTE))
+              : applyPush(push, team, resolved, timeMillis));
+    }
+  }
+
+  private CommandResult applyPush(
+      Command.Push push,
+      Team team,
+      Iterator<MutationResolver.Resolved> remaining,
+      long timeMillis) {
     Context context =
         new Context(
             team,
@@ -77,7 +109,8 @@ final class MutationApplier {
             push.authority() instanceof Authority.Denied denied ? denied.reason() : null,
             timeMillis);
     List<WriteOutcome> outcomes = new ArrayList<>(push.mutations().size());
-    for (MutationResolver.Resolved resolved : resolver.resolveMutations(team, push.mutations())) {
+    while (outcomes.size() < push.mutations().size()) {
+      MutationResolver.Resolved resolved = remaining.next();
       PatientCopy copy = resolved.copy();
       WriteOutcome forward = findForward(push, copy);
       if (forward != null) {

@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the copy and computes the hashes of each mutation of a command, and loads into the CPU
- * cache what applying it will read. Applied alone, a write misses the cache about ten times in
+ * Finds the copy and computes the hashes of each mutation of adjacent pushes, and loads into the
+ * CPU cache what applying it will read. Applied alone, a write misses the cache about ten times in
  * sequence; in these short loops, the misses overlap. Owned by the state thread.
  */
 final class MutationResolver {
@@ -28,8 +28,9 @@ final class MutationResolver {
     this.hashes = hashes;
   }
 
-  Resolved[] resolveMutations(Team team, List<Mutation> mutations) {
-    @Nullable PatientCopy[] copies = team.findCopies(mutations);
+  /** {@code teams} has the team of each mutation. */
+  Resolved[] resolveMutations(List<Team> teams, List<Mutation> mutations) {
+    @Nullable PatientCopy[] copies = Team.findCopies(teams, mutations);
     for (PatientCopy copy : copies) {
       sink += copy == null ? 0 : copy.prefetchMembers();
     }

@@ -145,9 +145,16 @@ public final class Partition {
     }
     LogEntry entry = LogEntry.decode(payload);
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
+    List<Command.Push> adjacentPushes = new ArrayList<>();
     for (Command command : entry.commands()) {
-      results.add(applyCommand(command, entry.timeMillis()));
+      if (command instanceof Command.Push push) {
+        adjacentPushes.add(push);
+      } else {
+        drainPushes(adjacentPushes, entry.timeMillis(), results);
+        results.add(applyCommand(command, entry.timeMillis()));
+      }
     }
+    drainPushes(adjacentPushes, entry.timeMillis(), results);
     return results;
   }
 
@@ -217,11 +224,17 @@ public final class Partition {
     return inboxes.computeIfAbsent(source, _ -> new Inbox(source, changes));
   }
 
+  private void drainPushes(
+      List<Command.Push> pushes, long timeMillis, List<CommandResult> results) {
+    if (!pushes.isEmpty()) {
+      mutationApplier.applyPushes(pushes, timeMillis, results);
+      pushes.clear();
+    }
+  }
+
   private CommandResult applyCommand(Command command, long timeMillis) {
     switch (command) {
-      case Command.Push push -> {
-        return mutationApplier.applyPush(push, timeMillis);
-      }
+      case Command.Push _ -> throw new IllegalArgumentException("command must not be a push");
       case Command.ResolveHeld resolve -> {
         return mutationApplier.resolveHeldWrite(resolve, timeMillis);
       }

@@ -1,5 +1,7 @@
 package io.epochsync.core.patient;
 
+import java.util.stream.IntStream;
+
 /** The expiry rules of idempotency keys. */
 public final class IdempotencyKeys {
   /** How long a key that carries a timestamp is remembered. */
@@ -9,6 +11,10 @@ public final class IdempotencyKeys {
   public static final long NO_TIMESTAMP = Long.MAX_VALUE;
 
   private static final int UUID_LENGTH = 36;
+
+  /** For each ASCII character, its hexadecimal value or -1. */
+  private static final int[] DIGIT_VALUES =
+      IntStream.range(0, 128).map(character -> Character.digit(character, 16)).toArray();
 
   private IdempotencyKeys() {}
 
@@ -32,7 +38,7 @@ public final class IdempotencyKeys {
   private static long parseHex(String text, int start, int end) {
     long value = 0;
     for (int index = start; index < end; index++) {
-      value = value << 4 | Character.digit(Math.min(text.charAt(index), 0x7F), 16);
+      value = value << 4 | DIGIT_VALUES[Math.min(text.charAt(index), DIGIT_VALUES.length - 1)];
     }
     return value;
   }

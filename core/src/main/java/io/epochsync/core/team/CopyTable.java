@@ -4,6 +4,7 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.Mutation;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,15 +23,18 @@ final class CopyTable {
     this.hasher = hasher;
   }
 
-  /** Returns the copy of each mutation's patient. Separate loops let the cache misses overlap. */
-  @Nullable PatientCopy[] findAll(List<Mutation> mutations) {
+  /**
+   * Returns the copy of each mutation's patient in the table with the same index. Separate loops
+   * let the cache misses overlap.
+   */
+  static @Nullable PatientCopy[] findAll(IntFunction<CopyTable> tables, List<Mutation> mutations) {
     long[] patientHashes = new long[mutations.size()];
     @Nullable PatientCopy[] results = new PatientCopy[patientHashes.length];
     for (int index = 0; index < results.length; index++) {
-      patientHashes[index] = hasher.hashText(mutations.get(index).patient());
+      patientHashes[index] = tables.apply(index).hasher.hashText(mutations.get(index).patient());
     }
     for (int index = 0; index < results.length; index++) {
-      results[index] = findCandidate(patientHashes[index]);
+      results[index] = tables.apply(index).findCandidate(patientHashes[index]);
     }
     int[] lengths = new int[results.length];
     for (int index = 0; index < results.length; index++) {
@@ -42,7 +46,7 @@ final class CopyTable {
       String patient = mutations.get(index).patient();
       if (candidate != null
           && !(lengths[index] == patient.length() && candidate.getPatient().equals(patient))) {
-        results[index] = find(patient);
+        results[index] = tables.apply(index).find(patient);
       }
     }
     return results;

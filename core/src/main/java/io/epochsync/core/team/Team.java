@@ -138,9 +138,9 @@ public final class Team extends Persistent {
     return copies.find(patient);
   }
 
-  /** As {@link #findCopy}, for the patient of each mutation. */
-  public @Nullable PatientCopy[] findCopies(List<Mutation> mutations) {
-    return copies.findAll(mutations);
+  /** As {@link #findCopy}, for the patient of each mutation in the team with the same index. */
+  public static @Nullable PatientCopy[] findCopies(List<Team> teams, List<Mutation> mutations) {
+    return CopyTable.findAll(index -> teams.get(index).copies, mutations);
   }
 
   /** Returns the copies whose patient IDs follow {@code patient}, in ID order. */

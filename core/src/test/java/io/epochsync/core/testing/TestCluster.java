@@ -99,10 +99,15 @@ public final class TestCluster {
   }
 
   public CommandResult commitCommand(int partition, Command command) {
-    logs.get(partition).add(LogEntry.encode(timeMillis, List.of(Command.CODEC.encode(command))));
+    return commitEntry(partition, List.of(command)).getFirst();
+  }
+
+  public List<CommandResult> commitEntry(int partition, List<Command> commands) {
+    logs.get(partition)
+        .add(LogEntry.encode(timeMillis, commands.stream().map(Command.CODEC::encode).toList()));
     List<CommandResult> results = getLeader(partition).applyLog();
     commitListener.accept(partition, results);
-    return results.getFirst();
+    return results;
   }
 
   /** Delivers and trims one fragment. Returns false if the outbox is empty. */
