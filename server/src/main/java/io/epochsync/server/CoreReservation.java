@@ -9,11 +9,12 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,11 +28,17 @@ final class CoreReservation {
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
   private static final int MASK_WORDS = 128;
 
+  /** Another process can change a thread's mask without changing that of this process. */
+  private static final int CALLS_PER_REFRESH = 30;
+
   private final MethodHandle getAffinity = linkFunction("sched_getaffinity");
   private final MethodHandle setAffinity = linkFunction("sched_setaffinity");
   private final int processId = (int) ProcessHandle.current().pid();
   private final NodeConfig config;
   private boolean wasReserved;
+  private List<String> previousThreadIds = List.of();
+  private BitSet previousCores = new BitSet();
+  private long unchangedCallCount;
 
   CoreReservation(NodeConfig config) {
     this.config = config;
@@ -64,10 +71,23 @@ final class CoreReservation {
       return;
     }
     wasReserved = isReserved;
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREAD_DIRECTORY)) {
-      for (Path thread : threads) {
-        int threadId = Integer.parseInt(thread.toFile().getName());
-        String name = Files.readString(thread.resolve("comm"), StandardCharsets.ISO_8859_1);
+    List<String> threadIds =
+        List.of(Objects.requireNonNullElse(THREAD_DIRECTORY.toFile().list(), new String[0]));
+    unchangedCallCount =
+        threadIds.equals(previousThreadIds) && allowedCores.equals(previousCores)
+            ? unchangedCallCount + 1
+            : 0;
+    previousThreadIds = threadIds;
+    previousCores = allowedCores;
+    // The call after a change updates too, because a new thread gets its name after it starts.
+    if (unchangedCallCount % CALLS_PER_REFRESH > 1) {
+      return;
+    }
+    try {
+      for (String thread : threadIds) {
+        int threadId = Integer.parseInt(thread);
+        String name =
+            Files.readString(THREAD_DIRECTORY.resolve(thread, "comm"), StandardCharsets.ISO_8859_1);
         if (threadId != processId) {
           callFunction(
               setAffinity,

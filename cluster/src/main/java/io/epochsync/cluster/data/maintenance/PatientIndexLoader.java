@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -28,6 +29,10 @@ import java.util.stream.Gatherers;
 public final class PatientIndexLoader {
   private static final long STEP_MILLIS = 100;
   private static final long PASS_INTERVAL_MILLIS = 2_000;
+
+  /** The interval below half of the budget, while the serving partitions stay the same. */
+  private static final long IDLE_PASS_INTERVAL_MILLIS = 30_000;
+
   private static final int COPIES_PER_STEP = 1024;
   private static final int LOADS_PER_JOB = 128;
 
@@ -35,6 +40,8 @@ public final class PatientIndexLoader {
   private final Deque<Position> remainingTeams = new ArrayDeque<>();
   private long estimatedBytes;
   private long passBytes;
+  private List<Partition> passStates = List.of();
+  private long nextPassMillis;
 
   private record Position(
       PartitionReplica replica, Partition state, Team team, String afterPatient) {}
@@ -44,25 +51,34 @@ public final class PatientIndexLoader {
   }
 
   public void schedule() {
-    context.loop.schedule(
-        PASS_INTERVAL_MILLIS,
-        () -> {
-          estimatedBytes = passBytes;
-          passBytes = 0;
-          // A write waits for its leader's index, and not for those of the followers.
-          for (PartitionReplica replica :
-              context.replicas.values().stream()
-                  .sorted(Comparator.comparing(candidate -> !candidate.isLeader()))
-                  .toList()) {
-            replica
-                .getState()
-                .getTeams()
-                .forEach(
-                    team ->
-                        remainingTeams.add(new Position(replica, replica.getState(), team, "")));
-          }
-          runStep();
-        });
+    context.loop.schedule(PASS_INTERVAL_MILLIS, this::startPass);
+  }
+
+  private void startPass() {
+    // A write waits for its leader's index, and not for those of the followers.
+    List<PartitionReplica> replicas =
+        context.replicas.values().stream()
+            .filter(PartitionReplica::isServing)
+            .sorted(Comparator.comparing(candidate -> !candidate.isLeader()))
+            .toList();
+    List<Partition> states = replicas.stream().map(PartitionReplica::getState).toList();
+    long nowMillis = context.loop.getMonotonicMillis();
+    if (nowMillis < nextPassMillis
+        && passBytes < context.config.indexBytes() / 2
+        && states.equals(passStates)) {
+      schedule();
+      return;
+    }
+    passStates = states;
+    nextPassMillis = nowMillis + IDLE_PASS_INTERVAL_MILLIS;
+    estimatedBytes = passBytes;
+    passBytes = 0;
+    for (PartitionReplica replica : replicas) {
+      for (Team team : replica.getState().getTeams()) {
+        remainingTeams.add(new Position(replica, replica.getState(), team, ""));
+      }
+    }
+    runStep();
   }
 
   private void runStep() {
@@ -73,10 +89,7 @@ public final class PatientIndexLoader {
         return;
       }
       if (position.replica.isServing(position.state)) {
-        List<PatientCopy> copies =
-            position.team.getCopiesAfter(position.afterPatient).stream()
-                .limit(COPIES_PER_STEP)
-                .toList();
+        List<PatientCopy> copies = listNextCopies(position);
         if (copies.size() == COPIES_PER_STEP) {
           remainingTeams.addFirst(
               new Position(
@@ -103,6 +116,17 @@ public final class PatientIndexLoader {
       }
     }
     context.loop.schedule(context.isUnderBulkLoad() ? 4 * STEP_MILLIS : STEP_MILLIS, this::runStep);
+  }
+
+  /** A stream is not used, because it would first count all remaining copies of the team. */
+  private static List<PatientCopy> listNextCopies(Position position) {
+    List<PatientCopy> copies = new ArrayList<>();
+    Iterator<PatientCopy> remaining =
+        position.team.getCopiesAfter(position.afterPatient).iterator();
+    while (copies.size() < COPIES_PER_STEP && remaining.hasNext()) {
+      copies.add(remaining.next());
+    }
+    return copies;
   }
 
   /** Returns background work whose results, run on the loop, install the missing indexes. */
