@@ -24,7 +24,6 @@ import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -135,21 +134,13 @@ final class PullSession implements GatedTransmission.Sender {
     if (team == null) {
       return;
     }
-    PagePlan removals =
-        pull.isStream() && isBehindHead(team)
-            ? createPlanner(team).planRemovalsOnly(position)
-            : null;
-    PagePlan plan = removals != null ? removals : createPlanner(team).planPage(position);
+    PagePlan plan = planNextPage(team);
     if (plan.isEmpty() && context.loop.getMonotonicMillis() < quietUntilMillis) {
       position = new StartPosition.At(plan.cursor());
       waitForNews();
       return;
     }
-    AdmissionQueue queue = plan.isResync() ? context.resyncPages : context.changePages;
-    if (plan.scope().hasRecordData() && (pull.isStream() || queue.isBusy())) {
-      // A tablet applies only whole pages, so removals get a page that waits for no data.
-      plan = Objects.requireNonNullElse(createPlanner(team).planRemovalsOnly(position), plan);
-    }
+    AdmissionQueue queue = selectQueue(plan);
     PageBuilder builder = new PageBuilder(context, replica, plan);
     PageBuilder.BuiltPage cached = builder.buildFromCache();
     if (cached != null) {
@@ -158,11 +149,27 @@ final class PullSession implements GatedTransmission.Sender {
       Futures.onComplete(
           context.loop,
           queue.isBusy()
-              ? queue.submit(1, selectQueueTime(plan), () -> buildPage(team))
+              ? queue.submit(1, selectQueueTime(plan, builder), () -> buildPage(team))
               : queue.submit(1, builder::build),
           page -> page.ifPresentOrElse(this::sendPage, this::advance),
           pull::fail);
     }
+  }
+
+  /** A tablet applies only whole pages, so removals get a page that waits for no data. */
+  private PagePlan planNextPage(Team team) {
+    PagePlan removals = createPlanner(team).planRemovalsOnly(position);
+    if (removals != null && pull.isStream() && isBehindHead(team)) {
+      return removals;
+    }
+    PagePlan plan = createPlanner(team).planPage(position);
+    boolean delaysRemovals =
+        plan.scope().hasRecordData() && (pull.isStream() || selectQueue(plan).isBusy());
+    return removals != null && delaysRemovals ? removals : plan;
+  }
+
+  private AdmissionQueue selectQueue(PagePlan plan) {
+    return plan.isResync() ? context.resyncPages : context.changePages;
   }
 
   private boolean isBehindHead(Team team) {
@@ -175,15 +182,13 @@ final class PullSession implements GatedTransmission.Sender {
    * so that its states are built once even if the cache cannot hold every team. A page that lacks
    * only the feed's tail overtakes pages that need whole blocks.
    */
-  private long selectQueueTime(PagePlan plan) {
+  private long selectQueueTime(PagePlan plan, PageBuilder builder) {
     long nowMillis = context.loop.getMonotonicMillis();
     if (plan.isResync()) {
       return startMillis
           - Math.floorMod(startMillis - context.hashes.hashText(teamName), RESYNC_GROUPING_MILLIS);
     }
-    return new PageBuilder(context, replica, plan).lacksOnlySlices()
-        ? nowMillis - SMALL_BUILD_ADVANTAGE_MILLIS
-        : nowMillis;
+    return builder.lacksOnlySlices() ? nowMillis - SMALL_BUILD_ADVANTAGE_MILLIS : nowMillis;
   }
 
   /** Returns the team if the pull can continue, and otherwise ends the pull. */
