@@ -5,17 +5,22 @@ import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Limits;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.nio.charset.StandardCharsets;
 
 /** The limits and the interpretation of a request's head. */
 final class HttpSyntax {
   private static final int MAX_REQUEST_LINE_BYTES = 2 << 10;
   private static final int MAX_HEADER_BYTES = 8 << 10;
+  private static final HttpHeadersFactory HEADERS_FACTORY =
+      DefaultHttpHeadersFactory.headersFactory().withValueValidator(HttpSyntax::validateValue);
 
   private HttpSyntax() {}
 
@@ -23,6 +28,7 @@ final class HttpSyntax {
     return new HttpRequestDecoder(
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setHeadersFactory(HEADERS_FACTORY)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(Limits.MAX_REQUEST_BYTES));
   }
@@ -48,5 +54,20 @@ final class HttpSyntax {
 
   static boolean acceptsFrames(HttpRequest head) {
     return head.headers().get(HttpHeaderNames.ACCEPT, "").contains(Frame.MEDIA_TYPE);
+  }
+
+  /** Netty's validator makes a call for each character, so it gets only unusual values. */
+  private static void validateValue(CharSequence value) {
+    if (!(value instanceof String text && !text.startsWith(" ") && isPrintableAscii(text))) {
+      DefaultHttpHeadersFactory.headersFactory().getValueValidator().validate(value);
+    }
+  }
+
+  private static boolean isPrintableAscii(String text) {
+    int signs = 0;
+    for (byte character : text.getBytes(StandardCharsets.UTF_8)) {
+      signs |= (character - ' ') | ('~' - character);
+    }
+    return signs >= 0;
   }
 }

@@ -109,6 +109,8 @@ class HttpServerTest {
         "Content-Length: 1\r\nContent-Length: 2",
         "Content-Length: 99999999999999999999",
         "no colon",
+        "Name: a\0b",
+        "Name: a\u007Fb",
         "Transfer-Encoding: chunked\r\n\r\nzz",
         "Transfer-Encoding: chunked\r\nContent-Length: 5\r\n\r\n0"
       })
@@ -116,6 +118,13 @@ class HttpServerTest {
     client.sendHead("POST /echo", headers);
     assertThat(client.readReply().body()).contains("invalid_request");
     assertThat(client.countBytesUntilClosed()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Name:", "Name: a\tb", "Name: caf\u00E9"})
+  void acceptsHeaderValuesThatAreNotPrintableAscii(String header) throws Exception {
+    client.sendText(client.formatHead("POST /echo", header, "Content-Length: 2") + "{}");
+    assertThat(client.readReply().body()).isEqualTo(client.requestEcho("{}").body());
   }
 
   @Test
