@@ -157,7 +157,14 @@ public final class ByteReader {
   }
 
   private MalformedDataException createLengthError(int length) {
-    return new MalformedDataException("expected " + length + " bytes at position " + position + ", but " + getRemaining() + " remain");
+    return new MalformedDataException(
+        "expected "
+            + length
+            + " bytes at position "
+            + position
+            + ", but "
+            + getRemaining()
+            + " remain");
   }
 
   private MalformedDataException createRangeError(long value, int maximum) {

@@ -1,5 +1,7 @@
 package io.epochsync.protocol;
 
+import java.nio.ByteBuffer;
+
 /**
  * One frame of the binary stream. A page is any number of frames and then a {@code PAGE_END}.
  *
@@ -38,11 +40,11 @@ public record Frame(Type type, long fromOffset, byte[] payload) {
   }
 
   public byte[] encodeHeader() {
-    return new ByteWriter(HEADER_BYTES)
-        .writeEnum(type)
-        .writeLong(fromOffset)
-        .writeInt(payload.length)
-        .toByteArray();
+    return ByteBuffer.allocate(HEADER_BYTES)
+        .put((byte) type.ordinal())
+        .putLong(fromOffset)
+        .putInt(payload.length)
+        .array();
   }
 
   public int getByteCount() {

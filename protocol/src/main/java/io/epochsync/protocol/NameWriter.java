@@ -70,8 +70,8 @@ final class NameWriter {
   }
 
   /**
-   * Like {@link #writeName}, but hashes each name at most once. {@code source} must have
-   * distinct names, and be the same in all calls until {@link #clear}.
+   * Like {@link #writeName}, but hashes each name at most once. {@code source} must have distinct
+   * names, and be the same in all calls until {@link #clear}.
    */
   int copyName(NameReader source, int sourceIndex) {
     if (sourceIndex < copiedLimit && copiedReferences[sourceIndex] != 0) {

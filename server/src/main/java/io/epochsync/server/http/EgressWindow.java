@@ -55,13 +55,17 @@ final class EgressWindow {
     }
   }
 
+  long getFreeBytes() {
+    return WINDOW_BYTES - queuedBytes;
+  }
+
   void recordWrite(Channel channel, SocketWriter socket, int byteCount) {
     senders.put(channel, new Sender(socket, System.nanoTime()));
     queuedBytes += byteCount;
   }
 
   private void runNextWrite() {
-    if (queuedBytes >= WINDOW_BYTES) {
+    if (queuedBytes >= WINDOW_BYTES / 2) {
       measureQueuedBytes();
     }
     if (waitingWrites.isEmpty()) {

@@ -17,7 +17,8 @@ final class IoThread {
   /** How long bulk tasks run before the thread polls its sockets again. */
   private static final long BULK_QUANTUM_NANOS = 500_000;
 
-  static final int MAX_SLICE_BYTES = 128 << 10;
+  static final int MAX_SLICE_BYTES = 512 << 10;
+  static final int DEFAULT_SLICE_BYTES = 128 << 10;
   private static final int MIN_SLICE_BYTES = 4 << 10;
 
   final EgressWindow egress;
@@ -55,13 +56,17 @@ final class IoThread {
 
   /**
    * Returns how many bytes a connection may encrypt at once. A stalled reader retains one slice, so
-   * slices shrink as they accumulate.
+   * slices shrink as they accumulate. Larger slices cost less CPU per byte, so they grow for a
+   * reader that keeps up, as far as the egress window has room.
+   *
+   * @param unblockedBytes the bytes that the connection has written since its socket was last full
    */
-  int getSliceLimit() {
-    return Math.clamp(
-        (long) (MAX_SLICE_BYTES * 2 * (1 - (double) sliceBytes / responseBudgetBytes)),
-        MIN_SLICE_BYTES,
-        MAX_SLICE_BYTES);
+  int getSliceLimit(long unblockedBytes) {
+    double freeFraction = 1 - (double) sliceBytes / responseBudgetBytes;
+    return freeFraction > 0.5
+        ? Math.clamp(
+            Math.min(unblockedBytes, egress.getFreeBytes()), DEFAULT_SLICE_BYTES, MAX_SLICE_BYTES)
+        : Math.max(MIN_SLICE_BYTES, (int) (DEFAULT_SLICE_BYTES * 2 * freeFraction));
   }
 
   void addSliceBytes(int difference) {

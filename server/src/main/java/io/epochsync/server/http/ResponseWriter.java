@@ -25,6 +25,7 @@ final class ResponseWriter {
   private final IoThread thread;
   private final ServerContext server;
   private final Deadline deadline;
+  private long unblockedBytes;
 
   /**
    * Bytes to write.
@@ -70,7 +71,7 @@ final class ResponseWriter {
   }
 
   int getSliceLimit() {
-    return thread.getSliceLimit();
+    return thread.getSliceLimit(unblockedBytes);
   }
 
   /** Sends the end of the stream after the written bytes, and leaves the socket open. */
@@ -103,14 +104,17 @@ final class ResponseWriter {
     if (countedBytes > 0) {
       thread.retainResponse(this, countedBytes);
     }
-    int byteCount = (int) Math.min(remainingBytes, thread.getSliceLimit());
+    int byteCount = (int) Math.min(remainingBytes, getSliceLimit());
     thread.addSliceBytes(byteCount);
     if (byteCount >= MIN_COUNTED_BYTES) {
       thread.egress.recordWrite(channel, socket, byteCount);
     }
     socket.setGuard(output.guard);
     ChannelFuture write = channel.writeAndFlush(copySlice(output.buffers, byteCount));
-    if (!write.isDone()) {
+    if (write.isDone()) {
+      unblockedBytes += byteCount;
+    } else {
+      unblockedBytes = 0;
       deadline.start(
           server.getWriteTimeoutNanos() + server.getTransferNanos(byteCount),
           () -> resetConnection(ResetCause.WRITE_TIMEOUT));
@@ -141,14 +145,15 @@ final class ResponseWriter {
 
   private ByteBuf copySlice(Deque<ByteBuffer> buffers, int byteCount) {
     ByteBuf slice = channel.alloc().directBuffer(byteCount, byteCount);
-    while (slice.isWritable()) {
+    ByteBuffer target = slice.internalNioBuffer(0, byteCount);
+    while (target.hasRemaining()) {
       ByteBuffer source = buffers.element();
-      int length = Math.min(source.remaining(), slice.writableBytes());
-      slice.writeBytes(source.array(), source.position(), length);
+      int length = Math.min(source.remaining(), target.remaining());
+      target.put(source.array(), source.position(), length);
       if (!source.position(source.position() + length).hasRemaining()) {
         buffers.remove();
       }
     }
-    return slice;
+    return slice.writerIndex(byteCount);
   }
 }

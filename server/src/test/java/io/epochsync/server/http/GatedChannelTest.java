@@ -108,7 +108,7 @@ class GatedChannelTest {
 
   @Test
   void leaseIsCheckedBeforeTheRestOfAnEncryptedSliceIsWritten() throws Exception {
-    TestTransmission page = sendPage(openStream(), IoThread.MAX_SLICE_BYTES - 1000, true);
+    TestTransmission page = sendPage(openStream(), IoThread.DEFAULT_SLICE_BYTES - 1000, true);
     deliverOnAnotherConnection();
     assertThat(page.getCheckCount()).isPositive();
     assertThat(page.isWritten()).isFalse();
