@@ -272,7 +272,7 @@ public record NodeConfig(
     /**
      * Returns whether the state thread gets one of {@code coreCount} cores. On two cores that
      * shortens a storm by 10 to 20%. On more it is off by default, because the core may be shared
-     * with another program; enable it on dedicated cores. See journal/storm.md.
+     * with another program; enable it on dedicated cores. See journal/storm-scheduling.md.
      */
     public boolean reservesCore(int coreCount) {
       return reserveCore == null ? coreCount == 2 : reserveCore && coreCount > 1;

@@ -41,7 +41,11 @@ final class PullSession implements GatedTransmission.Sender {
   private static final long HEARTBEAT_MILLIS = 15_000;
 
   private static final long RESYNC_GROUPING_MILLIS = 120_000;
-  private static final long MAX_RESYNC_DEFERRAL_MILLIS = 15_000;
+  private static final long MAX_RESYNC_DEFERRAL_MILLIS = 60_000;
+
+  /** A deferred resync continues after this time, so that its client does not time out. */
+  private static final long MAX_PAGE_DEFERRAL_MILLIS = 10_000;
+
   private static final long RESYNC_DEFERRAL_STEP_MILLIS = 200;
   private static final long SMALL_BUILD_ADVANTAGE_MILLIS = 5_000;
 
@@ -98,9 +102,11 @@ final class PullSession implements GatedTransmission.Sender {
   public void onWritten() {
     SentPage page = requireNonNull(sentPage);
     position = new StartPosition.At(page.cursor);
-    quietUntilMillis = context.loop.getMonotonicMillis() + (page.hasMore ? 0 : HEARTBEAT_MILLIS);
+    long nowMillis = context.loop.getMonotonicMillis();
+    quietUntilMillis = nowMillis + (page.hasMore ? 0 : HEARTBEAT_MILLIS);
     if (!page.isLast) {
-      continueStream();
+      continueStream(
+          Math.min(startMillis + MAX_RESYNC_DEFERRAL_MILLIS, nowMillis + MAX_PAGE_DEFERRAL_MILLIS));
     } else if (quietTimer != null) {
       quietTimer.cancel();
     }
@@ -112,12 +118,12 @@ final class PullSession implements GatedTransmission.Sender {
   }
 
   /** A resync costs as much as dozens of catch-ups, so after its first page it lets them pass. */
-  private void continueStream() {
+  private void continueStream(long deadlineMillis) {
     if (requireNonNull(sentPage).cursor.scan() != null
         && context.hasWaitingCatchUps()
-        && context.loop.getMonotonicMillis() - startMillis < MAX_RESYNC_DEFERRAL_MILLIS
+        && context.loop.getMonotonicMillis() < deadlineMillis
         && !hasUnsentRemovals()) {
-      context.loop.schedule(RESYNC_DEFERRAL_STEP_MILLIS, this::continueStream);
+      context.loop.schedule(RESYNC_DEFERRAL_STEP_MILLIS, () -> continueStream(deadlineMillis));
     } else {
       context.loop.executeBulk(waiter);
     }
