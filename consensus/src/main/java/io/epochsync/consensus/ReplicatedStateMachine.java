@@ -9,8 +9,10 @@ import java.util.concurrent.CompletableFuture;
 public interface ReplicatedStateMachine {
   /** When committed entries are applied. It affects only timing, because reads await an index. */
   enum ApplyUrgency {
-    /** At once, because a request may wait for them. */
+    /** At once, because a write may wait for them. */
     AWAITED,
+    /** At once for a reader, except that a postponed backlog stays behind writes. */
+    READ,
     /** In batches, within a heartbeat interval. */
     BATCHED,
     /** After the node's overload, unless too many accumulate. */

@@ -22,10 +22,13 @@ final class EntryApplier {
   private static final int TURN_BYTES = 16 << 10;
   private static final int READ_BYTES = 256 << 10;
 
-  /** A new leader applies this many postponed bytes in about 100 ms. */
-  private static final int MAX_POSTPONED_BYTES = 3 << 20;
+  /** A new leader applies this many postponed bytes in about 130 ms. */
+  private static final int MAX_POSTPONED_BYTES = 4 << 20;
 
-  private static final long MAX_POSTPONED_MILLIS = 20_000;
+  private static final long MAX_POSTPONED_MILLIS = 30_000;
+
+  /** Above this part of a limit, postponed entries are applied in bulk tasks. */
+  private static final double SOFT_LIMIT_FRACTION = 0.75;
 
   private final ReplicaScheduler scheduler;
   private final EventLoop loop;
@@ -105,14 +108,20 @@ final class EntryApplier {
       backlogStartMillis = nowMillis;
     }
     ApplyUrgency urgency = listener.getApplyUrgency();
-    isPostponing = urgency == ApplyUrgency.POSTPONED && mayPostpone();
+    isPostponing =
+        (isPostponing || urgency == ApplyUrgency.POSTPONED)
+            && urgency != ApplyUrgency.AWAITED
+            && isBacklogWithin(1);
     if (!hadBacklog || isPostponing) {
       dueMillis = nowMillis + maxLazyMillis;
     }
-    if (urgency == ApplyUrgency.AWAITED || nowMillis >= dueMillis) {
+    boolean isUrgent =
+        urgency == ApplyUrgency.AWAITED || (urgency == ApplyUrgency.READ && !isPostponing);
+    if (isUrgent || nowMillis >= dueMillis) {
       isBusy = true;
-      scheduler.scheduleApply(turn, urgency == ApplyUrgency.AWAITED);
-    } else if (!isPostponing && !isLazyTurnScheduled) {
+      scheduler.scheduleApply(turn, isUrgent);
+    } else if (!isLazyTurnScheduled
+        && !(urgency == ApplyUrgency.POSTPONED && isBacklogWithin(SOFT_LIMIT_FRACTION))) {
       isLazyTurnScheduled = true;
       if (hadBacklog) {
         loop.executeBulk(lazyTurn);
@@ -126,11 +135,11 @@ final class EntryApplier {
     return isPostponing;
   }
 
-  private boolean mayPostpone() {
+  private boolean isBacklogWithin(double limitFraction) {
     return log.isCached(appliedIndex + 1)
-        && log.getCachedBytes() < MAX_POSTPONED_BYTES
-        && wal.getCachedBytes() < Replica.MAX_CACHED_BYTES * 2 / 5
-        && scheduler.getActiveMillis() - backlogStartMillis < MAX_POSTPONED_MILLIS;
+        && log.getCachedBytes() < MAX_POSTPONED_BYTES * limitFraction
+        && wal.getCachedBytes() < Replica.MAX_CACHED_BYTES * limitFraction / 2
+        && scheduler.getActiveMillis() - backlogStartMillis < MAX_POSTPONED_MILLIS * limitFraction;
   }
 
   private void runLazyTurn() {

@@ -6,11 +6,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /** Shares the event loop among the replicas of a node, and batches their work. */
 final class ReplicaScheduler {
   private static final long APPLY_SLICE_MILLIS = 2;
-  private static final long MAX_DEFERRAL_MILLIS = 20;
+  private static final long MAX_DEFERRAL_MILLIS = 60;
   private static final long LAZY_APPLY_MILLIS = 60;
   private static final int FOLLOWERS_PER_LEADER = 2;
 
@@ -54,15 +55,7 @@ final class ReplicaScheduler {
 
   /** Runs {@code task} after a short delay, together with those of the other replicas. */
   void scheduleDeferred(Runnable task) {
-    if (deferredTasks.isEmpty()) {
-      loop.schedule(
-          MAX_DEFERRAL_MILLIS,
-          () -> {
-            deferredTasks.forEach(this::scheduleBeforeFlush);
-            deferredTasks.clear();
-          });
-    }
-    deferredTasks.add(task);
+    addToBatch(deferredTasks, task, MAX_DEFERRAL_MILLIS, this::scheduleBeforeFlush);
   }
 
   void runFlushTasks() {
@@ -82,15 +75,21 @@ final class ReplicaScheduler {
 
   /** Runs {@code task} as a bulk task after a delay, together with those of the other replicas. */
   void scheduleLazyApply(Runnable task) {
-    if (lazyApplyTasks.isEmpty()) {
+    addToBatch(lazyApplyTasks, task, LAZY_APPLY_MILLIS, loop::executeBulk);
+  }
+
+  /** Passes {@code batch} to {@code executor} {@code delayMillis} after its first task. */
+  private void addToBatch(
+      List<Runnable> batch, Runnable task, long delayMillis, Executor executor) {
+    if (batch.isEmpty()) {
       loop.schedule(
-          LAZY_APPLY_MILLIS,
+          delayMillis,
           () -> {
-            lazyApplyTasks.forEach(loop::executeBulk);
-            lazyApplyTasks.clear();
+            batch.forEach(executor::execute);
+            batch.clear();
           });
     }
-    lazyApplyTasks.add(task);
+    batch.add(task);
   }
 
   private void runTasksUntil(Deque<Runnable> tasks, long deadlineMillis) {

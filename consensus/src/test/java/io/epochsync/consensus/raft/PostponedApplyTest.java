@@ -7,6 +7,8 @@ import io.epochsync.consensus.ReplicatedStateMachine.ApplyUrgency;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class PostponedApplyTest {
   private final TestCluster cluster = TestCluster.start(3, 0);
@@ -28,9 +30,24 @@ final class PostponedApplyTest {
     cluster.scheduler.runFor(5_000);
     assertThat(follower.getAppliedIndex()).isEqualTo(startIndex);
 
-    follower.urgency = ApplyUrgency.AWAITED;
+    follower.urgency = ApplyUrgency.READ;
     cluster.scheduler.runFor(200);
 
+    assertThat(follower.getAppliedIndex()).isEqualTo(startIndex + 10);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"READ", "BATCHED"})
+  void postponedEntriesStayBehindOtherTasksAfterTheOverload(ApplyUrgency urgency) {
+    cluster.writeEntries(10);
+    cluster.scheduler.runFor(1_000);
+
+    cluster.getNode(1).machine.getLoop().setBulkDelayMicros(20_000_000);
+    follower.urgency = urgency;
+    cluster.scheduler.runFor(1_000);
+    assertThat(follower.getAppliedIndex()).isEqualTo(startIndex);
+
+    cluster.scheduler.runFor(20_000);
     assertThat(follower.getAppliedIndex()).isEqualTo(startIndex + 10);
   }
 

@@ -142,7 +142,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
         || replica.gate.isSending()
         || replica.watchers.hasWaiters()
         || replica.appliedIndex.hasWaiters()) {
-      return ApplyUrgency.AWAITED;
+      return ApplyUrgency.READ;
     }
     return context.hasWaitingCatchUps() ? ApplyUrgency.POSTPONED : ApplyUrgency.BATCHED;
   }
