@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the leader of a partition, wherever it is, and retries until the request
@@ -115,8 +116,12 @@ public final class PartitionRouter {
   }
 
   public boolean isLeaderLocal(int partition) {
+    return findLocalLeader(partition) != null;
+  }
+
+  private @Nullable PartitionReplica findLocalLeader(int partition) {
     PartitionReplica replica = replicas.get(partition);
-    return replica != null && replica.isLeader();
+    return replica != null && replica.isLeader() ? replica : null;
   }
 
   private int guessLeader(int partition) {
@@ -143,8 +148,8 @@ public final class PartitionRouter {
     }
 
     void attempt() {
-      PartitionReplica replica = replicas.get(partition);
-      if (replica != null && replica.isLeader()) {
+      PartitionReplica replica = findLocalLeader(partition);
+      if (replica != null) {
         Futures.onComplete(
             loop,
             call.handler().apply(replica, request),

@@ -28,6 +28,7 @@ import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,6 +84,9 @@ final class PushJob {
     /** Whether a rejection became {@code retry}, which all later mutations must get too. */
     boolean needsRetry;
 
+    /** Whether the directory's leader provided the last entry, as a rejection requires. */
+    boolean isEntryCurrent;
+
     PatientQueue(String patient) {
       this.patient = patient;
     }
@@ -126,11 +130,14 @@ final class PushJob {
     if (hint != null) {
       return context.view.findCachedTeam(hint);
     }
-    PartitionReplica replica =
-        context.replicas.get(context.directories.getPartition(mutation.patient()));
-    PatientEntry entry =
-        replica == null ? null : replica.getState().getDirectory().findPatient(mutation.patient());
+    PatientEntry entry = findLocalEntry(mutation.patient());
     return entry == null || entry.isPurged() ? null : entry.assignment().home();
+  }
+
+  /** Returns the entry in this node's replica of the directory, which can be outdated. */
+  private @Nullable PatientEntry findLocalEntry(String patient) {
+    PartitionReplica replica = context.replicas.get(context.directories.getPartition(patient));
+    return replica == null ? null : replica.getState().getDirectory().findPatient(patient);
   }
 
   private void dispatch(Collection<PatientQueue> queues) {
@@ -245,8 +252,7 @@ final class PushJob {
         () ->
             continueWith(
                 queues,
-                context.directories.readPatients(
-                    queues.stream().map(queue -> queue.patient).toList()),
+                readEntries(queues),
                 patients ->
                     continueWith(
                         queues,
@@ -262,10 +268,34 @@ final class PushJob {
                                     .toList()))));
   }
 
+  /** The first rerouting uses local entries, because a home checks every route again. */
+  private CompletableFuture<Map<String, PatientEntry>> readEntries(List<PatientQueue> queues) {
+    Map<String, PatientEntry> entries = new HashMap<>();
+    List<String> otherPatients = new ArrayList<>();
+    for (PatientQueue queue : queues) {
+      PatientEntry entry = queue.rerouteCount == 1 ? findLocalEntry(queue.patient) : null;
+      queue.isEntryCurrent = entry == null;
+      if (entry == null) {
+        otherPatients.add(queue.patient);
+      } else {
+        entries.put(queue.patient, entry);
+      }
+    }
+    return context
+        .directories
+        .readPatients(otherPatients)
+        .thenApply(
+            current -> {
+              entries.putAll(current);
+              return entries;
+            });
+  }
+
   /** Returns false if the queue continues by itself, after creating its patient. */
   private boolean selectRoute(PatientQueue queue, @Nullable PatientEntry patient, UserEntry user) {
     switch (WriteRoute.select(caller, patient, user)) {
       case WriteRoute.ToTeam route -> queue.route = route;
+      case WriteRoute.Rejected _ when !queue.isEntryCurrent -> queue.route = null;
       case WriteRoute.Rejected rejected -> {
         while (queue.headIndex >= 0) {
           Mutation head = mutations.get(queue.headIndex);
