@@ -22,6 +22,7 @@ public final class DirectReader {
   private final String team;
   private final List<List<Frame>> pages = new ArrayList<>();
   private String cursor;
+  private ApiException lastRefusal;
 
   /** {@code end} completes when the response has ended in any way. */
   public record Pull(SimulatedSocket socket, CompletableFuture<Void> end) {}
@@ -50,6 +51,7 @@ public final class DirectReader {
 
           @Override
           public void onRefusal(ApiException refusal) {
+            lastRefusal = refusal;
             end.complete(null);
           }
 
@@ -66,6 +68,10 @@ public final class DirectReader {
             encoding,
             receiver),
         end);
+  }
+
+  public ApiException getLastRefusal() {
+    return lastRefusal;
   }
 
   /** Returns the events that have arrived since the previous call. */

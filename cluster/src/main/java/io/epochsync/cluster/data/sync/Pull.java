@@ -71,7 +71,7 @@ record Pull(
                     Futures.onComplete(
                         context.loop,
                         isStream() && !request.follow()
-                            ? spill.admitReader(found)
+                            ? spill.admitReader(found, request.team(), position)
                             : completedFuture(found),
                         _ -> new PullSession(context, found, this, position).start(),
                         this::fail),

@@ -7,21 +7,30 @@ import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Sends readers from a leader with many unsent pages to a follower with few. A follower must build
- * the team's blocks again and accept another connection, so it takes a reader only while none of
- * its own work waits and it has less than a third of the leader's backlog. Owned by the event loop.
+ * Sends the readers of a hot team from a leader with many unsent pages to a follower with fewer.
+ * The follower must build the team's blocks again, which costs as much as sending them ten times,
+ * so other teams and short pulls stay. Owned by the event loop.
  */
 final class ReaderSpill {
-  private static final int MIN_BACKLOG_PAGES = 200;
-  private static final int MIN_BACKLOG_RATIO = 3;
+  private static final int MIN_BACKLOG_PAGES = 100;
+  private static final double MIN_BACKLOG_RATIO = 1.5;
+
+  /** A team is hot after this many long pulls during one backlog. */
+  private static final int MIN_TEAM_PULLS = 48;
+
+  private static final int MIN_PULL_CHANGES = 1_000;
   private static final long OFFER_TIMEOUT_MILLIS = 100;
 
   /** An accepted reader counts as backlog for about the time that it needs to arrive. */
@@ -30,6 +39,7 @@ final class ReaderSpill {
   private static final RecordCodec<Offer> OFFER_CODEC = RecordCodec.of(Offer.class);
 
   private final DataContext context;
+  private final Map<String, Integer> pullCountsByTeam = new HashMap<>();
   private int arrivingReaderCount;
 
   private record Offer(int partition, long backlogPages) {}
@@ -41,9 +51,18 @@ final class ReaderSpill {
   }
 
   /** Completes if {@code replica} should serve the next reader, or fails with the redirection. */
-  CompletableFuture<PartitionReplica> admitReader(PartitionReplica replica) {
+  CompletableFuture<PartitionReplica> admitReader(
+      PartitionReplica replica, String teamName, StartPosition position) {
     long backlogPages = context.getBacklogPages();
-    if (backlogPages < MIN_BACKLOG_PAGES || !replica.isLeader()) {
+    if (backlogPages < MIN_BACKLOG_PAGES) {
+      pullCountsByTeam.clear();
+      return completedFuture(replica);
+    }
+    Team team = replica.getState().findTeam(teamName);
+    if (!replica.isLeader()
+        || team == null
+        || isShortPull(team, position)
+        || pullCountsByTeam.merge(teamName, 1, Integer::sum) <= MIN_TEAM_PULLS) {
       return completedFuture(replica);
     }
     int localNode = context.view.getLocalNode();
@@ -73,11 +92,16 @@ final class ReaderSpill {
             });
   }
 
+  private static boolean isShortPull(Team team, StartPosition position) {
+    return position instanceof StartPosition.Head
+        || (position instanceof StartPosition.At at
+            && team.getFeed().getHeadOffset() - at.cursor().offset() < MIN_PULL_CHANGES);
+  }
+
   private CompletableFuture<byte[]> acceptOffer(Offer offer) {
     PartitionReplica replica = context.replicas.get(offer.partition);
     if (replica == null
         || !replica.isServing()
-        || context.isUnderBulkLoad()
         || (context.getBacklogPages() + arrivingReaderCount) * MIN_BACKLOG_RATIO
             >= offer.backlogPages) {
       return failedFuture(new UnavailableException("the follower has no capacity for a reader"));
