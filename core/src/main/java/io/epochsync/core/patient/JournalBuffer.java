@@ -27,17 +27,46 @@ final class JournalBuffer {
     /** Returns the entries in order, as a journal row holds them. */
     byte[] gatherEntries() {
       byte[] entries = new byte[byteCount];
-      long position = lastPosition;
-      for (int end = byteCount; end > 0; ) {
-        byte[] slab = slabs[(int) (position >>> Integer.SIZE)];
-        int trailerOffset = (int) position;
-        ByteReader trailer = new ByteReader(slab, trailerOffset, slab.length - trailerOffset);
-        int length = trailer.readVarintAsInt();
-        position = trailer.readVarint();
-        end -= length;
-        System.arraycopy(slab, trailerOffset - length, entries, end, length);
+      for (ReverseCursor cursor = new ReverseCursor(this); cursor.moveToPrevious(); ) {
+        System.arraycopy(cursor.slab, cursor.start, entries, cursor.remainingBytes, cursor.length);
       }
       return entries;
+    }
+  }
+
+  /** Visits the entries of a chunk from the newest to the oldest. */
+  static final class ReverseCursor {
+    private final byte[][] slabs;
+    private byte[] slab;
+    private long position;
+    private int remainingBytes;
+    private int start;
+    private int length;
+
+    ReverseCursor(Chunk chunk) {
+      slabs = chunk.slabs;
+      slab = slabs[0];
+      position = chunk.lastPosition;
+      remainingBytes = chunk.byteCount;
+    }
+
+    /** Returns false after the oldest entry. */
+    boolean moveToPrevious() {
+      if (remainingBytes == 0) {
+        return false;
+      }
+      slab = slabs[(int) (position >>> Integer.SIZE)];
+      int trailerOffset = (int) position;
+      ByteReader trailer = new ByteReader(slab, trailerOffset, slab.length - trailerOffset);
+      length = trailer.readVarintAsInt();
+      position = trailer.readVarint();
+      start = trailerOffset - length;
+      remainingBytes -= length;
+      return true;
+    }
+
+    JournalEntry readEntry() {
+      return JournalEntry.read(new ByteReader(slab, start, length));
     }
   }
 

@@ -3,7 +3,6 @@ package io.epochsync.core.patient;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.RowBatch;
 import io.epochsync.core.store.Table;
-import io.epochsync.protocol.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class PatientContent {
   private static final int MIN_ROWS_TO_FOLD = 16;
   private static final int MIN_BYTES_TO_FOLD = 64 << 10;
-  private static final int MAX_BYTES_TO_SEARCH = 32 << 10;
+  private static final int MAX_ENTRIES_TO_SEARCH = 512;
 
   private final long id;
   private byte @Nullable [] unstoredImage;
@@ -92,24 +91,25 @@ public final class PatientContent {
   }
 
   /**
-   * Returns the outcome of {@code key} if a short search of the buffered entries settles it, which
-   * is the usual case for a retry. Null means that the image must decide.
+   * Returns the outcome of {@code key} from the buffered entries. The search starts at the newest,
+   * near which a retry's original is. Null means that the image must decide.
    */
   @Nullable KeyOutcome findBufferedOutcome(String key, PatientStorage storage) {
-    JournalEntry found = null;
-    for (JournalBuffer.Chunk chunk : createSnapshot(storage).chunks()) {
-      if (chunk.byteCount() > MAX_BYTES_TO_SEARCH) {
-        return null;
-      }
-      for (ByteReader reader = new ByteReader(chunk.gatherEntries()); reader.hasRemaining(); ) {
-        JournalEntry entry = JournalEntry.read(reader);
-        if (entry.kind() != JournalEntry.Kind.APPLIED && entry.kind() != JournalEntry.Kind.HELD) {
+    int searchedCount = 0;
+    for (JournalBuffer.Chunk chunk : createSnapshot(storage).chunks().reversed()) {
+      for (var cursor = new JournalBuffer.ReverseCursor(chunk); cursor.moveToPrevious(); ) {
+        JournalEntry entry = cursor.readEntry();
+        if (++searchedCount > MAX_ENTRIES_TO_SEARCH
+            || (entry.kind() != JournalEntry.Kind.APPLIED
+                && entry.kind() != JournalEntry.Kind.HELD)) {
           return null;
         }
-        found = entry.key().equals(key) ? entry : found;
+        if (entry.key().equals(key)) {
+          return KeyOutcome.of(entry, storage.hashes);
+        }
       }
     }
-    return found == null ? null : KeyOutcome.of(found, storage.hashes);
+    return null;
   }
 
   /** Adds the buffered content to {@code checkpoint} and returns the matching header. */

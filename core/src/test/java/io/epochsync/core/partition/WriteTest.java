@@ -21,6 +21,7 @@ import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -65,6 +66,17 @@ final class WriteTest {
     assertThat(writeOperations("create", CREATE_CHART))
         .isEqualTo(MutationResult.applied(1, true, List.of()));
     assertThat(readRecords().get("chart")).containsEntry("pulse", "70");
+  }
+
+  @Test
+  void repeatedKeyIsFoundBehindFewAndManyLaterWrites() {
+    Operation update = Operation.update("chart", Field.of("pulse", "70"));
+    IntStream.rangeClosed(2, 600).forEach(version -> writeOperations("key" + version, update));
+
+    for (int version : List.of(600, 300, 2)) {
+      assertThat(writeOperations("key" + version, update))
+          .isEqualTo(MutationResult.applied(version, true, List.of()));
+    }
   }
 
   @Test
