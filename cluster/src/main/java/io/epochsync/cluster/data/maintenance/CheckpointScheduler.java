@@ -25,12 +25,13 @@ public final class CheckpointScheduler {
     context.loop.schedule(
         INTERVAL_MILLIS,
         () -> {
-          startCheckpoints();
+          startCheckpoint();
           schedule();
         });
   }
 
-  private void startCheckpoints() {
+  /** Starts at most one, because capturing a checkpoint occupies the event loop. */
+  private void startCheckpoint() {
     long budgetBytes = context.config.checkpointBytes();
     long bufferedBytes = 0;
     long checkpointingBytes = 0;
@@ -46,19 +47,20 @@ public final class CheckpointScheduler {
       }
     }
     context.bulkWrites.setPaused(bufferedBytes + checkpointingBytes > budgetBytes * 3 / 2);
-    if (largest != null
-        && bufferedBytes > (context.isUnderBulkLoad() ? budgetBytes : budgetBytes / 2)
-        && runningCount < MAX_RUNNING_CHECKPOINTS) {
+    int maxRunningCount =
+        bufferedBytes > budgetBytes
+            ? MAX_RUNNING_CHECKPOINTS
+            : bufferedBytes > budgetBytes / 2 && !context.isUnderBulkLoad() ? 1 : 0;
+    if (largest != null && runningCount < maxRunningCount) {
       runningCount++;
       Futures.onComplete(
           context.loop,
           largest.checkpoint(),
           _ -> {
             runningCount--;
-            startCheckpoints();
+            startCheckpoint();
           },
           _ -> runningCount--);
-      startCheckpoints();
     }
   }
 }
