@@ -6,8 +6,8 @@ package io.epochsync.cluster.data;
  * event loop.
  */
 final class DrainController {
-  /** Below the 20 s after which the client libraries repeat a request. */
-  private static final long TARGET_WAIT_MILLIS = 18_000;
+  /** Well below the 20 s after which the client libraries repeat a request. */
+  private static final long TARGET_WAIT_MILLIS = 12_000;
 
   /** TLS handshakes dominate the start of a storm, so its admission rate predicts nothing. */
   private static final long MIN_WAIT_MILLIS = 2_000;

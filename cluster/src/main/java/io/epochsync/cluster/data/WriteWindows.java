@@ -4,10 +4,10 @@ import java.util.function.LongSupplier;
 
 /**
  * Sizes the windows of a node's bulk work. They are small while the node has live writes, which
- * commit behind whatever is in flight. See journal/storm.md. Owned by the event loop.
+ * commit behind whatever is in flight. See journal/storm-scheduling.md. Owned by the event loop.
  */
 public final class WriteWindows {
-  private static final int SHARED_WRITE_WINDOW_BYTES = 48 << 10;
+  private static final int SHARED_WRITE_WINDOW_BYTES = 36 << 10;
 
   /** Without live writes, larger batches cost less. */
   private static final int EXCLUSIVE_WRITE_WINDOW_BYTES = 768 << 10;

@@ -34,14 +34,14 @@ final class WriteWindowsTest {
   void windowStaysSmallIfTheQueueDrainsBeforeClientsTimeOut() {
     long baseBytes = commitRepeatedly(2, 2);
 
-    assertThat(drainQueue(300 * baseBytes, 50)).isEqualTo(300 * 50);
+    assertThat(drainQueue(200 * baseBytes, 50)).isEqualTo(200 * 50);
   }
 
   @Test
   void windowGrowsOnlyUntilALongQueueHasDrained() {
     long baseBytes = commitRepeatedly(2, 2);
 
-    assertThat(drainQueue(1_200 * baseBytes, 50)).isBetween(15_000L, 20_000L);
+    assertThat(drainQueue(700 * baseBytes, 50)).isBetween(10_000L, 14_000L);
     assertThat(commitRepeatedly(2, 3_000)).isEqualTo(baseBytes);
   }
 
