@@ -31,7 +31,11 @@ final class OverloadInjector {
 
   private void injectNextOverload(long endMillis) {
     if (cluster.getScheduler().getTimeMillis() < endMillis) {
-      overloadNode(choices.selectElement(cluster.getNodes()), choices.drawLogUniform(100, 2_000));
+      overloadNode(
+          cluster,
+          choices.selectElement(cluster.getNodes()),
+          choices.drawLogUniform(100, 2_000),
+          choices.drawLogUniform(100, 500_000));
       cluster
           .getScheduler()
           .scheduleMillis(choices.drawLogUniform(50, 1_000), () -> injectNextOverload(endMillis));
@@ -39,9 +43,9 @@ final class OverloadInjector {
   }
 
   /** Occupies the window with a push that has no mutations and takes {@code durationMillis}. */
-  private void overloadNode(SimulatedNode node, long durationMillis) {
+  static void overloadNode(
+      SimulatedCluster cluster, SimulatedNode node, long durationMillis, int bulkDelayMicros) {
     SimulatedEventLoop loop = node.getMachine().getLoop();
-    int bulkDelayMicros = choices.drawLogUniform(100, 500_000);
     cluster.callNode(
         node,
         process ->

@@ -76,6 +76,12 @@ final class Scenario {
     return TestReader.describeEvents(reader.takeEvents());
   }
 
+  /** Makes catch-ups wait on {@code node}, whose followers then postpone their entries. */
+  void overloadNode(SimulatedNode node, long durationMillis) {
+    OverloadInjector.overloadNode(cluster, node, durationMillis, 0);
+    scheduler.runFor(100);
+  }
+
   void isolateNode(SimulatedNode node) {
     cluster.getNetwork().isolateMachines(List.of(node.getMachine()));
   }
