@@ -15,7 +15,8 @@ import java.util.Deque;
  * reads entries that are no longer in memory from the log's files. Owned by the event loop.
  *
  * <p>A follower whose state nobody reads applies lazily: in batches, which cost less, and behind
- * the entries that a write waits for.
+ * the entries that a write waits for. An overloaded one postpones them. Such a backlog is applied
+ * in bulk tasks, unless it exceeds a limit or the replica must lead.
  */
 final class EntryApplier {
   private static final byte[] EMPTY_PAYLOAD = new byte[0];

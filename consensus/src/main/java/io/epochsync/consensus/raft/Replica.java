@@ -220,7 +220,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
     return applier.getAppliedIndex();
   }
 
-  /** Returns the applied index, counting the few entries that are only postponed. */
+  /** Returns the applied index, counting the entries that are only postponed. */
   long getReadyIndex() {
     return applier.isPostponing() ? log.getCommitIndex() : getAppliedIndex();
   }

@@ -178,18 +178,26 @@ final class PullSession implements GatedTransmission.Sender {
     return plan.isResync() ? context.resyncPages : context.changePages;
   }
 
+  private boolean isScanning() {
+    return position instanceof StartPosition.At at && at.cursor().scan() != null;
+  }
+
   private boolean isBehindHead(Team team) {
     return position instanceof StartPosition.At at
         && at.cursor().offset() < team.getFeed().getHeadOffset();
   }
 
   /**
-   * Returns the time by which a page is ordered in its queue. The resyncs of one team run together,
-   * so that its states are built once even if the cache cannot hold every team. A page that lacks
-   * only the feed's tail overtakes pages that need whole blocks.
+   * Returns the time by which a page is ordered in its queue. The first page of a resync goes
+   * ahead, because it makes the tablet drop outdated data. After it, the resyncs of one team run
+   * together, so that its states are built once even if the cache cannot hold every team. A page
+   * that lacks only the feed's tail overtakes pages that need whole blocks.
    */
   private long selectQueueTime(PagePlan plan, PageBuilder builder) {
     long nowMillis = context.loop.getMonotonicMillis();
+    if (plan.isResync() && !isScanning()) {
+      return nowMillis - 2 * RESYNC_GROUPING_MILLIS;
+    }
     if (plan.isResync()) {
       return startMillis
           - Math.floorMod(startMillis - context.hashes.hashText(teamName), RESYNC_GROUPING_MILLIS);
