@@ -71,6 +71,23 @@ BoringSSL. This kernel has no TLS offload.
 | Netty's default of one buffer per 16 KiB record, which means one system call each | 1.37 (one run) | |
 | `TCP_NOTSENT_LOWAT` of 512 KiB | 0.85 (one run) | No clear gain, and more to drain at a revoke. |
 
+### Slice size
+
+CPU time of the HTTP, state and log threads for one warm catch-up of [the comparison with peers](peers.md), as the median of 20. The variants
+of each column alternated within one process.
+
+| Slice | First process, ms | Second process, ms |
+| --- | --- | --- |
+| 64 KiB | 824 | |
+| 128 KiB | 778 | 776 |
+| 128 KiB from Netty's pooled allocator | 787 | |
+| 256 KiB | 678 | 736 |
+| 512 KiB, with pages of 1 MiB | 663 | |
+| **From 128 to 512 KiB, while the socket has not blocked and the egress window has room** | | 733 |
+
+The means of the second column are 771, 736 and 751. A fixed large size was rejected: Netty sends the rest of a slice without asking the
+egress window, and a stalled reader retains its slice. The effect on live writes in a storm was not measured by itself.
+
 ## Connections
 
 A connection with a handshake, a new token, a team listing and an empty pull costs the I/O thread 0.7 to 1.1 ms in
