@@ -112,8 +112,7 @@ disk faults that were skipped because full redundancy was not confirmed.
 ## Run 4: 207 faults, no violation, no process exit
 
 Commit `538bd65` ran once, with the checks, limits, machine sizes and schedule of run 3, for 620 s. Three of the 210
-faults were skipped because full redundancy was not confirmed. [The results](../docs/guarantees.md#results) are those of
-this run.
+faults were skipped because full redundancy was not confirmed.
 
 Since run 3, followers postpone entries while bulk pushes wait. No recorded push had more than 5 mutations, so none
 was a bulk push. The load gained two parts before the run:
@@ -137,3 +136,32 @@ mainly by the [simulation](simulation.md#overload).
 
 The run was not repeated after two later changes: the order in which replicas campaign and are listed, and a shorter
 limit on a push's wait for admission. The simulation was.
+
+## Run 5: 138 faults, no violation, no process exit
+
+Commit `4e2fd2d` ran once, with the checks, limits, machine sizes, load and schedule of run 4. It had four groups instead
+of six to save machine time, and two of them took the bulk pushes. Two of the 140 faults were wipes that were skipped
+because the node of the preceding kill was still applying its log. [The results](../docs/guarantees.md#results) are those
+of this run.
+
+A reading of the changes since `abcbf3c` came first, and found no violation of a promise:
+
+| Change | Why it is safe |
+| --- | --- |
+| The first rerouting of a write uses the local directory, which can be outdated. | The team checks a direct route, the home compares the assignment epoch of a denial, and a rejection rereads the leader's entry. |
+| Buffered outcomes are searched from the newest entry. | Only a later entry can change an outcome, and any such entry ends the search. A mutation that names a purged record is refused before it gets an entry. Replicas thus agree whenever they checkpoint. |
+| Adjacent pushes are resolved together. | A push changes neither a team's members nor its set of copies. |
+| Filtered blocks copy names without hashing. | The source's names are distinct, and the first name from elsewhere hashes all earlier ones. |
+
+- All 8 histories passed, and all 28,201 bulk pushes got exactly the expected versions.
+- All 8 corrupt stores were rebuilt, all 8 corrupt logs were cut and refilled, and all 8 processes with a full disk
+  resumed. No other replica reported damage.
+- After all 20 kills, writes resumed within 0.7 s and revokes within 3.6 s, against 3.2 s in run 4. After pauses and
+  partitions, writes took up to 2.2 s and revokes up to 6.6 s. A power loss of all nodes cost at most 10.4 s.
+- The longest revoke gap after a pause rose from 5.2 to 6.3 s, while the median went from 3.0 to 3.1 s. One run cannot
+  tell whether a change caused that.
+- The recorders logged 3,032 stalls in 8 histories, against 2,816 in 12 in run 4, and one machine had 1,918 of them. Their
+  duration was not extracted. A stall loosens only `fence`.
+
+The load has no storm of long pulls, and nothing shows that it reached the redirection of a hot team's readers, the
+deferral of resyncs or slices above 128 KiB.
