@@ -41,6 +41,18 @@ Run as root, the JVM had given its concurrent threads niceness -4, ahead of the 
 - Native memory for the indexes was not built. It needs a manual free on every path that drops a partition, and a slab on the heap is
   equally invisible to the collector.
 
+## Further attempts at the mixed pauses
+
+The last two or three pauses of a cycle take 60 to 115 ms, mostly to scan about 110,000 cards. While a cycle overlaps a storm, pauses and refinement
+take up to a fifth of the node's CPU. None of these was kept:
+
+| Attempt | Result |
+| --- | --- |
+| Generational Shenandoah | No pause in a short storm, which took 7.5 against 7.3 s with a live write p99 of 84 against 101 ms. In a full run, all three JVMs crashed in its marking during the import. The cause was not examined. |
+| `G1HeapWastePercent=10` with 32 pauses; or `G1MixedGCLiveThresholdPercent=45` | The last pauses were as long. |
+| 200 pauses, a goal of 30 ms and a fixed young generation | At most 44 ms in the storm, but full collections while loading |
+| A young generation from 32 MiB, and `HeapReserve` from 64% | A cycle took 12 instead of 22 s, but one still met the storm: 8.0 s and 72 ms. |
+
 ## Left
 
-Mixed pauses still reach 60 ms, and a storm that meets them has a live write p99 near the limit.
+Mixed pauses still reach 100 ms, and a storm that meets them has a live write p99 near the limit.

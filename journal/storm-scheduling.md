@@ -78,13 +78,47 @@ dropped: beside another busy process, such a thread could hold up a safepoint fo
 - Its cost is not established. One run without a fault had 9.2 s and a live write p99 of 181 ms, both within the range of `538bd65`. A node that
   restarts under full load will compile more slowly; that was not measured.
 
+## The tail of live writes
+
+`abcbf3c` met the catch-up target in most runs, but not that of live writes. Two temporary probes found the causes: timestamps at each stage of a
+commit, and a thread that printed the state thread's stack whenever an iteration took over 22 ms. These runs were checked and ran to the end.
+
+In a storm a commit took 12 to 16 ms, of which the two syncs were 3. The rest is about four iterations of state threads that are 60 to 70% busy. A write through a
+mirror needs a ReadIndex, two commits and four messages, and such writes set the p99.
+
+| Step | Workload | Catch-up p99, s | Live write p99, ms | Its worst 5 s, ms |
+| --- | --- | --- | --- | --- |
+| `abcbf3c`, beside a build | reference | 11.5 | 282 | 357 |
+| Postponed entries stay bulk tasks; local directory entries; a window of 36 KiB | reference | 9.6 | 100 | 184 |
+| One checkpoint starts at a time; commit notices after 60 ms; fewer spills; other G1 limits | reference | 7.5 | 66 | 80 |
+| `538bd65` | `hot-teams` | 28.3 | 1,144 | |
+| The steps above without that of checkpoints; busy followers take the readers of hot teams | `hot-teams` | 20.7 | 663 | 1,162 |
+| **Duplicates are searched from the newest entry**; checkpoints; [the tuning for the peers](peers.md#kept) | `hot-teams` | 12.4 | 101 | 159 |
+
+Each row is one full run, and the changes in a row were not measured separately. The fifth shared its disk with another run's loading.
+
+- **The postponed backlog became overdue at once** when the storm ended, or urgent when a reader was spilled to the follower. Either way it ran in
+  slices of up to 6 ms beside the leaders' entries. It now stays in the bulk queue.
+- **Checkpoints** had waited for the storm's end, and then four were captured in one task. The probe timed one capture at over 40 ms.
+- **A duplicate of a hot patient's write loaded its whole history** on the state thread, in iterations of up to 160 ms, because the search gave up on more than 32 KiB
+  of buffered entries. No CPU profile had shown it: it is rare, but every write on the node waits for it.
+- **Rerouting** read each patient's directory through its leader, about three times per push. An outdated local entry is safe, because the home
+  compares the assignment epoch. Only a rejection needs the leader; `OutdatedDirectoryTest` fails without that.
+- **Spilling** took any reader, live polls included, but no follower accepted one while it had waiting work. A follower pays for filtering the team
+  again, so now only a team's long pulls beyond the first 48 move. With 24, the reference storm spilled 784 readers; with 48, under 200.
+- With the smaller window, a storm that has lost a server would have pushed for the 18 s that `DrainController` aimed at. It now aims at 12 s.
+
+| Attempt | Result |
+| --- | --- |
+| 12 instead of 64 partitions (short runs) | 6.7 against 7.5 s, and 58 against 84 ms, from a third as many entries. The default stays, because it bounds the cluster's growth. |
+| A mirror checks membership under its serving lease, without a ReadIndex | Not built. It saves about 7 ms, but the authority of writes would depend on clocks. |
+| Two full runs at once | Their data exceeds the page cache. A lost server then took 28.7 and 19.0 s, against 15.9 s alone. |
+
 ## Left
 
-- Live writes were slowest after the bulk of the storm in the one checked run with a timeline, probably because followers then apply their postponed
-  entries in slices of 2 to 6 ms. The runs in the table of steps ended before that, so their p99 is too favorable. Spreading that backlog over
-  some seconds is the next step.
-- In `hot-teams`, the busiest node used 140 CPU-seconds and the others 91 and 103. Followers refuse spilled readers while they have waiting work.
-- In `full-resync`, 4,247 requests got no response and were repeated. The cause was not examined.
+- Reassigning a patient with a very long history decodes it on the state thread. In `hot-teams` one iteration took 0.5 s. A duplicate whose original
+  is already in a checkpoint does the same.
+- In `full-resync`, thousands of requests get no response and are repeated. Probably they time out in the queue of resync pages, which sends no heartbeat.
 
 ## No gain
 
