@@ -48,7 +48,7 @@ take up to a fifth of the node's CPU. None of these was kept:
 
 | Attempt | Result |
 | --- | --- |
-| Generational Shenandoah | No pause in a short storm, which took 7.5 against 7.3 s with a live write p99 of 84 against 101 ms. In a full run, all three JVMs crashed in its marking during the import. The cause was not examined. |
+| Generational Shenandoah | No pause in a short storm, which took 7.5 against 7.3 s with a live write p99 of 84 against 101 ms. In a full run, all three JVMs crashed in its marking during the import. The cause is unknown. Under G1, `VerifyBeforeGC` found no damage in an import at scale 0.01. |
 | `G1HeapWastePercent=10` with 32 pauses; or `G1MixedGCLiveThresholdPercent=45` | The last pauses were as long. |
 | 200 pauses, a goal of 30 ms and a fixed young generation | At most 44 ms in the storm, but full collections while loading |
 | A young generation from 32 MiB, and `HeapReserve` from 64% | A cycle took 12 instead of 22 s, but one still met the storm: 8.0 s and 72 ms. |

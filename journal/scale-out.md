@@ -55,6 +55,7 @@ which leaves mostly handshakes and pushes.
 | 28 | 0.25, short | 3 × 4 | `538bd65` | 12.2, 25.4 | 1.5 | 2.3 | 47,000 |
 | 29 | 1, short | 12 × 4 | `538bd65` | 13.9, 33.1 | 1.7 | 1.3 | 165,000 |
 | 30 | 3, short | 36 × 4 | `538bd65` | 15.6, 51.9 | 6.1 | 2.7 | 348,000 |
+| 31 | 1, full | 12 × 4 | `4e2fd2d`, after [the work on the tail](storm-scheduling.md#the-tail-of-live-writes); 52 generator cores | 23.5, 51.3 | 1.6 | 0.94 | 187,000 |
 
 Loading the full backlog took 14 to 17 minutes. In run 27, eight servers in three zones put a whole copy on two servers, whose
 32 GB disks filled. Sweeps were enabled. Every storm began less than 15 minutes after its first purge, and only run 22 could have
@@ -92,8 +93,11 @@ Pushes end after 20 to 28 s, and the rest is pulls on saturated machines. These 
 - The 30 s timeout set the p99 of run 25, but not that of run 26, in which most surviving servers were saturated for over 50 s. The clients'
   detection of a lost machine was therefore not changed.
 
-Not tried: moving a pull that already waits on a slow server to an idle follower. `ReaderSpill` decides only when a pull arrives, and all
-followers are busy then. In run 22 one server was mostly idle from 45 s, while the storm lasted 116 s.
+In run 31, pushes ended after 23 s, and live writes were slowest from 15 to 25 s, with a p99 of 3.1 s. That run has no profile. The servers used
+1,940 CPU-seconds in 86 s, or 22.5 of their 48 cores.
+
+Not tried: moving a pull that already waits on a slow server to an idle follower. `ReaderSpill` decides only when a pull arrives.
+In run 22 one server was mostly idle from 45 s, while the storm lasted 116 s.
 
 ## Bugs found
 
