@@ -72,6 +72,8 @@ dropped: beside another busy process, such a thread could hold up a safepoint fo
 | `538bd65` | 21.9 |
 | Replicas are listed in the order in which they campaign, so that a tablet's next attempt reaches the new leader | 25.8 |
 | Also workers and concurrent marking at niceness 5, and the compiler at 16 | 18.6, 15.2 |
+| The same (`abcbf3c`) on an idle machine, alternated with the next row | 16.9, 12.6, 12.5 |
+| `7d5e42a`, after [the work on the tail](#the-tail-of-live-writes) | 11.9, 12.0, 11.3 |
 
 - **Wrong guess: the survivors both build each team's blocks.** The ordering showed no gain. It stays because it saves forwarding pushes.
 - The profile showed the workers with 5.5 s of the first 20, against 4.2 s for the compiler and 3.3 s for marking. Hence the niceness.
@@ -118,7 +120,9 @@ Each row is one full run, and the changes in a row were not measured separately.
 
 - Reassigning a patient with a very long history decodes it on the state thread. In `hot-teams` one iteration took 0.5 s. A duplicate whose original
   is already in a checkpoint does the same.
-- In `full-resync`, thousands of requests get no response and are repeated. Probably they time out in the queue of resync pages, which sends no heartbeat.
+- Under 3x overload, live writes have a median of 3 to 4 s for 15 s, while revokes and purges stay below 1 s at p99. Probably slow live polls fill the
+  generator's connection pool, which they share with live writes. That was not verified.
+- In `full-resync`, 1,857 requests got no response and were repeated, against 4,247 before the first page of a resync went ahead. Probably they time out in the queue of resync pages, which sends no heartbeat.
 
 ## No gain
 
