@@ -63,8 +63,9 @@ first. The measured rounds also send each tablet 50 to 80 gained states, which P
 | --- | --- | --- | --- | --- | --- | --- |
 | `b90d744` | 7.7-8.2 million | 1.00-1.15 million | 7.1-7.7 | 6,870-7,940 | 3,490-4,320 | 1.6-2.3 |
 | `7d5e42a` | 9.5, 8.6, 9.3 million | 1.15, 1.13, 0.92 million | 8.2, 7.6, 10.1 | 9,310, 9,060, 8,500 | 5,750, 6,030, 4,900 | 1.6, 1.5, 1.7 |
+| `4e2fd2d`, on an idle machine with 26 generator cores | 7.9, 7.6, 8.8 million | 0.88, 0.92, 0.83 million | 8.9, 8.3, 10.7 | 8,330, 7,160, 9,390 | 4,370, 4,750, 4,520 | 1.9, 1.5, 2.1 |
 
-Both stay missed. PostgreSQL did not change, yet its inserts rose by a third, so the machine explains a part of epochsync's rise too.
+Both stay missed. PostgreSQL did not change, yet its inserts rose by a third between the first two rows, so the machine explains a part of epochsync's rise too.
 The profiles below account for about 5% of a single write and 5 to 10% of a wave.
 
 ### Where the time goes
