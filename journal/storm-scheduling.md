@@ -127,7 +127,7 @@ Each row is one full run, and the changes in a row were not measured separately.
   is already in a checkpoint does the same.
 - Under 3x overload, live writes have a median of 3 to 4 s for 15 s, while revokes and purges stay below 1 s at p99. Probably slow live polls fill the
   generator's connection pool, which they share with live writes. That was not verified.
-- In `full-resync`, 1,857 requests got no response and were repeated, against 4,247 before the first page of a resync went ahead. Probably they time out in the queue of resync pages, which sends no heartbeat.
+- In `full-resync`, 837 to 2,631 requests got no response and were repeated in three runs, against 4,247 before the first page of a resync went ahead. Probably they time out in the queue of resync pages, which sends no heartbeat.
 
 ## No gain
 
