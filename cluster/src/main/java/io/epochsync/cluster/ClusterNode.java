@@ -2,6 +2,7 @@ package io.epochsync.cluster;
 
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.control.JoinedNode;
@@ -86,6 +87,10 @@ public final class ClusterNode {
 
   public ReportService getReportService() {
     return getJoinedNode().getDataPlane().getReportService();
+  }
+
+  public HeldWriteService getHeldWriteService() {
+    return getJoinedNode().getDataPlane().getHeldWriteService();
   }
 
   public ClusterService getClusterService() {

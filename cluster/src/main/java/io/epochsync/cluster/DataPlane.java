@@ -1,6 +1,7 @@
 package io.epochsync.cluster;
 
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.consensus.RaftGroup;
@@ -51,6 +52,9 @@ public interface DataPlane {
 
   /** Any thread may call this method. */
   ReportService getReportService();
+
+  /** Any thread may call this method. */
+  HeldWriteService getHeldWriteService();
 
   /** Returns the age of the oldest purge in this node's directories that is not erased, or 0. */
   long getOldestUnerasedPurgeAgeMillis();

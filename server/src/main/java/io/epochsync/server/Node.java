@@ -177,6 +177,7 @@ public final class Node implements AutoCloseable {
             clusterNode::getSyncService,
             clusterNode::getAdminService,
             clusterNode::getReportService,
+            clusterNode::getHeldWriteService,
             clusterNode::getClusterService,
             clusterNode::getReadiness);
     HttpServer.Dependencies dependencies =

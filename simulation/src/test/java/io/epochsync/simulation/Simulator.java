@@ -3,8 +3,8 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.ClusterNode;
-import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.model.Author;
@@ -143,8 +143,8 @@ final class Simulator {
     var listing =
         callCluster(
             "list held writes",
-            process -> process.getAdminService().listHeldWrites(null, null, null, 10_000));
-    assertThat(listing.items().stream().map(AdminService.HeldSummary::key))
+            process -> process.getHeldWriteService().listHeldWrites(null, null, null, 10_000));
+    assertThat(listing.items().stream().map(HeldWriteService.HeldSummary::key))
         .as("I6: held writes")
         .containsExactlyInAnyOrderElementsOf(
             checkers.writes().listHeldWrites().stream().map(Mutation::key).toList());

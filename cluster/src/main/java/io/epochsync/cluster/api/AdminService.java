@@ -3,7 +3,6 @@ package io.epochsync.cluster.api;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
 import io.epochsync.protocol.ApiException;
-import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.OptionalLong;
@@ -50,15 +49,6 @@ public interface AdminService {
   record PurgeStatus(
       Purge purge, List<Integer> pendingReplicas, List<PendingDevice> pendingDevices) {}
 
-  /** A held mutation without its operations. */
-  record HeldSummary(
-      String patient,
-      String key,
-      String user,
-      String device,
-      MutationResult.Reason reason,
-      long heldAtMillis) {}
-
   /** Part of a list. {@code next} is the {@code after} of the next part, or null at the end. */
   record Listing<T>(List<T> items, @Nullable String next) {
     /** Returns the first {@code limit} of {@code sorted}, which has more if the list goes on. */
@@ -92,16 +82,6 @@ public interface AdminService {
 
   /** Starts a sweep that survives crashes, and returns the number of purges that it will erase. */
   CompletableFuture<Long> startErasureSweep();
-
-  CompletableFuture<Listing<HeldSummary>> listHeldWrites(
-      @Nullable String team, @Nullable String patient, @Nullable String after, int limit);
-
-  /** Sends a {@link GatedResponse.HeldWrite} to {@code channel}, or fails it. */
-  void readHeldWrite(String patient, String key, ResponseChannel channel);
-
-  /** Releases or discards a held mutation, and returns the mutation's new outcome. */
-  CompletableFuture<MutationResult> resolveHeldWrite(
-      String actor, String patient, String key, boolean release);
 
   CompletableFuture<Void> truncateFeeds(long beforeMillis);
 

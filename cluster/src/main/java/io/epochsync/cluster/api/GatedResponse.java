@@ -23,6 +23,6 @@ public sealed interface GatedResponse {
       implements GatedResponse {}
 
   /** A held mutation as an administrator reads it. */
-  record HeldWrite(AdminService.HeldSummary summary, Operations operations)
+  record HeldWrite(HeldWriteService.HeldSummary summary, Operations operations)
       implements GatedResponse {}
 }

@@ -3,6 +3,7 @@ package io.epochsync.cluster.data;
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.admin.AuditTrail;
@@ -61,12 +62,14 @@ public final class NodeDataPlane implements DataPlane {
   private final SyncService syncService;
   private final AdminService adminService;
   private final ReportService reportService;
+  private final HeldWriteService heldWriteService;
 
   public NodeDataPlane(EventLoop loop, RaftHost host, ClusterView view, DataPlaneConfig config) {
     context = new DataContext(loop, host, view, config);
     syncService = new NodeSyncService(context);
     adminService = new NodeAdminService(context);
     reportService = new NodeReportService(context);
+    heldWriteService = new HeldWrites(context);
     CALLS.forEach(context.router::register);
     GateRequest.registerHandler(context);
     new CheckpointScheduler(context).schedule();
@@ -110,6 +113,11 @@ public final class NodeDataPlane implements DataPlane {
   @Override
   public ReportService getReportService() {
     return reportService;
+  }
+
+  @Override
+  public HeldWriteService getHeldWriteService() {
+    return heldWriteService;
   }
 
   @Override

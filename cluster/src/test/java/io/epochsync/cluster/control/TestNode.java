@@ -10,6 +10,7 @@ import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.consensus.simulated.SimulatedDisk;
@@ -133,6 +134,11 @@ final class TestNode implements DataPlane {
   @Override
   public ReportService getReportService() {
     throw new AssertionError("the control plane must not use the report service");
+  }
+
+  @Override
+  public HeldWriteService getHeldWriteService() {
+    throw new AssertionError("the control plane must not use the held-write service");
   }
 
   @Override

@@ -18,6 +18,7 @@ public final class ApiRoutes {
             accessRoutes,
             List.of(Batch.createRoute(accessRoutes, services.admin(), workers)),
             new PatientRoutes(services.admin()).getRoutes(),
+            new HeldRoutes(services.heldWrites()).getRoutes(),
             new ErasureRoutes(services).getRoutes(),
             new ReportRoutes(services).getRoutes(),
             new ClusterRoutes(services.cluster()).getRoutes(),

@@ -10,7 +10,6 @@ import io.epochsync.server.http.Route;
 import io.epochsync.server.json.Documents;
 import io.epochsync.server.json.ImportParser;
 import io.epochsync.server.json.Parameters;
-import io.epochsync.server.json.Push;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,51 +29,11 @@ final class PatientRoutes {
     return List.of(
         Route.create("POST /v1/admin/import", this::importPatients, Permission.WRITE),
         Route.createGated("GET /v1/admin/patients/{patient}", this::readPatient, Permission.READ),
-        Route.create(
-            "GET /v1/admin/held?team&patient&after&limit", this::listHeldWrites, Permission.READ),
-        Route.createGated(
-            "GET /v1/admin/patients/{patient}/held/{key}", this::readHeldWrite, Permission.READ),
-        Route.create(
-            "POST /v1/admin/patients/{patient}/held/{key}/release",
-            request -> resolveHeldWrite(request, true),
-            Permission.WRITE),
-        Route.create(
-            "POST /v1/admin/patients/{patient}/held/{key}/discard",
-            request -> resolveHeldWrite(request, false),
-            Permission.WRITE),
         Route.create("POST /v1/admin/truncate", this::truncateFeeds, Permission.CLUSTER));
   }
 
   private void readPatient(Request request, ResponseChannel channel) {
     service.get().readPatient(request.getPathParameter("patient"), channel);
-  }
-
-  private void readHeldWrite(Request request, ResponseChannel channel) {
-    service
-        .get()
-        .readHeldWrite(
-            request.getPathParameter("patient"), request.getPathParameter("key"), channel);
-  }
-
-  private CompletableFuture<Response> listHeldWrites(Request request) {
-    return service
-        .get()
-        .listHeldWrites(
-            request.findQueryIdentifier("team"),
-            request.findQueryIdentifier("patient"),
-            request.findQuery("after"),
-            request.getLimit())
-        .thenApply(
-            listing -> Response.createListing("held", listing, Documents::describeHeldWrite));
-  }
-
-  private CompletableFuture<Response> resolveHeldWrite(Request request, boolean release) {
-    request.parseBody();
-    String key = request.getPathParameter("key");
-    return service
-        .get()
-        .resolveHeldWrite(request.getActor(), request.getPathParameter("patient"), key, release)
-        .thenApply(result -> Response.createJson(() -> Push.encodeResult(key, result)));
   }
 
   private CompletableFuture<Response> truncateFeeds(Request request) {

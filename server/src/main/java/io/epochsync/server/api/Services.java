@@ -3,6 +3,7 @@ package io.epochsync.server.api;
 import io.epochsync.cluster.Readiness;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import java.util.function.Supplier;
@@ -15,5 +16,6 @@ public record Services(
     Supplier<SyncService> sync,
     Supplier<AdminService> admin,
     Supplier<ReportService> reports,
+    Supplier<HeldWriteService> heldWrites,
     Supplier<ClusterService> cluster,
     Supplier<Readiness> readiness) {}

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.epochsync.cluster.api.AdminService.HeldSummary;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -76,22 +75,6 @@ public final class Documents {
     return output.writeSymbol(']').writeSymbol('}').toByteArray();
   }
 
-  public static ObjectNode describeHeldWrite(HeldSummary summary) {
-    return createObject()
-        .put("patient", summary.patient())
-        .put("key", summary.key())
-        .put("user", summary.user())
-        .put("device", summary.device())
-        .put("reason", summary.reason().getWireName())
-        .put("heldAt", formatTime(summary.heldAtMillis()));
-  }
-
-  public static byte[] encodeHeldWrite(GatedResponse.HeldWrite heldWrite) {
-    JsonOutput output = openObject(describeHeldWrite(heldWrite.summary())).writeName("operations");
-    EventWriter.writeOperations(output, heldWrite.operations());
-    return output.writeSymbol('}').toByteArray();
-  }
-
   public static byte[] encodePatient(GatedResponse.Patient patient) {
     JsonOutput output =
         openObject(
@@ -106,7 +89,7 @@ public final class Documents {
   }
 
   /** Returns the text of {@code object} without its closing brace. */
-  private static JsonOutput openObject(ObjectNode object) {
+  static JsonOutput openObject(ObjectNode object) {
     byte[] json = encode(object);
     return new JsonOutput(2 * json.length).writeRaw(json, 0, json.length - 1);
   }

@@ -81,7 +81,7 @@ public final class GatedJson {
       case GatedResponse.Patient patient ->
           part.buffers.add(ByteBuffer.wrap(Documents.encodePatient(patient)));
       case GatedResponse.HeldWrite heldWrite ->
-          part.buffers.add(ByteBuffer.wrap(Documents.encodeHeldWrite(heldWrite)));
+          part.buffers.add(ByteBuffer.wrap(HeldDocuments.encodeWrite(heldWrite)));
     }
     part.takeBytes(takenBytes);
     currentPart = new WeakReference<>(part);

@@ -168,7 +168,8 @@ public final class SimulatedCluster {
         receiver,
         key == null
             ? (process, socket) -> process.getAdminService().readPatient(patient, socket)
-            : (process, socket) -> process.getAdminService().readHeldWrite(patient, key, socket));
+            : (process, socket) ->
+                process.getHeldWriteService().readHeldWrite(patient, key, socket));
   }
 
   /** Returns the state of each node and replica, for the message of a timeout. */

@@ -104,7 +104,7 @@ public final class Administrator {
         (release ? "release " : "discard ") + mutation.key(),
         process ->
             process
-                .getAdminService()
+                .getHeldWriteService()
                 .resolveHeldWrite(ACTOR, mutation.patient(), mutation.key(), release),
         result -> checkers.writes().checkResponse(mutation.key(), result));
   }

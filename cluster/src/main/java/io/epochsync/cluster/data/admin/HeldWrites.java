@@ -2,10 +2,14 @@ package io.epochsync.cluster.data.admin;
 
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.HeldWriteService;
+import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
@@ -27,7 +31,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The administrator's calls on held writes. Owned by the event loop. */
-public final class HeldWrites {
+public final class HeldWrites implements HeldWriteService {
   public static final PartitionCall<Query, Answer> LIST =
       PartitionCall.createQuery(
           RpcTypes.LIST_HELD_WRITES, Query.class, Answer.class, HeldWrites::listInPartition);
@@ -46,14 +50,36 @@ public final class HeldWrites {
       String afterKey,
       int limit) {}
 
-  record Answer(List<AdminService.HeldSummary> writes) {}
+  record Answer(List<HeldSummary> writes) {}
 
-  HeldWrites(DataContext context) {
+  public HeldWrites(DataContext context) {
     this.context = context;
   }
 
+  @Override
+  public CompletableFuture<AdminService.Listing<HeldSummary>> listHeldWrites(
+      @Nullable String team, @Nullable String patient, @Nullable String after, int limit) {
+    return ApiCalls.runOnLoop(
+        context.loop,
+        () ->
+            Futures.callAll(team == null ? List.<String>of() : List.of(team), context::requireTeam)
+                .thenCompose(_ -> listWrites(team, patient, after, limit)));
+  }
+
+  @Override
+  public void readHeldWrite(String patient, String key, ResponseChannel channel) {
+    new PatientRead(context, patient, channel, (_, image) -> extractWrite(image, patient, key))
+        .start();
+  }
+
+  @Override
+  public CompletableFuture<MutationResult> resolveHeldWrite(
+      String actor, String patient, String key, boolean release) {
+    return ApiCalls.runOnLoop(context.loop, () -> resolveWrite(actor, patient, key, release));
+  }
+
   /** Returns held writes in order of patient and key. */
-  CompletableFuture<AdminService.Listing<AdminService.HeldSummary>> listWrites(
+  private CompletableFuture<AdminService.Listing<HeldSummary>> listWrites(
       @Nullable String team, @Nullable String patient, @Nullable String after, int limit) {
     MatchResult position =
         MergedListing.parsePosition(POSITION, after == null ? POSITION_SEPARATOR : after);
@@ -64,20 +90,20 @@ public final class HeldWrites {
         .thenApply(
             answers -> {
               // A patient that changes its home between two answers can appear in both.
-              List<AdminService.HeldSummary> writes =
+              List<HeldSummary> writes =
                   answers.stream()
                       .flatMap(answer -> answer.writes.stream())
                       .distinct()
                       .sorted(
-                          Comparator.comparing(AdminService.HeldSummary::patient)
-                              .thenComparing(AdminService.HeldSummary::key))
+                          Comparator.comparing(HeldSummary::patient)
+                              .thenComparing(HeldSummary::key))
                       .toList();
               return AdminService.Listing.cut(
                   writes, limit, last -> last.patient() + POSITION_SEPARATOR + last.key());
             });
   }
 
-  CompletableFuture<MutationResult> resolveWrite(
+  private CompletableFuture<MutationResult> resolveWrite(
       String actor, String patient, String key, boolean release) {
     return context.directories.callHome(
         patient,
@@ -99,7 +125,7 @@ public final class HeldWrites {
                         }));
   }
 
-  static GatedResponse extractWrite(PatientImage image, String patient, String key) {
+  private static GatedResponse extractWrite(PatientImage image, String patient, String key) {
     HomeLedger.HeldMutation held = image.getLedger().findHeldMutation(key);
     if (held == null) {
       throw createNotFound(patient, key);
@@ -123,7 +149,7 @@ public final class HeldWrites {
   }
 
   private static Answer listInPartition(Partition state, Query query) {
-    List<AdminService.HeldSummary> writes = new ArrayList<>();
+    List<HeldSummary> writes = new ArrayList<>();
     for (PatientCopy copy :
         state.getHomesWithHeldWrites().tailMap(query.afterPatient, true).values()) {
       String patient = copy.getPatient();
@@ -143,8 +169,8 @@ public final class HeldWrites {
     return new Answer(writes);
   }
 
-  private static AdminService.HeldSummary summarize(String patient, HeldWrite write) {
-    return new AdminService.HeldSummary(
+  private static HeldSummary summarize(String patient, HeldWrite write) {
+    return new HeldSummary(
         patient,
         write.key(),
         write.author().user(),

@@ -12,7 +12,6 @@ import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.Target;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
-import io.epochsync.protocol.MutationResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,12 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** Moves the calls of administrators onto the event loop, and turns them into access operations. */
 public final class NodeAdminService implements AdminService {
   private final DataContext context;
-  private final HeldWrites heldWrites;
   private final Purges purges;
 
   public NodeAdminService(DataContext context) {
     this.context = context;
-    heldWrites = new HeldWrites(context);
     purges = new Purges(context);
   }
 
@@ -118,28 +115,6 @@ public final class NodeAdminService implements AdminService {
   @Override
   public CompletableFuture<Long> startErasureSweep() {
     return runOnLoop(purges::startSweep);
-  }
-
-  @Override
-  public CompletableFuture<Listing<HeldSummary>> listHeldWrites(
-      @Nullable String team, @Nullable String patient, @Nullable String after, int limit) {
-    return runOnLoop(
-        () ->
-            Futures.callAll(team == null ? List.<String>of() : List.of(team), context::requireTeam)
-                .thenCompose(_ -> heldWrites.listWrites(team, patient, after, limit)));
-  }
-
-  @Override
-  public void readHeldWrite(String patient, String key, ResponseChannel channel) {
-    new PatientRead(
-            context, patient, channel, (_, image) -> HeldWrites.extractWrite(image, patient, key))
-        .start();
-  }
-
-  @Override
-  public CompletableFuture<MutationResult> resolveHeldWrite(
-      String actor, String patient, String key, boolean release) {
-    return runOnLoop(() -> heldWrites.resolveWrite(actor, patient, key, release));
   }
 
   @Override
