@@ -91,7 +91,7 @@ public final class PushParser {
     List<Operation> operations = List.of();
     long baseVersion = Mutation.NO_BASE_VERSION;
     String team = null;
-    boolean holdOnConflict = false;
+    boolean holdOnConflict = true;
     boolean createPatient = false;
     input.limitFieldBytes(Limits.MAX_MUTATION_BYTES);
     int seenMask = 0;
