@@ -847,7 +847,7 @@ components:
         at: {$ref: "#/components/schemas/Time"}
         actor: {$ref: "#/components/schemas/Id"}
         action: {enum: [patient_created, patient_assigned, patient_purged, records_purged, membership_granted,
-          membership_revoked, device_revoked, held_write_released, held_write_discarded]}
+          membership_revoked, device_revoked, held_write_released, held_write_discarded, admission_requested]}
         patient: {type: [string, "null"]}
         user: {type: [string, "null"]}
         teams: {type: array, items: {$ref: "#/components/schemas/Id"}}

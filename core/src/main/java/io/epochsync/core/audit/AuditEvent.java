@@ -30,7 +30,8 @@ public record AuditEvent(
     MEMBERSHIP_REVOKED,
     DEVICE_REVOKED,
     HELD_WRITE_RELEASED,
-    HELD_WRITE_DISCARDED
+    HELD_WRITE_DISCARDED,
+    ADMISSION_REQUESTED
   }
 
   /** Returns the event of a request that has finished and has changed {@code target}. */
@@ -44,6 +45,10 @@ public record AuditEvent(
           case AccessOperation.CreatePatient creation -> {
             teams = creation.teams();
             yield Action.PATIENT_CREATED;
+          }
+          case AccessOperation.RequestAdmission admission -> {
+            teams = List.of(admission.team());
+            yield Action.ADMISSION_REQUESTED;
           }
           case AccessOperation.AssignPatient assignment -> {
             teams = assignment.teams();

@@ -2,13 +2,27 @@ package io.epochsync.core.directory;
 
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.protocol.Operations;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A change of access that a directory carries out. */
 public sealed interface AccessOperation {
-  /** Creates a patient from a {@link PatientImage}, unless it exists or was purged. */
-  record CreatePatient(List<TeamRef> teams, byte[] image) implements AccessOperation {}
+  /**
+   * Creates a patient from a {@link PatientImage}, unless it exists or was purged. A patient that
+   * awaits admission gets {@code teams} and keeps its content.
+   */
+  record CreatePatient(List<TeamRef> teams, byte[] image) implements AccessOperation {
+    public static CreatePatient createEmpty(TeamRef team) {
+      return new CreatePatient(List.of(team), PatientImage.encodeNewPatient(Operations.EMPTY));
+    }
+  }
+
+  /**
+   * Makes {@code team} a former team of a patient, so that the writes of its current and former
+   * members are held. An unknown patient is created without a team, and awaits admission.
+   */
+  record RequestAdmission(TeamRef team) implements AccessOperation {}
 
   /** Sets a patient's teams, and creates the patient if it is unknown. */
   record AssignPatient(List<TeamRef> teams, @Nullable Long sourceVersion)

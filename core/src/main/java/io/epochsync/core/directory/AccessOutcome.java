@@ -14,7 +14,9 @@ public record AccessOutcome(Status status, long assignmentEpoch, @Nullable Strin
     CHANGED,
     UNCHANGED,
     PATIENT_PURGED,
-    PATIENT_UNKNOWN
+    PATIENT_UNKNOWN,
+    /** A creation found the patient awaiting admission, and only set its teams. */
+    ADMITTED
   }
 
   static AccessOutcome of(Status status, long assignmentEpoch) {

@@ -9,6 +9,7 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.protocol.Operations;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +34,18 @@ final class AccessRules {
   Progress start(DirectoryEntry entry, AccessRequest request, boolean isRepeat, long timeMillis) {
     PatientEntry patient = entry.patient;
     return switch (request.operation()) {
-      case AccessOperation.CreatePatient create ->
-          patient == null
-              ? createPatient(entry, create.teams(), create.image(), null)
-              : leaveUnchanged(patient);
+      case AccessOperation.CreatePatient create -> {
+        if (patient == null) {
+          yield createPatient(entry, 1, create.teams(), create.image(), null);
+        }
+        yield patient.isAwaitingAdmission()
+            ? admitPatient(entry, patient, create.teams())
+            : leaveUnchanged(patient);
+      }
+      case AccessOperation.RequestAdmission admission -> requestAdmission(entry, admission.team());
       case AccessOperation.AssignPatient assign -> {
         if (patient == null) {
-          yield createPatient(entry, assign.teams(), EMPTY_IMAGE, assign.sourceVersion());
+          yield createPatient(entry, 1, assign.teams(), EMPTY_IMAGE, assign.sourceVersion());
         }
         yield isRepeat
                 || patient.isPurged()
@@ -57,14 +63,40 @@ final class AccessRules {
     };
   }
 
+  private Progress requestAdmission(DirectoryEntry entry, TeamRef team) {
+    PatientEntry patient = entry.patient;
+    if (patient != null && patient.hasEverHadTeam(team)) {
+      return leaveUnchanged(patient);
+    }
+    Progress progress =
+        patient == null
+            ? createPatient(
+                entry, PatientEntry.AWAITING_ADMISSION_EPOCH, List.of(), EMPTY_IMAGE, null)
+            : Progress.finish(
+                AccessOutcome.of(AccessOutcome.Status.CHANGED, patient.assignment().epoch()));
+    entry.patient = Objects.requireNonNull(entry.patient).withFormerTeam(team);
+    return progress;
+  }
+
+  private Progress admitPatient(DirectoryEntry entry, PatientEntry patient, List<TeamRef> teams) {
+    Progress progress =
+        assignPatient(entry, patient, new AccessOperation.AssignPatient(teams, null));
+    return new Progress(
+        AccessOutcome.of(AccessOutcome.Status.ADMITTED, progress.outcome().assignmentEpoch()),
+        progress.awaitedReports(),
+        progress.pendingHome(),
+        progress.fencePartitions());
+  }
+
   private Progress createPatient(
       DirectoryEntry entry,
+      long epoch,
       List<TeamRef> requestedTeams,
       byte[] image,
       @Nullable Long sourceVersion) {
     List<TeamRef> teams = normalizeTeams(requestedTeams);
     TeamRef home = teams.getFirst();
-    Assignment assignment = new Assignment(1, home, teams);
+    Assignment assignment = new Assignment(epoch, home, teams);
     entry.patient = new PatientEntry(assignment, List.of(), sourceVersion, null);
     // The home starts alone, and then admits the other teams as in any reassignment.
     sender.sendMessage(
@@ -73,13 +105,13 @@ final class AccessRules {
             home.name(),
             entry.target.id(),
             new PatientCopy.Transfer(
-                PatientCopy.Role.HOME, new Assignment(1, home, List.of(home)), 0, image)));
+                PatientCopy.Role.HOME, new Assignment(epoch, home, List.of(home)), 0, image)));
     if (teams.size() > 1) {
       sender.sendMessage(
           home.partition(), new Message.Reassign(home.name(), entry.target.id(), assignment));
     }
     return Progress.await(
-        AccessOutcome.of(AccessOutcome.Status.CHANGED, 1),
+        AccessOutcome.of(AccessOutcome.Status.CHANGED, epoch),
         teams.size() > 1 ? teams.size() + 1 : 1,
         null,
         List.of());
@@ -93,7 +125,7 @@ final class AccessRules {
     List<TeamRef> kept = Lists.subtract(old.teams(), lost);
     Long sourceVersion =
         assign.sourceVersion() == null ? patient.sourceVersion() : assign.sourceVersion();
-    if (lost.isEmpty() && kept.size() == teams.size()) {
+    if (lost.isEmpty() && kept.size() == teams.size() && !patient.isAwaitingAdmission()) {
       entry.patient = new PatientEntry(old, patient.formerTeams(), sourceVersion, null);
       return leaveUnchanged(patient);
     }

@@ -176,7 +176,8 @@ public final class Directory {
 
   private void finishHead(DirectoryEntry entry, AccessOutcome outcome, long timeMillis) {
     AccessRequest request = entry.queue.getFirst();
-    if (outcome.status() == AccessOutcome.Status.CHANGED) {
+    if (outcome.status() == AccessOutcome.Status.CHANGED
+        || outcome.status() == AccessOutcome.Status.ADMITTED) {
       auditLog.append(AuditEvent.ofRequest(entry.target, request, timeMillis));
       if (request.operation() instanceof AccessOperation.PurgePatient operation) {
         purges.addPurge(entry, request.actor(), operation, timeMillis);

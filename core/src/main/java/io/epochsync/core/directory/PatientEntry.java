@@ -18,6 +18,13 @@ public record PatientEntry(
     List<TeamRef> formerTeams,
     @Nullable Long sourceVersion,
     @Nullable String purge) {
+  /** The assignment epoch of a patient that exists only to store held writes. */
+  static final long AWAITING_ADMISSION_EPOCH = 0;
+
+  PatientEntry withFormerTeam(TeamRef team) {
+    return new PatientEntry(assignment, Lists.append(formerTeams, team), sourceVersion, purge);
+  }
+
   PatientEntry withPurge(String id) {
     return new PatientEntry(assignment, formerTeams, sourceVersion, id);
   }
@@ -28,6 +35,16 @@ public record PatientEntry(
 
   public boolean isPurged() {
     return purge != null;
+  }
+
+  /** Returns whether the patient was created by a held write and has never been assigned. */
+  public boolean isAwaitingAdmission() {
+    return assignment.epoch() == AWAITING_ADMISSION_EPOCH && !isPurged();
+  }
+
+  /** Returns the team to which a release admits the patient, or null if it awaits no admission. */
+  public @Nullable TeamRef findAdmissionTeam() {
+    return isAwaitingAdmission() ? formerTeams.getFirst() : null;
   }
 
   /** Returns whether {@code team} is a current or former team of the patient. */

@@ -111,7 +111,8 @@ final class PatientImport {
                     switch (outcome.status()) {
                       case CHANGED -> AdminService.ImportOutcome.CREATED;
                       case PATIENT_PURGED -> AdminService.ImportOutcome.PURGED;
-                      case UNCHANGED, PATIENT_UNKNOWN -> AdminService.ImportOutcome.EXISTING;
+                      case UNCHANGED, ADMITTED, PATIENT_UNKNOWN ->
+                          AdminService.ImportOutcome.EXISTING;
                     });
     submitted.put(patient.source.patient(), result);
     return result;

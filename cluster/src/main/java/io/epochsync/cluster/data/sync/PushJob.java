@@ -19,23 +19,23 @@ import io.epochsync.core.directory.Target;
 import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
-import io.epochsync.core.patient.PatientImage;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
-import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -53,8 +53,6 @@ final class PushJob {
   private static final int MAX_COMMAND_MUTATIONS = 512;
   private static final int MAX_COMMAND_BYTES = 256 << 10;
   private static final long MAX_REROUTE_DELAY_MILLIS = 100;
-
-  private static final byte[] EMPTY_PATIENT = PatientImage.encodeNewPatient(Operations.EMPTY);
 
   private final DataContext context;
   private final Caller caller;
@@ -291,44 +289,65 @@ final class PushJob {
             });
   }
 
-  /** Returns false if the queue continues by itself, after creating its patient. */
+  /** Returns false if the queue continues by itself, after asking the directory for its patient. */
   private boolean selectRoute(PatientQueue queue, @Nullable PatientEntry patient, UserEntry user) {
-    switch (WriteRoute.select(caller, patient, user)) {
-      case WriteRoute.ToTeam route -> queue.route = route;
-      case WriteRoute.Rejected _ when !queue.isEntryCurrent -> queue.route = null;
+    WriteRoute route = WriteRoute.select(caller, patient, user);
+    boolean isRejected = route instanceof WriteRoute.Rejected;
+    if (isRejected && !queue.isEntryCurrent) {
+      return true;
+    }
+    Set<String> teams =
+        isRejected || (patient != null && patient.isAwaitingAdmission())
+            ? listCreationTeams(queue)
+            : Set.of();
+    if (teams.isEmpty()) {
+      followRoute(queue, route);
+      return true;
+    }
+    List<PatientQueue> queues = List.of(queue);
+    continueWith(
+        queues,
+        Futures.callAll(teams, context.view::resolveTeam),
+        found -> {
+          for (TeamRef team : found.stream().flatMap(Optional::stream).toList()) {
+            AccessOperation admission = WriteRoute.selectAdmission(caller, patient, user, team);
+            if (admission != null) {
+              queue.route = WriteRoute.createDirectRoute(caller, team);
+              Target target = Target.ofPatient(queue.patient);
+              continueWith(
+                  queues,
+                  context.directories.runOperation(target, caller.user(), admission),
+                  _ -> dispatch(queues));
+              return;
+            }
+          }
+          followRoute(queue, route);
+          dispatch(queues);
+        });
+    return false;
+  }
+
+  /** Returns the teams in which any mutation of {@code queue} asks to create the patient. */
+  private Set<String> listCreationTeams(PatientQueue queue) {
+    Set<String> teams = new LinkedHashSet<>();
+    for (int index = queue.headIndex; index >= 0; index = nextIndexes[index]) {
+      String team = mutations.get(index).team();
+      if (team != null && mutations.get(index).createPatient()) {
+        teams.add(team);
+      }
+    }
+    return teams;
+  }
+
+  private void followRoute(PatientQueue queue, WriteRoute route) {
+    switch (route) {
+      case WriteRoute.ToTeam toTeam -> queue.route = toTeam;
       case WriteRoute.Rejected rejected -> {
         while (queue.headIndex >= 0) {
-          Mutation head = mutations.get(queue.headIndex);
-          String team = head.team();
-          if (patient == null && head.createPatient() && team != null) {
-            continueWith(
-                List.of(queue),
-                context.view.resolveTeam(team),
-                found ->
-                    createPatient(
-                        queue, found.filter(ref -> WriteRoute.mayUseTeam(caller, user, ref))));
-            return false;
-          }
           decideHead(queue, MutationResult.refused(rejected.reason()));
         }
       }
     }
-    return true;
-  }
-
-  private void createPatient(PatientQueue queue, Optional<TeamRef> permittedTeam) {
-    if (permittedTeam.isEmpty()) {
-      decideHead(queue, MutationResult.refused(MutationResult.Reason.FORBIDDEN));
-      dispatch(List.of(queue));
-      return;
-    }
-    queue.route = WriteRoute.createDirectRoute(caller, permittedTeam.get());
-    AccessOperation creation =
-        new AccessOperation.CreatePatient(List.of(permittedTeam.get()), EMPTY_PATIENT);
-    continueWith(
-        List.of(queue),
-        context.directories.runOperation(Target.ofPatient(queue.patient), caller.user(), creation),
-        _ -> dispatch(List.of(queue)));
   }
 
   /**

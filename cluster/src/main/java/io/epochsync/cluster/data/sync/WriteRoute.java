@@ -2,6 +2,7 @@ package io.epochsync.cluster.data.sync;
 
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.core.command.Authority;
+import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.model.TeamRef;
@@ -19,10 +20,7 @@ sealed interface WriteRoute {
 
   /** Returns the route according to the directory entries of the patient and of the caller. */
   static WriteRoute select(Caller caller, @Nullable PatientEntry patient, UserEntry user) {
-    if (patient == null
-        || !(caller.isAdministrator()
-            || user.teams().stream().anyMatch(patient::hasEverHadTeam)
-            || user.formerTeams().stream().anyMatch(patient::hasEverHadTeam))) {
+    if (patient == null || !hasEverHadAccess(caller, patient, user)) {
       return new Rejected(MutationResult.Reason.FORBIDDEN);
     }
     if (patient.isPurged()) {
@@ -51,7 +49,28 @@ sealed interface WriteRoute {
         caller.isAdministrator() ? new Authority.AsAdministrator() : new Authority.AsMember());
   }
 
-  static boolean mayUseTeam(Caller caller, UserEntry user, TeamRef team) {
+  /**
+   * Returns what the directory must do before a mutation that creates {@code patient} in {@code
+   * team} can be applied or held, or null if nothing.
+   */
+  static @Nullable AccessOperation selectAdmission(
+      Caller caller, @Nullable PatientEntry patient, UserEntry user, TeamRef team) {
+    if ((patient == null || patient.isAwaitingAdmission()) && mayUseTeam(caller, user, team)) {
+      return AccessOperation.CreatePatient.createEmpty(team);
+    }
+    return (patient == null || !hasEverHadAccess(caller, patient, user))
+            && (user.teams().contains(team) || user.formerTeams().contains(team))
+        ? new AccessOperation.RequestAdmission(team)
+        : null;
+  }
+
+  static boolean hasEverHadAccess(Caller caller, PatientEntry patient, UserEntry user) {
+    return caller.isAdministrator()
+        || user.teams().stream().anyMatch(patient::hasEverHadTeam)
+        || user.formerTeams().stream().anyMatch(patient::hasEverHadTeam);
+  }
+
+  private static boolean mayUseTeam(Caller caller, UserEntry user, TeamRef team) {
     return caller.isAdministrator()
         || (user.teams().contains(team) && !user.revokedDevices().contains(caller.device()));
   }
