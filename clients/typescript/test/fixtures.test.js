@@ -4,7 +4,7 @@ import { join } from 'node:path';
 import { after, before, describe, it } from 'node:test';
 import { MalformedDataError } from '@epochsync/client';
 import { openSqliteStore } from '@epochsync/client/sqlite';
-import { launchBrowser, serveModule } from './support/browser.js';
+import { openBundlePage } from './support/browser.js';
 import { createTemporaryDirectory, FIXTURE_DIRECTORY, readFixture } from './support/files.js';
 import { decodePages, runFixture } from './support/fixture-runner.js';
 
@@ -27,19 +27,13 @@ describe('fixtures on SQLite', () => {
 });
 
 describe('fixtures on IndexedDB in Chromium', () => {
-  let server, browser, page;
+  let page, close;
 
   before(async () => {
-    server = await serveModule(new URL('support/browser-bundle.js', import.meta.url));
-    browser = await launchBrowser(createTemporaryDirectory());
-    page = await browser.newPage();
-    await page.goto(server.origin);
+    ({ page, close } = await openBundlePage());
   });
 
-  after(async () => {
-    await browser?.close();
-    server?.close();
-  });
+  after(() => close?.());
 
   for (const name of FIXTURE_NAMES) {
     it(name, async () => {

@@ -7,6 +7,7 @@ import { fileURLToPath } from 'node:url';
 import { build } from 'esbuild';
 import { chromium } from 'playwright-core';
 import { waitUntil } from './cluster.js';
+import { createTemporaryDirectory } from './files.js';
 
 const PROGRAM_NAMES = ['chromium', 'chromium-browser', 'google-chrome'];
 const ACTION_TIMEOUT_MILLIS = 60_000;
@@ -54,6 +55,15 @@ export async function serveModule(moduleUrl, files = {}) {
   );
   await once(server.listen(0, '127.0.0.1'), 'listening');
   return { origin: `http://127.0.0.1:${server.address().port}`, close: () => server.close() };
+}
+
+/** Opens a page with the exports of browser-bundle.js in a new browser, which `close` ends. */
+export async function openBundlePage() {
+  const browser = await launchBrowser(createTemporaryDirectory());
+  const server = await serveModule(new URL('browser-bundle.js', import.meta.url));
+  const page = await browser.newPage();
+  await page.goto(server.origin);
+  return { page, close: () => browser.close().finally(server.close) };
 }
 
 /** Waits until the elements of `locator` have exactly the texts `expected`. */

@@ -3,11 +3,12 @@ import { Listeners } from '../../dist/listeners.js';
 import { LocalDatabase } from '../../dist/local/local-database.js';
 import { createMutation } from '../../dist/protocol/mutation.js';
 import { readPages } from '../../dist/protocol/page-reader.js';
+import { decodeBase64 } from './responses.js';
 
 const MAX_OFFLINE_DURATION_MILLIS = 7 * 24 * 3600 * 1000;
 
 export async function decodePages(base64, chunkLength = Infinity) {
-  const bytes = Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
+  const bytes = decodeBase64(base64);
   const chunks = [];
   for (let start = 0; start < bytes.length; start += chunkLength) {
     chunks.push(bytes.subarray(start, start + chunkLength));

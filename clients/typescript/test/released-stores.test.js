@@ -1,0 +1,78 @@
+// The client of release 0.1.0 (commit 94f8136) wrote stores-0.1.0/ through its public calls, from the
+// pages of write-to-purged-data.json and scripted push results. indexeddb.json is Chromium's content.
+import assert from 'node:assert/strict';
+import { copyFileSync, readFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { it } from 'node:test';
+import { openSqliteStore } from '@epochsync/client/sqlite';
+import { openBundlePage } from './support/browser.js';
+import { createTemporaryDirectory } from './support/files.js';
+import { inspectStore } from './support/released-store.js';
+
+const STORE_DIRECTORY_URL = new URL('stores-0.1.0/', import.meta.url);
+
+function assertContent({ patients, writes, cursor, mutations }) {
+  assert.deepEqual(patients, {
+    p1: { chart: { pulse: '60', dose: '1.00' }, acknowledged: { note: '"acknowledged text"' } },
+    p3: { admission: { note: '"admission text"' } },
+  });
+  assert.deepEqual(
+    writes.map(({ summary }) => summary),
+    [
+      'held "held text"',
+      'rejected "rejected text"',
+      'held "lost text"',
+      'rejected "refused text"',
+      'queued 1.00',
+      'queued "admission text"',
+    ],
+  );
+  assert.equal(cursor, 'n3');
+  mutations = mutations.filter(({ key }) => key !== writes[0].key && key !== writes[2].key);
+  // The new write is not among them, because the store remembers that its patient was purged.
+  assert.deepEqual(
+    mutations.map(({ key, patient, team, createPatient, operations }) => [
+      key,
+      patient,
+      team,
+      createPatient,
+      operations,
+    ]),
+    [
+      [
+        writes[4].key,
+        'p1',
+        'north',
+        undefined,
+        [{ op: 'update', record: 'chart', set: { dose: 1 } }],
+      ],
+      [
+        writes[5].key,
+        'p3',
+        'north',
+        true,
+        [{ op: 'create', record: 'admission', set: { note: 'admission text' } }],
+      ],
+    ],
+  );
+  assert.equal(mutations[0].baseVersion, 4);
+}
+
+it('opens a SQLite store of release 0.1.0', async () => {
+  const path = join(createTemporaryDirectory(), 'store.db');
+  copyFileSync(new URL('sqlite.db', STORE_DIRECTORY_URL), path);
+  assertContent(await inspectStore(await openSqliteStore(path)));
+});
+
+it('opens an IndexedDB store of release 0.1.0', async (context) => {
+  const { page, close } = await openBundlePage();
+  context.after(close);
+  const dump = JSON.parse(readFileSync(new URL('indexeddb.json', STORE_DIRECTORY_URL), 'utf8'));
+  assertContent(
+    await page.evaluate(async (dump) => {
+      const { restoreIndexedDb, inspectStore, openIndexedDbStore } = globalThis.bundle;
+      await restoreIndexedDb('released', dump);
+      return inspectStore(await openIndexedDbStore('released'));
+    }, dump),
+  );
+});

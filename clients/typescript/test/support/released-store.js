@@ -1,0 +1,68 @@
+// Runs in Node.js and in Chromium, so it returns what it observed instead of asserting.
+import { SyncClient } from '../../dist/index.js';
+import { formatRecords } from './fixture-runner.js';
+import { createPageResponse, createUnsignedToken, decodeBase64, encodePage } from './responses.js';
+
+/** Creates the IndexedDB database `name` from a dump whose segments are in base64. */
+export function restoreIndexedDb(name, { version, tables }) {
+  return new Promise((resolve, reject) => {
+    const request = indexedDB.open(name, version);
+    request.onupgradeneeded = () => {
+      for (const [tableName, rows] of Object.entries(tables)) {
+        const table = request.result.createObjectStore(tableName);
+        for (const [key, value] of Object.entries(rows)) {
+          table.put(tableName === 'segments' ? decodeBase64(value) : value, key);
+        }
+      }
+    };
+    request.onsuccess = () => resolve(request.result.close());
+    request.onerror = () => reject(request.error);
+  });
+}
+
+/** Returns what a client reads from `store`, and what its first sync sends. */
+export async function inspectStore(store) {
+  const requests = { teams: [], pull: [], push: [], status: [] };
+  const client = await SyncClient.open({
+    baseUrls: ['http://127.0.0.1'],
+    getToken: () => createUnsignedToken(),
+    getNowMillis: () => Date.UTC(2027, 0, 1),
+    store,
+    fetch: async (url, request) => {
+      const [name, body] = [url.split('/').at(-1), JSON.parse(request.body)];
+      requests[name].push(body);
+      if (name === 'pull') {
+        return createPageResponse(encodePage({ cursor: body.cursor }));
+      }
+      const results =
+        name === 'push'
+          ? body.mutations.map(({ key }) => ({ key, status: 'applied', version: 6 }))
+          : body?.writes.map(({ key }) => ({ key, status: 'held', reason: 'conflict' }));
+      return Response.json({ teams: [], results });
+    },
+  });
+  try {
+    const patients = {};
+    for (const patient of await client.listPatients()) {
+      patients[patient] = formatRecords((await client.getPatient(patient)).records);
+    }
+    const writes = await client.listWrites();
+    const newKey = await client.write({
+      patient: 'p2',
+      operations: [{ op: 'create', record: 'a' }],
+    });
+    await client.sync();
+    return {
+      patients,
+      writes: writes.map(({ key, result, operations: [{ set }] }) => ({
+        key,
+        summary: `${result?.status ?? 'queued'} ${[...set.values()].join()}`,
+      })),
+      newKey,
+      cursor: requests.pull[0].cursor,
+      mutations: requests.push.flatMap(({ mutations }) => mutations),
+    };
+  } finally {
+    await client.close();
+  }
+}
