@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the results of one patient's queued and live writes against each other and the plan. */
 final class WriteChecker {
@@ -20,6 +21,9 @@ final class WriteChecker {
   private final int patient;
   private final PatientModel model;
   private final List<WriteOutcome> outcomes;
+
+  /** Null if the workload's writes overwrite, so that none may be held for a conflict. */
+  private final @Nullable ConflictModel conflicts;
 
   /** For each deleted record, the first version that deletes it. */
   private final Map<Integer, Integer> deleteVersions = new HashMap<>();
@@ -38,6 +42,10 @@ final class WriteChecker {
     this.patient = patient;
     this.model = model;
     this.outcomes = outcomes;
+    conflicts =
+        context.plan().getWorkload().holdsConflicts()
+            ? new ConflictModel(context.plan().getWriteFactory(), patient, model)
+            : null;
   }
 
   void checkWrites() {
@@ -120,6 +128,12 @@ final class WriteChecker {
         && wasCreatedBeforeDelete(applied.write().record())) {
       reportViolation(Violation.WRONG_RESULT, applied, "was applied to a deleted record");
     }
+    if (conflicts != null
+        && applied.version() <= lastKnownVersion
+        && conflicts.replacesUnseenValue(applied)) {
+      reportViolation(
+          Violation.WRONG_RESULT, applied, "replaced a value that its author had not seen");
+    }
   }
 
   private boolean wasCreatedBeforeDelete(int record) {
@@ -169,15 +183,10 @@ final class WriteChecker {
       case RECORD_NOT_FOUND ->
           findCreateVersion(record)
               > model.getAcknowledgedVersion(firstSentMicros - context.toleranceMicros());
-      case DEVICE_REVOKED,
-          KEY_EXPIRED,
-          CONFLICT,
-          KEY_REUSED,
-          INVALID,
-          TOO_LARGE,
-          DISCARDED,
-          UNAVAILABLE ->
-          false;
+      case CONFLICT ->
+          conflicts != null
+              && (conflicts.mayConflict(outcome) || model.isUnknown(Integer.MAX_VALUE));
+      default -> false;
     };
   }
 

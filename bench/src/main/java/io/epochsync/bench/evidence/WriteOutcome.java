@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record WriteOutcome(
     Write write,
     int author,
+    int baseVersion,
     long sentMicros,
     long answeredMicros,
     MutationResult.@Nullable Reason reason,
@@ -33,6 +34,7 @@ public record WriteOutcome(
         .writeSignedVarint(write.record())
         .writeVarint(write.field())
         .writeSignedVarint(author)
+        .writeVarint(baseVersion)
         .writeVarint(sentMicros)
         .writeVarint(answeredMicros - sentMicros)
         .writeVarint(reason == null ? 0 : reason.ordinal() + 1)
@@ -50,12 +52,14 @@ public record WriteOutcome(
             (int) reader.readSignedVarint(),
             reader.readVarintAsInt());
     int author = (int) reader.readSignedVarint();
+    int baseVersion = reader.readVarintAsInt();
     long sentMicros = reader.readVarint();
     long answeredMicros = sentMicros + reader.readVarint();
     int reason = reader.readBoundedInt(REASONS.length);
     return new WriteOutcome(
         write,
         author,
+        baseVersion,
         sentMicros,
         answeredMicros,
         reason == 0 ? null : REASONS[reason - 1],

@@ -120,6 +120,7 @@ final class PushCall implements Call {
             new WriteOutcome(
                 planned.write(),
                 planned.author(),
+                planned.baseVersion(),
                 sentMicros,
                 response.receivedMicros(),
                 result.reason(),

@@ -110,7 +110,7 @@ public final class WriteFactory {
         createOperations(write),
         planned.baseVersion(),
         Names.formatTeam(planned.team()),
-        false,
+        workload.holdsConflicts(),
         false);
   }
 

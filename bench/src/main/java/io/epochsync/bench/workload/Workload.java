@@ -26,6 +26,7 @@ public record Workload(
     UpdateTargets updateTargets,
     List<WriteKind> writeMix,
     double duplicatePushFraction,
+    ConflictPolicy onConflict,
     double writesPerVisit,
     List<BacklogSegment> backlog,
     double retentionHours,
@@ -65,6 +66,12 @@ public record Workload(
     UPDATE,
     CREATE,
     DELETE
+  }
+
+  /** The {@code onConflict} of every mutation. */
+  public enum ConflictPolicy {
+    OVERWRITE,
+    HOLD
   }
 
   /** The alphabet of a value, which decides how well it compresses. */
@@ -236,6 +243,10 @@ public record Workload(
   /** Returns {@code count * scale}, rounded to the nearest integer but not down to zero. */
   public long scaleCount(long count) {
     return count == 0 ? 0 : Math.max(1, Math.round(count * scale));
+  }
+
+  public boolean holdsConflicts() {
+    return onConflict == ConflictPolicy.HOLD;
   }
 
   public double getBacklogHours() {

@@ -45,6 +45,7 @@ public final class WorkloadLoader {
       merged.putArray("access_events");
       merged.putArray("faults");
       merged.put("writes_per_visit", 1);
+      merged.put("on_conflict", "overwrite");
       merged.put("await_erasure", false);
       if (!(MAPPER.readTree(yaml) instanceof ObjectNode keys)) {
         throw new IllegalArgumentException("a workload must be a YAML map");

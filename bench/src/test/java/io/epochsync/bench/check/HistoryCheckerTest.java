@@ -18,9 +18,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HistoryCheckerTest {
-  private final ScriptedRun run = new ScriptedRun();
+  private final ScriptedRun run = new ScriptedRun("overwrite");
   private final Event.Change lastChange = (Event.Change) run.catchUpPage.getLast();
   private final int patient = Names.parsePatient(lastChange.patient());
   private final Event.Change previousChange = run.getChanges(patient).reversed().get(1);
@@ -202,6 +204,7 @@ class HistoryCheckerTest {
         new WriteOutcome(
             new Write(Long.MIN_VALUE, applied.write().patient(), 0, 0, 0),
             applied.author(),
+            applied.baseVersion(),
             applied.sentMicros(),
             applied.answeredMicros(),
             MutationResult.Reason.ACCESS_REVOKED,
@@ -209,6 +212,47 @@ class HistoryCheckerTest {
             false,
             false));
     assertViolations(Violation.WRONG_RESULT);
+  }
+
+  @Test
+  void detectsOverwriteOfUnseenValueIfConflictsAreHeld() {
+    Tally tally = new ScriptedRun("hold").checkHistory();
+
+    assertThat(tally.getViolationCounts()).containsOnlyKeys("wrong_result");
+    assertThat(tally.getViolationExamples()).allMatch(example -> example.contains("had not seen"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hold, false, 1, 0",
+    "hold, true, 1, 1",
+    "hold, false, 0, 1",
+    "overwrite, false, 1, 1"
+  })
+  void acceptsHeldConflictOnlyWithAnUnseenWriteOfAnotherAuthor(
+      String onConflict,
+      boolean isSameAuthor,
+      int unseenVersionCount,
+      long expectedViolationCount) {
+    ScriptedRun conflictRun = new ScriptedRun(onConflict);
+    long initialViolationCount = countWrongResults(conflictRun);
+    WriteOutcome last = conflictRun.outcomes.getLast();
+    Write write = last.write();
+    conflictRun.outcomes.add(
+        new WriteOutcome(
+            new Write(
+                Long.MIN_VALUE, write.patient(), write.kindIndex(), write.record(), write.field()),
+            isSameAuthor ? last.author() : Names.ADMINISTRATOR,
+            last.version() - unseenVersionCount,
+            last.sentMicros(),
+            last.answeredMicros(),
+            MutationResult.Reason.CONFLICT,
+            0,
+            false,
+            false));
+
+    assertThat(countWrongResults(conflictRun) - initialViolationCount)
+        .isEqualTo(expectedViolationCount);
   }
 
   @Test
@@ -227,10 +271,15 @@ class HistoryCheckerTest {
     assertThat(merged.getHistogram(Metrics.CATCH_UP).getMean()).isEqualTo(5);
   }
 
+  private static long countWrongResults(ScriptedRun scriptedRun) {
+    return scriptedRun.checkHistory().getViolationCounts().getOrDefault("wrong_result", 0L);
+  }
+
   private WriteOutcome createRepeat(Write write, int version, boolean isDuplicate) {
     return new WriteOutcome(
         write,
         run.outcomes.getLast().author(),
+        run.outcomes.getLast().baseVersion(),
         ScriptedRun.WRITE_MICROS,
         ScriptedRun.WRITE_MICROS + 2,
         null,

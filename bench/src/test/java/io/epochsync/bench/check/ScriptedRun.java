@@ -61,8 +61,8 @@ final class ScriptedRun {
       access_events: [{at_seconds: 0, duration_seconds: 0, action: purge, count: 1}]
       """;
 
-  final Plan plan = new Plan(WorkloadLoader.parse(WORKLOAD, Map.of()), Shard.WHOLE);
-  final int purgedPatient = plan.getOperations().getFirst().target();
+  final Plan plan;
+  final int purgedPatient;
   final List<WriteOutcome> outcomes = new ArrayList<>();
 
   /** The page of an offline tablet of the purged patient's team. Its first event is the removal. */
@@ -78,7 +78,10 @@ final class ScriptedRun {
   private final List<Event.Change> changes = new ArrayList<>();
   private final Map<TabletPlan, List<Event>> pages = new LinkedHashMap<>();
 
-  ScriptedRun() {
+  /** The server applies every write, whatever the workload's {@code onConflict} is. */
+  ScriptedRun(String onConflict) {
+    plan = new Plan(WorkloadLoader.parse(WORKLOAD, Map.of("on_conflict", onConflict)), Shard.WHOLE);
+    purgedPatient = plan.getOperations().getFirst().target();
     Map<TabletPlan, Integer> cursorOffsets = new LinkedHashMap<>();
     for (int index = 0; index <= plan.getTimeline().sliceCount(); index++) {
       Plan.Slice slice = plan.planNextSlice();
@@ -94,6 +97,7 @@ final class ScriptedRun {
                       new WriteOutcome(
                           planned.write(),
                           planned.author(),
+                          planned.baseVersion(),
                           WRITE_MICROS,
                           WRITE_MICROS + 1,
                           null,

@@ -107,6 +107,8 @@ class BenchCommandTest {
                       "live_poll_seconds=0",
                       "--set",
                       "await_erasure=true",
+                      "--set",
+                      "on_conflict=hold",
                       "--urls=" + cluster.getClientUrl(0),
                       "--secret-file=" + options.directory().resolve(LocalCluster.SECRET_FILE),
                       "--authority-file=" + cluster.getAuthorityFile(),
@@ -116,6 +118,7 @@ class BenchCommandTest {
                           + (options.basePort() + 2),
                       "--generator-index=" + index)));
       assertCompleteRun(reports.get(0));
+      assertThat(reports.get(0).at("/writesByResult/conflict").asLong()).isPositive();
       assertThat(reports.get(0).at("/propagationMillis/change/count").asLong()).isPositive();
       assertThat(reports.get(0).at("/erasure/liveWriteMillisDuring/count").asLong()).isPositive();
       assertThat(reports.get(1).get("checked")).isEqualTo(reports.get(0).get("checked"));

@@ -24,6 +24,7 @@ public final class RequestEncoder {
   private static final byte[] TEAM = toBytes(",\"team\":");
   private static final byte[] BASE_VERSION = toBytes(",\"baseVersion\":");
   private static final byte[] HOLD_ON_CONFLICT = toBytes(",\"onConflict\":\"hold\"");
+  private static final byte[] OVERWRITE_ON_CONFLICT = toBytes(",\"onConflict\":\"overwrite\"");
   private static final byte[] CREATE_PATIENT = toBytes(",\"createPatient\":true");
   private static final byte[] OPERATIONS = toBytes(",\"operations\":[");
   private static final byte[] CREATE = toBytes("{\"op\":\"create\",\"record\":");
@@ -89,6 +90,8 @@ public final class RequestEncoder {
     }
     if (mutation.holdOnConflict()) {
       output.writeRaw(HOLD_ON_CONFLICT);
+    } else if (mutation.baseVersion() != Mutation.NO_BASE_VERSION) {
+      output.writeRaw(OVERWRITE_ON_CONFLICT);
     }
     if (mutation.createPatient()) {
       output.writeRaw(CREATE_PATIENT);

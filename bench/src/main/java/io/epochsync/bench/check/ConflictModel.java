@@ -1,0 +1,105 @@
+package io.epochsync.bench.check;
+
+import io.epochsync.bench.evidence.WriteOutcome;
+import io.epochsync.bench.plan.Names;
+import io.epochsync.bench.plan.WriteFactory;
+import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Operation;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Every value of every field of one patient, with its author. Not thread-safe. */
+final class ConflictModel {
+  /** {@code field} is null while the field does not exist. */
+  private record Value(int author, @Nullable Field field) {
+    /** All administrators have one author index, so none of their writes counts as an own write. */
+    boolean isWrittenBy(int writer) {
+      return author == writer && writer != Names.ADMINISTRATOR;
+    }
+  }
+
+  private final WriteFactory factory;
+
+  /** The values by record ID, field name and patient version. */
+  private final Map<String, Map<String, NavigableMap<Integer, Value>>> records = new HashMap<>();
+
+  private int version;
+
+  ConflictModel(WriteFactory factory, int patient, PatientModel model) {
+    this.factory = factory;
+    factory
+        .createInitialRecords(patient)
+        .forEach(operation -> applyOperation(operation, Names.ADMINISTRATOR));
+    model.visitWrites(
+        (write, author) -> {
+          version++;
+          applyOperation(factory.createOperations(write).decode().getFirst(), author);
+        });
+  }
+
+  /** Returns whether {@code applied} replaced a value that its author had neither seen nor sent. */
+  boolean replacesUnseenValue(WriteOutcome applied) {
+    return matchesAnyField(
+        applied,
+        (values, newField) -> {
+          Field replaced = getField(values, applied.version() - 1);
+          return replaced != null
+              && !replaced.equals(newField)
+              && !replaced.equals(getField(values, applied.baseVersion()))
+              && values.headMap(applied.version()).values().stream()
+                  .noneMatch(
+                      value -> value.isWrittenBy(applied.author()) && replaced.equals(value.field));
+        });
+  }
+
+  /**
+   * Returns whether another writer set a different value after the base version of {@code held}.
+   */
+  boolean mayConflict(WriteOutcome held) {
+    return matchesAnyField(
+        held,
+        (values, newField) ->
+            values.tailMap(held.baseVersion(), false).values().stream()
+                .anyMatch(
+                    value ->
+                        !value.isWrittenBy(held.author())
+                            && !Objects.equals(value.field, newField)));
+  }
+
+  /** Tests the values, and the new value, of each field that {@code outcome} sets or deletes. */
+  private boolean matchesAnyField(
+      WriteOutcome outcome, BiPredicate<NavigableMap<Integer, Value>, @Nullable Field> predicate) {
+    Operation operation = factory.createOperations(outcome.write()).decode().getFirst();
+    return operation.kind() == Operation.Kind.DELETE
+        ? getFields(operation).values().stream().anyMatch(values -> predicate.test(values, null))
+        : operation.set().stream()
+            .anyMatch(field -> predicate.test(getValues(operation, field), field));
+  }
+
+  private void applyOperation(Operation operation, int author) {
+    if (operation.kind() == Operation.Kind.DELETE) {
+      getFields(operation).values().forEach(values -> values.put(version, new Value(author, null)));
+    }
+    for (Field field : operation.set()) {
+      getValues(operation, field).put(version, new Value(author, field));
+    }
+  }
+
+  private Map<String, NavigableMap<Integer, Value>> getFields(Operation operation) {
+    return records.computeIfAbsent(operation.record(), _ -> new HashMap<>());
+  }
+
+  private NavigableMap<Integer, Value> getValues(Operation operation, Field field) {
+    return getFields(operation).computeIfAbsent(field.name(), _ -> new TreeMap<>());
+  }
+
+  private static @Nullable Field getField(NavigableMap<Integer, Value> values, int version) {
+    Map.Entry<Integer, Value> entry = values.floorEntry(version);
+    return entry == null ? null : entry.getValue().field;
+  }
+}
