@@ -1,0 +1,308 @@
+package io.epochsync.cli.upgrade;
+
+import static io.epochsync.cli.upgrade.ApiCall.ADMINISTRATOR;
+import static io.epochsync.cli.upgrade.ApiCall.formatOperation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.cli.LocalCluster;
+import io.epochsync.cli.LocalClusterOptions;
+import io.epochsync.cli.upgrade.ReleaseFixture.Exchange;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Writes the {@link ReleaseFixture} of release 0.1.0, whose jars must be on the class path:
+ *
+ * <pre>{@code
+ * java -cp "RELEASE/lib/*:cli/target/test-classes" io.epochsync.cli.upgrade.FixtureGenerator 0.1.0.zip
+ * }</pre>
+ *
+ * <p>A node writes checkpoints when it stops cleanly. Node 0 has none, node 1 has them from before
+ * both rounds of rule-dependent changes, and node 2 from between the rounds.
+ */
+final class FixtureGenerator {
+  private static final List<String> TEAMS = List.of("north", "south", "east");
+  private static final String NURSE = "north-nurse/tablet";
+  private static final String DOCTOR = "doctor/tablet";
+
+  /** Only the generator resolves it, so a test never connects to a stored peer address. */
+  private static final String PEER_HOST = "fixture.invalid";
+
+  private static final String KEY_OF_2020 = "01700000-0000-7000-8000-000000000000";
+
+  /** No test runs late enough for this UUIDv7 to expire. */
+  private static final String KEY_OF_2109 = "04000000-0000-7000-8000-000000000000";
+
+  private final LocalCluster cluster;
+  private final Set<String> patients = new TreeSet<>();
+  private final List<ApiCall> reads = new ArrayList<>();
+  private final Map<String, Exchange> writesByHeldPath = new LinkedHashMap<>();
+  private final List<String> movingPatients =
+      IntStream.range(0, 20).mapToObj(index -> "moving-" + index).toList();
+
+  private FixtureGenerator(LocalCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Path directory = Files.createTempDirectory("epochsync-fixture");
+    LocalClusterOptions options = ReleaseFixture.createOptions(directory, "127.0.0.1 " + PEER_HOST);
+    int peerPort = options.basePort() + LocalClusterOptions.PEER_PORT_OFFSET;
+    try (LocalCluster cluster =
+        LocalCluster.startTemporary(
+            options.withNodeConfigOverrides(
+                node ->
+                    Map.of(
+                        "peer",
+                        Map.of("advertisedAddress", PEER_HOST + ":" + (peerPort + node)))))) {
+      new FixtureGenerator(cluster).runHistory().writeArchive(directory, Path.of(arguments[0]));
+    }
+  }
+
+  private ReleaseFixture runHistory() throws Exception {
+    for (String team : List.of("north", "south", "east", "source", "destination")) {
+      callAdmin("PUT", "teams/" + team, "");
+      callAdmin("PUT", "teams/" + team + "/members/" + team + "-nurse", "");
+    }
+    callAdmin("PUT", "teams/north/members/doctor", "");
+    for (String patient : movingPatients) {
+      importPatient(patient, "'source'");
+    }
+    for (String round : List.of("a", "b")) {
+      importPatient(round + "-single", "'north'");
+      importPatient(round + "-shared", "'south','north'");
+      importPatient(round + "-moved", "'north'");
+    }
+    restartAndRunRound(1, "a");
+    restartAndRunRound(2, "b");
+    saveCursors();
+    List<Exchange> responses = runReads();
+    killDuringReassignments();
+    return new ReleaseFixture(responses, List.copyOf(writesByHeldPath.values()), movingPatients);
+  }
+
+  private void restartAndRunRound(int node, String round) throws Exception {
+    saveCursors();
+    cluster.restartNode(node);
+    for (String kind : List.of("-single", "-shared", "-moved")) {
+      writeConflicts(round + kind);
+      writeHeldAndPurged(round + kind);
+    }
+    saveCursors();
+    changePatients(round);
+    changeUsers(round);
+  }
+
+  private void writeConflicts(String patient) throws Exception {
+    String hold = "'baseVersion':1,'onConflict':'hold',";
+    pushDose("applied", DOCTOR, patient, KEY_OF_2109, "");
+    pushDose("applied", NURSE, patient, "overwritten-conflict", "'baseVersion':1,");
+    pushDose("held", NURSE, patient, KEY_OF_2020, "");
+
+    String order = formatOperation("create", "order", "5 mg");
+    push("applied", DOCTOR, patient, "order", "", order);
+    push("held", NURSE, patient, "equal-value", hold, order);
+
+    push("applied", DOCTOR, patient, "allergy", "", formatOperation("create", "allergy", "0 mg"));
+    push("applied", NURSE, patient, "delete", hold, "{'op':'delete','record':'allergy'}");
+    push("held", NURSE, patient, "recreate", "", formatOperation("create", "allergy", "1 mg"));
+
+    for (String key : List.of("first-administrator", "second-administrator")) {
+      push("applied", ADMINISTRATOR, patient, key, hold, formatOperation("create", "plan", key));
+    }
+  }
+
+  private void writeHeldAndPurged(String patient) throws Exception {
+    String hold = "'baseVersion':1,'onConflict':'hold',";
+    for (String key : List.of("released", "discarded", "pending")) {
+      push("held", NURSE, patient, key, hold, formatOperation("update", "order", key));
+    }
+    push("applied", NURSE, patient, "correction", "", formatOperation("update", "order", "10 mg"));
+    resolveHeldWrite(patient, "released", "release");
+    resolveHeldWrite(patient, "discarded", "discard");
+
+    String misfiled = formatOperation("create", "misfiled", "2 mg");
+    push(
+        "applied",
+        NURSE,
+        patient,
+        "misfiled",
+        "",
+        misfiled,
+        formatOperation("create", "kept", "3 mg"));
+    callAdmin(
+        "POST",
+        "purges",
+        "{'scope':'records','patient':'%s','records':['misfiled','mistyped'],'reference':'case-1'}"
+            .formatted(patient));
+    push(
+        "rejected",
+        NURSE,
+        patient,
+        "names-purged",
+        "",
+        misfiled,
+        formatOperation("create", "visit", "4 mg"));
+  }
+
+  private void changePatients(String round) throws Exception {
+    String moved = round + "-moved";
+    callAdmin("PUT", "patients/" + moved + "/teams", "{'teams':['east','south']}");
+    pushDose("held", NURSE, moved, "after-move", "'team':'north',");
+    pushDose("applied", "south-nurse/tablet", moved, "through-mirror", "'team':'south',");
+
+    String assigned = round + "-assigned";
+    callAdmin("PUT", "patients/" + assigned + "/teams", "{'teams':['north']}");
+    importPatient(assigned, "'north'");
+    patients.add(assigned);
+
+    String purged = round + "-purged";
+    importPatient(purged, "'north','east'");
+    saveCursors();
+    for (String reference : List.of("case-2", "case-3")) {
+      callAdmin(
+          "POST",
+          "purges",
+          "{'scope':'patient','patient':'%s','reference':'%s'}".formatted(purged, reference));
+    }
+    patients.add(purged);
+  }
+
+  private void changeUsers(String round) throws Exception {
+    String admission = "'team':'north','createPatient':true,";
+    String locum = round + "-locum";
+    callAdmin("PUT", "teams/north/members/" + locum, "{'sourceVersion':7}");
+    callAdmin("DELETE", "teams/north/members/" + locum, "{'sourceVersion':7}");
+    pushDose("applied", locum + "/tablet", round + "-admitted", "admission", admission);
+
+    saveCursor(locum + "/lost", "north");
+    callAdmin("DELETE", "users/" + locum + "/devices/lost", "");
+    pushDose("held", locum + "/lost", round + "-shared", "lost-device", "");
+
+    String former = round + "-former";
+    callAdmin("PUT", "teams/north/members/" + former, "");
+    saveCursor(former + "/tablet", "north");
+    callAdmin("DELETE", "teams/north/members/" + former, "");
+    pushDose("held", former + "/tablet", round + "-single", "former-member", "");
+    pushDose("rejected", former + "/tablet", round + "-refused", "admission", admission);
+  }
+
+  private List<Exchange> runReads() throws Exception {
+    for (String team : TEAMS) {
+      reads.add(ApiCall.ofPull(team + "-nurse/tablet", team, "{}"));
+      reads.add(ApiCall.ofAdminRead("teams/" + team + "/members"));
+      reads.add(ApiCall.ofAdminRead("teams/" + team + "/patients"));
+    }
+    for (String patient : patients) {
+      reads.add(ApiCall.ofAdminRead("patients/" + patient));
+      reads.add(ApiCall.ofAdminRead("audit?patient=" + patient));
+    }
+    writesByHeldPath.forEach(
+        (path, write) -> {
+          if (write.response().get("status").asText().equals("held")) {
+            reads.add(ApiCall.ofAdminRead(path));
+          }
+        });
+    reads.add(ApiCall.ofAdminRead("teams"));
+    reads.add(ApiCall.ofAdminRead("purges"));
+    List<Exchange> responses = new ArrayList<>();
+    for (ApiCall read : reads) {
+      responses.add(new Exchange(read, read.send(cluster, 0)));
+    }
+    return responses;
+  }
+
+  /** Leaves access operations and outbox messages unfinished in the logs. */
+  private void killDuringReassignments() throws Exception {
+    for (String patient : movingPatients) {
+      String moves =
+          IntStream.range(0, 200)
+              .mapToObj(
+                  index ->
+                      "{'method':'PUT','path':'/v1/admin/patients/%s/teams','body':{'teams':['%s']}}"
+                          .formatted(patient, index % 2 == 0 ? "destination" : "source"))
+              .collect(Collectors.joining(",", "{'requests':[", "]}"));
+      var _ =
+          cluster
+              .getHttpClient()
+              .sendAsync(
+                  ApiCall.ofAdmin("POST", "batch", moves).createRequest(cluster, 0),
+                  HttpResponse.BodyHandlers.discarding());
+      Thread.sleep(20);
+    }
+    for (int node = 0; node < ReleaseFixture.NODE_COUNT; node++) {
+      cluster.killNode(node);
+    }
+  }
+
+  private void saveCursors() throws Exception {
+    for (String team : TEAMS) {
+      saveCursor(team + "-nurse/tablet", team);
+    }
+  }
+
+  private void saveCursor(String caller, String team) throws Exception {
+    String cursor = ApiCall.ofPull(caller, team, "{}").send(cluster, 0).get("cursor").asText();
+    reads.add(ApiCall.ofPull(caller, team, "{'cursor':'" + cursor + "'}"));
+  }
+
+  private void importPatient(String patient, String teams) throws Exception {
+    callAdmin(
+        "POST",
+        "import",
+        "{'patient':'%s','teams':[%s],'records':[{'record':'chart','fields':{'pulse':64}}]}"
+            .formatted(patient, teams));
+  }
+
+  private void pushDose(
+      String expectedStatus, String caller, String patient, String key, String options)
+      throws Exception {
+    push(expectedStatus, caller, patient, key, options, formatOperation("create", "chart", key));
+  }
+
+  private void push(
+      String expectedStatus,
+      String caller,
+      String patient,
+      String key,
+      String options,
+      String... operations)
+      throws Exception {
+    ApiCall call = ApiCall.ofPush(caller, patient, key, options, operations);
+    JsonNode result = call.send(cluster, 0).at("/results/0");
+    if (!result.path("status").asText().equals(expectedStatus)) {
+      throw new IllegalStateException(call + " got " + result + ", expected " + expectedStatus);
+    }
+    patients.add(patient);
+    if (!expectedStatus.equals("rejected")) {
+      writesByHeldPath.put(formatHeldPath(patient, key), new Exchange(call, result));
+    }
+  }
+
+  private void resolveHeldWrite(String patient, String key, String decision) throws Exception {
+    String path = formatHeldPath(patient, key);
+    JsonNode result = callAdmin("POST", path + "/" + decision, "");
+    writesByHeldPath.put(path, new Exchange(writesByHeldPath.get(path).call(), result));
+  }
+
+  private static String formatHeldPath(String patient, String key) {
+    return "patients/" + patient + "/held/" + key;
+  }
+
+  private JsonNode callAdmin(String method, String path, String body) throws Exception {
+    JsonNode response = ApiCall.ofAdmin(method, path, body).send(cluster, 0);
+    if (response.has("code")) {
+      throw new IllegalStateException(method + " " + path + " got " + response);
+    }
+    return response;
+  }
+}

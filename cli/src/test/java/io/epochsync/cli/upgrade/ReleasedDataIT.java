@@ -1,0 +1,134 @@
+package io.epochsync.cli.upgrade;
+
+import static io.epochsync.cli.upgrade.ApiCall.ADMINISTRATOR;
+import static io.epochsync.cli.upgrade.ReleaseFixture.NODE_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.cli.LocalCluster;
+import io.epochsync.cli.LocalClusterOptions;
+import io.epochsync.cli.upgrade.ReleaseFixture.Exchange;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts server processes on the directories that {@link FixtureGenerator} left after SIGKILL. */
+@Timeout(300)
+final class ReleasedDataIT {
+  @TempDir private Path directory;
+
+  @Test
+  void everythingThatTheFirstReleaseAcknowledgedIsOnEveryReplica() throws Exception {
+    ReleaseFixture fixture = ReleaseFixture.extractArchive("0.1.0", directory);
+    LocalClusterOptions options = ReleaseFixture.createOptions(directory, "");
+    List<Exchange> charts;
+    try (LocalCluster cluster = LocalCluster.start(options)) {
+      assertResponsesOnEveryNode(cluster, fixture.reads());
+      assertRetriesAreDuplicates(cluster, fixture.writes());
+      assertResponsesOnEveryNode(cluster, fixture.reads());
+      assertReassignmentsFinish(cluster, fixture.movingPatients());
+      charts = writeToEveryPatient(cluster);
+      cluster.killNode(0);
+    }
+    // Node 0 replays entries of both releases, and the others load checkpoints of this one.
+    try (LocalCluster cluster = LocalCluster.start(options)) {
+      assertRetriesAreDuplicates(cluster, fixture.writes());
+      assertResponsesOnEveryNode(cluster, charts);
+    }
+  }
+
+  /** The reads include pulls from old cursors, whose events would differ after a resync. */
+  private static void assertResponsesOnEveryNode(LocalCluster cluster, List<Exchange> reads)
+      throws Exception {
+    for (Exchange read : reads) {
+      for (int node = 0; node < NODE_COUNT; node++) {
+        JsonNode actual = read.call().send(cluster, node);
+        assertThat(containsJson(actual, read.response()))
+            .as("node %d, %s:%n%s%nexpected:%n%s", node, read.call(), actual, read.response())
+            .isTrue();
+      }
+    }
+  }
+
+  private static void assertRetriesAreDuplicates(LocalCluster cluster, List<Exchange> writes)
+      throws Exception {
+    int heldCount = 0;
+    for (Exchange write : writes) {
+      JsonNode result = write.call().send(cluster, 0).at("/results/0");
+      if (result.get("key").asText().equals("misfiled")
+          && result.path("reason").asText().equals("purged")) {
+        continue; // The mutation names a purged record.
+      }
+      for (String member : List.of("status", "reason", "version")) {
+        assertThat(result.get(member))
+            .as("%s got %s", write.call(), result)
+            .isEqualTo(write.response().get(member));
+      }
+      String status = result.get("status").asText();
+      if (status.equals("applied")) {
+        assertThat(result.get("duplicate").asBoolean()).as("%s", write.call()).isTrue();
+      }
+      heldCount += status.equals("held") ? 1 : 0;
+    }
+    assertThat(ApiCall.ofAdminRead("held").send(cluster, 0).get("held")).hasSize(heldCount);
+  }
+
+  private static void assertReassignmentsFinish(LocalCluster cluster, List<String> patients)
+      throws Exception {
+    for (String patient : patients) {
+      ApiCall.ofAdmin("PUT", "patients/" + patient + "/teams", "{'teams':['east']}")
+          .send(cluster, 0);
+      JsonNode chart = ApiCall.ofAdminRead("patients/" + patient).send(cluster, 0);
+      assertThat(chart.get("teams")).hasToString("[\"east\"]");
+      assertThat(chart.at("/records/0/fields/pulse").asInt()).isEqualTo(64);
+    }
+    assertThat(listPatients(cluster, "source")).isEmpty();
+    assertThat(listPatients(cluster, "destination")).isEmpty();
+  }
+
+  /** Returns each patient as node 0 has it afterwards. */
+  private static List<Exchange> writeToEveryPatient(LocalCluster cluster) throws Exception {
+    List<Exchange> charts = new ArrayList<>();
+    String operation = ApiCall.formatOperation("create", "upgraded", "6 mg");
+    for (String team : List.of("north", "east")) {
+      for (String patient : listPatients(cluster, team)) {
+        ApiCall read = ApiCall.ofAdminRead("patients/" + patient);
+        long version = read.send(cluster, 0).get("version").asLong();
+        JsonNode response =
+            ApiCall.ofPush(ADMINISTRATOR, patient, "upgraded", "", operation).send(cluster, 1);
+        assertThat(response.at("/results/0/version").asLong()).isEqualTo(version + 1);
+        charts.add(new Exchange(read, read.send(cluster, 0)));
+      }
+    }
+    return charts;
+  }
+
+  private static List<String> listPatients(LocalCluster cluster, String team) throws Exception {
+    return ApiCall.ofAdminRead("teams/" + team + "/patients")
+        .send(cluster, 0)
+        .get("patients")
+        .findValuesAsText("patient");
+  }
+
+  /** Objects may have gained members, and a new cursor names a later log index. */
+  private static boolean containsJson(JsonNode actual, JsonNode expected) {
+    if (expected.isObject()) {
+      return expected.properties().stream()
+          .allMatch(
+              member ->
+                  member.getKey().equals("cursor")
+                      ? actual.path("cursor").getNodeType() == member.getValue().getNodeType()
+                      : containsJson(actual.path(member.getKey()), member.getValue()));
+    }
+    if (expected.isArray()) {
+      return actual.size() == expected.size()
+          && IntStream.range(0, expected.size())
+              .allMatch(index -> containsJson(actual.path(index), expected.get(index)));
+    }
+    return actual.equals(expected);
+  }
+}
