@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param reason null exactly if {@code status} is {@code APPLIED}
  * @param version the patient version of an applied mutation, otherwise 0
  * @param detail names the cause of an {@code INVALID} or {@code TOO_LARGE} rejection
+ * @param purgedRecords the purged records that the mutation names
  */
 public record MutationResult(
     Status status,
@@ -17,7 +18,8 @@ public record MutationResult(
     long version,
     boolean duplicate,
     List<Conflict> conflicts,
-    @Nullable String detail) {
+    @Nullable String detail,
+    List<String> purgedRecords) {
   /** The order of the constants is part of the binary formats. */
   public enum Status implements WireName {
     APPLIED,
@@ -40,7 +42,8 @@ public record MutationResult(
     INVALID(Status.REJECTED),
     TOO_LARGE(Status.REJECTED),
     DISCARDED(Status.REJECTED),
-    UNAVAILABLE(Status.RETRY);
+    UNAVAILABLE(Status.RETRY),
+    RECORD_PURGED(Status.HELD);
 
     private final Status status;
 
@@ -53,11 +56,15 @@ public record MutationResult(
     }
   }
 
-  /** A field that another device changed after the mutation's base version. */
-  public record Conflict(String record, String field) {}
+  /**
+   * A field that another writer changed after the mutation's base version, or a whole record if
+   * {@code field} is null.
+   */
+  public record Conflict(String record, @Nullable String field) {}
 
   public static MutationResult applied(long version, boolean duplicate, List<Conflict> conflicts) {
-    return new MutationResult(Status.APPLIED, null, version, duplicate, conflicts, null);
+    return new MutationResult(
+        Status.APPLIED, null, version, duplicate, conflicts, null, Collections.emptyList());
   }
 
   public static MutationResult refused(Reason reason) {
@@ -66,6 +73,16 @@ public record MutationResult(
 
   public static MutationResult refused(Reason reason, @Nullable String detail) {
     return new MutationResult(
-        reason.getStatus(), reason, 0, false, Collections.emptyList(), detail);
+        reason.getStatus(),
+        reason,
+        0,
+        false,
+        Collections.emptyList(),
+        detail,
+        Collections.emptyList());
+  }
+
+  public MutationResult withPurgedRecords(List<String> records) {
+    return new MutationResult(status, reason, version, duplicate, conflicts, detail, records);
   }
 }

@@ -1,5 +1,6 @@
 package io.epochsync.protocol;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of one record, as ranges of the {@link Operations} that set them. A record has no
- * object per field until it changes, which most records of a patient never do. Only {@link
- * #applyFields} modifies an instance.
+ * object per field until it changes, which most records of a patient never do. Not thread-safe,
+ * except for encoding.
  */
 public final class RecordContent {
   private static final ScratchArray STRUCTURE = new ScratchArray();
@@ -36,6 +37,21 @@ public final class RecordContent {
   /** Fields are equal if their names are. The order bounds the cost of colliding hash codes. */
   private record EncodedField(byte[] bytes, int nameStart, int nameLength, int valueStart, int tag)
       implements Comparable<EncodedField> {
+    static EncodedField read(OperationScanner scanner) {
+      return new EncodedField(
+          scanner.getArray(),
+          scanner.getNameStart(),
+          scanner.getNameLength(),
+          scanner.getValueStart(),
+          scanner.getValueLength() << 1 | (scanner.isString() ? 1 : 0));
+    }
+
+    boolean hasValueOf(EncodedField other) {
+      return tag == other.tag
+          && ByteBuffer.wrap(bytes, valueStart, tag >>> 1)
+              .equals(ByteBuffer.wrap(other.bytes, other.valueStart, tag >>> 1));
+    }
+
     int getByteCount() {
       return nameLength + (tag >>> 1);
     }
@@ -136,13 +152,24 @@ public final class RecordContent {
 
   /** Sets and unsets the fields of the operation at which {@code scanner} stands. */
   public void applyFields(OperationScanner scanner) {
+    byteCount += updateFields(decodeFields(), scanner);
+  }
+
+  /** Returns whether writing the field at which {@code scanner} stands would change nothing. */
+  public boolean hasValue(OperationScanner scanner) {
+    EncodedField written = EncodedField.read(scanner);
+    EncodedField current = decodeFields().get(written);
+    return scanner.isUnset() ? current == null : current != null && current.hasValueOf(written);
+  }
+
+  private Map<EncodedField, EncodedField> decodeFields() {
     if (fields == null) {
       fields = new LinkedHashMap<>();
       OperationScanner original = creation.scan();
       original.nextOperation();
       updateFields(fields, original);
     }
-    byteCount += updateFields(fields, scanner);
+    return fields;
   }
 
   /** Returns the number of bytes by which {@code fields} grows. */
@@ -150,13 +177,7 @@ public final class RecordContent {
       Map<EncodedField, EncodedField> fields, OperationScanner scanner) {
     int addedBytes = 0;
     while (scanner.nextField()) {
-      EncodedField field =
-          new EncodedField(
-              scanner.getArray(),
-              scanner.getNameStart(),
-              scanner.getNameLength(),
-              scanner.getValueStart(),
-              scanner.getValueLength() << 1 | (scanner.isString() ? 1 : 0));
+      EncodedField field = EncodedField.read(scanner);
       EncodedField previous = scanner.isUnset() ? fields.remove(field) : fields.put(field, field);
       addedBytes += scanner.isUnset() ? 0 : field.getByteCount();
       addedBytes -= previous == null ? 0 : previous.getByteCount();

@@ -144,7 +144,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
       case RECORD_DELETED, RECORD_NOT_FOUND ->
           trace.write.edits().stream()
               .anyMatch(edit -> !edit.isDelete() && !edit.record().equals(KeyedWrite.CHART));
-      case KEY_EXPIRED, CONFLICT, KEY_REUSED, INVALID, TOO_LARGE -> false;
+      case KEY_EXPIRED, CONFLICT, KEY_REUSED, RECORD_PURGED, INVALID, TOO_LARGE -> false;
     };
   }
 

@@ -125,7 +125,13 @@ public final class ResponseDecoder {
           "result with status " + status + " has reason " + reason + " and version " + version);
     }
     return new MutationResult(
-        requireMember(status, "status"), reason, version, duplicate, conflicts, detail);
+        requireMember(status, "status"),
+        reason,
+        version,
+        duplicate,
+        conflicts,
+        detail,
+        Collections.emptyList());
   }
 
   private static MutationResult.Conflict readConflict(JsonParser parser) throws IOException {

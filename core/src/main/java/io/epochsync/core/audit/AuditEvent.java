@@ -1,6 +1,5 @@
 package io.epochsync.core.audit;
 
-import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
@@ -74,16 +73,17 @@ public record AuditEvent(
   }
 
   /** Returns the event of a command that has released or discarded a held write. */
-  public static AuditEvent ofDecision(Command.ResolveHeld decision, long timeMillis) {
+  public static AuditEvent ofDecision(
+      String actor, String patient, String key, boolean isRelease, long timeMillis) {
     return new AuditEvent(
         timeMillis,
-        decision.actor(),
-        decision.release() ? Action.HELD_WRITE_RELEASED : Action.HELD_WRITE_DISCARDED,
-        Target.ofPatient(decision.patient()),
+        actor,
+        isRelease ? Action.HELD_WRITE_RELEASED : Action.HELD_WRITE_DISCARDED,
+        Target.ofPatient(patient),
         List.of(),
         List.of(),
         null,
-        decision.key(),
+        key,
         null);
   }
 }

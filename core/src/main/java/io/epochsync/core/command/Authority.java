@@ -10,6 +10,11 @@ public sealed interface Authority {
   /** The author may write to any patient. */
   record AsAdministrator() implements Authority {}
 
+  /**
+   * The author may write to a patient that has never had a record. Others give {@code CONFLICT}.
+   */
+  record AsImporter() implements Authority {}
+
   /** The mirror {@code team} has checked the membership, and must still be assigned. */
   record ViaMirror(String team) implements Authority {}
 

@@ -10,6 +10,7 @@ import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.Mutation;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An input of the partition state machine. A log entry holds a time and a list of commands. */
 public sealed interface Command {
@@ -22,9 +23,38 @@ public sealed interface Command {
   record Push(String team, Author author, Authority authority, List<Mutation> mutations)
       implements Command {}
 
-  /** Releases or discards a held write. Its result is {@link CommandResult.Written}. */
+  /**
+   * Discards a held write or, at feature level 1, releases it without a check. Its result is {@link
+   * CommandResult.Written}.
+   */
   record ResolveHeld(String team, String patient, String key, boolean release, String actor)
       implements Command {}
+
+  /**
+   * Releases the held writes {@code keys} in the order of their arrival, all or none. Its result is
+   * {@link CommandResult.Written}, with an outcome for each key.
+   *
+   * @param reviewedVersion the patient version that the actor has seen. A conflict with a later
+   *     change prevents the release, whatever {@code onConflict} says.
+   * @param isCopy whether to discard writes with expired keys, and apply their operations as
+   *     mutations of the actor. Any other held write then gets the reason for which it is held.
+   */
+  record ReleaseHeld(
+      String team,
+      String patient,
+      List<String> keys,
+      OnConflict onConflict,
+      @Nullable Long reviewedVersion,
+      boolean isCopy,
+      String actor)
+      implements Command {
+    /** The order of the constants is part of the storage format. */
+    public enum OnConflict {
+      REFUSE,
+      KEEP,
+      OVERWRITE
+    }
+  }
 
   /** Applies outbox fragments. Its result is {@link CommandResult.Delivered}. */
   record Deliver(int source, long firstSequence, List<byte[]> fragments) implements Command {}

@@ -1,21 +1,22 @@
 package io.epochsync.core.command;
 
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.MalformedDataException;
 import java.util.List;
 
 /** The payload of a Raft entry. Its time is the only clock that the state machine sees. */
-public record LogEntry(long timeMillis, List<Command> commands) {
-  private static final int FORMAT_VERSION = 1;
+public record LogEntry(int featureLevel, long timeMillis, List<Command> commands) {
 
   /** Returns the payload for commands that {@link Command#CODEC} has encoded. */
-  public static byte[] encode(long timeMillis, List<byte[]> encodedCommands) {
+  public static byte[] encode(int featureLevel, long timeMillis, List<byte[]> encodedCommands) {
     int byteCount = 0;
     for (byte[] command : encodedCommands) {
       byteCount += command.length;
     }
     return new ByteWriter(byteCount + 32)
-        .writeByte(FORMAT_VERSION)
+        .writeByte(featureLevel)
         .writeVarint(timeMillis)
         .writeList(encodedCommands, (command, writer) -> writer.writeRaw(command))
         .toByteArray();
@@ -23,7 +24,14 @@ public record LogEntry(long timeMillis, List<Command> commands) {
 
   public static LogEntry decode(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
-    reader.readFormatVersion("log entry", FORMAT_VERSION);
-    return new LogEntry(reader.readVarint(), reader.readList(Command.CODEC::read));
+    int featureLevel = reader.readByte();
+    if (featureLevel < FeatureLevel.INITIAL || featureLevel > FeatureLevel.LATEST) {
+      throw new MalformedDataException(
+          "log entry has feature level "
+              + featureLevel
+              + ", expected at most "
+              + FeatureLevel.LATEST);
+    }
+    return new LogEntry(featureLevel, reader.readVarint(), reader.readList(Command.CODEC::read));
   }
 }

@@ -2,6 +2,7 @@ package io.epochsync.core.command;
 
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.MutationResult;
+import java.util.List;
 
 /** What a team did with one mutation. */
 public sealed interface WriteOutcome {
@@ -13,6 +14,14 @@ public sealed interface WriteOutcome {
 
   /** The team cannot decide now. The directories must route the mutation again. */
   record Reroute() implements WriteOutcome {}
+
+  /**
+   * The write is still held, because a release at the patient's {@code version} met {@code
+   * conflicts}. They are empty if the cause is another key, or a reviewed version above {@code
+   * version}.
+   */
+  record Conflicting(long version, List<MutationResult.Conflict> conflicts)
+      implements WriteOutcome {}
 
   /** The home has no held write with the key, and never had one. */
   record NotHeld() implements WriteOutcome {}

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record is its components in order. A sealed interface is a two-byte hash of the simple name
  * of the implementation, and then that record. Renaming such a record, or changing its components,
- * therefore changes the storage format. Thread-safe.
+ * therefore changes the storage format. The exception is a nullable component at the end of a row,
+ * which reads as null from a row that was written without it. Thread-safe.
  */
 public final class RecordCodec<T> {
   private static final Map<Class<?>, RecordCodec<?>> BASIC_CODECS =
@@ -53,7 +54,10 @@ public final class RecordCodec<T> {
   /** Returns the codec of a record or of a sealed interface of records. Keep it in a constant. */
   @SuppressWarnings("unchecked") // createCodec returns the codec of the given type.
   public static <T> RecordCodec<T> of(Class<T> type) {
-    return (RecordCodec<T>) createCodec(type);
+    return (RecordCodec<T>)
+        (type.isRecord() && !BASIC_CODECS.containsKey(type)
+            ? createRecordCodec(type, true)
+            : createCodec(type));
   }
 
   public void write(T value, ByteWriter writer) {
@@ -97,7 +101,7 @@ public final class RecordCodec<T> {
       return createUnionCodec(type);
     }
     if (type.isRecord()) {
-      return createRecordCodec(type);
+      return createRecordCodec(type, false);
     }
     throw new IllegalArgumentException(type + " has no codec");
   }
@@ -141,7 +145,7 @@ public final class RecordCodec<T> {
         });
   }
 
-  private static RecordCodec<Object> createRecordCodec(Class<?> type) {
+  private static RecordCodec<Object> createRecordCodec(Class<?> type, boolean isRow) {
     record Component(Method accessor, boolean isNullable, RecordCodec<Object> codec) {}
     List<Component> components = new ArrayList<>();
     for (RecordComponent component : type.getRecordComponents()) {
@@ -174,7 +178,8 @@ public final class RecordCodec<T> {
           Object[] arguments = new Object[components.size()];
           for (int index = 0; index < arguments.length; index++) {
             Component component = components.get(index);
-            if (!component.isNullable || reader.readBoolean()) {
+            if (!component.isNullable
+                || ((!isRow || reader.hasRemaining()) && reader.readBoolean())) {
               arguments[index] = component.codec.read(reader);
             }
           }

@@ -8,11 +8,11 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
-import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +70,16 @@ public final class CommandRedaction {
       Operations replacement = findReplacement(copies[index], mutation.operations());
       if (replacement != null) {
         redacted = redacted == null ? new ArrayList<>(push.mutations()) : redacted;
-        redacted.set(index, Mutation.of(mutation.key(), mutation.patient(), replacement));
+        redacted.set(
+            index,
+            new Mutation(
+                mutation.key(),
+                mutation.patient(),
+                replacement,
+                mutation.baseVersion(),
+                null,
+                mutation.holdOnConflict(),
+                false));
       }
     }
     return redacted == null
@@ -78,19 +87,22 @@ public final class CommandRedaction {
         : new Command.Push(push.team(), push.author(), push.authority(), redacted);
   }
 
-  /** Only a home reads operations, and it refuses any mutation that names a purged record. */
+  /** Only a home reads operations, and it needs only the IDs of purged records. */
   private static @Nullable Operations findReplacement(
       @Nullable PatientCopy copy, Operations operations) {
     if (copy == null || copy.getRole() != PatientCopy.Role.HOME) {
       return Operations.EMPTY;
     }
-    if (!copy.getPurgedRecords().isEmpty()) {
-      for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-        if (copy.getPurgedRecords().contains(scanner.getRecord())) {
-          return Operations.of(Operation.delete(scanner.getRecord()));
-        }
-      }
-    }
-    return null;
+    Set<String> purgedRecords = copy.findPurgedRecords(operations);
+    return purgedRecords.isEmpty()
+        ? null
+        : Operations.encode(
+            operations.decode().stream()
+                .map(
+                    operation ->
+                        purgedRecords.contains(operation.record())
+                            ? Operation.delete(operation.record())
+                            : operation)
+                .toList());
   }
 }

@@ -1,33 +1,46 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.patient.ConflictBits;
+import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.HashedOperations;
 import io.epochsync.core.patient.JournalEntry;
+import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientIndex;
 import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
-import io.epochsync.protocol.OperationScanner;
-import io.epochsync.protocol.Operations;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a mutation's operations would meet in a patient, found in one pass over its index.
+ * What a mutation's operations would meet in a patient.
  *
  * @param refusal {@code PURGED}, or else the first reason to hold it because of a record, or null
- * @param conflicts a bit for each field that another device changed after the base version
+ * @param conflicts see {@link ConflictBits}
+ * @param isExact false if the patient's image can give another result than its index did
  */
-record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts) {
-  static MutationCheck run(
-      HashedOperations operations, long baseVersion, PatientIndex index, long authorHash) {
+record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, boolean isExact) {
+  /**
+   * Checks {@code operations} in one pass over {@code index}, which is all that feature level 1
+   * does. Every field that another author than {@code ownHash} wrote after {@code baseVersion}
+   * conflicts. {@code mayRecreate} tests the hash of a deleted record.
+   */
+  static MutationCheck checkIndex(
+      HashedOperations operations,
+      long baseVersion,
+      PatientIndex index,
+      long ownHash,
+      LongPredicate mayRecreate) {
     MutationResult.Reason refusal = null;
     BitSet conflicts = null;
     Map<Long, RecordStatus> changedStatuses = null;
+    boolean hasBase = baseVersion != Mutation.NO_BASE_VERSION;
+    boolean isExact = true;
     int fieldNumber = 0;
     for (int position = 0;
         position < operations.getEndPosition();
@@ -36,45 +49,66 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts) 
       Operation.Kind kind = operations.getKind(position);
       RecordStatus stored = index.getStatus(recordHash);
       if (stored == RecordStatus.PURGED) {
-        return new MutationCheck(MutationResult.Reason.PURGED, JournalEntry.NO_CONFLICTS);
+        return new MutationCheck(MutationResult.Reason.PURGED, JournalEntry.NO_CONFLICTS, true);
       }
       RecordStatus status =
           changedStatuses == null ? stored : changedStatuses.getOrDefault(recordHash, stored);
-      refusal = refusal == null ? findRefusal(kind, status) : refusal;
+      boolean isRecreation = kind == Operation.Kind.CREATE && status == RecordStatus.DELETED;
+      isExact &=
+          !isRecreation
+              && !(hasBase && kind == Operation.Kind.DELETE && stored == RecordStatus.LIVE);
+      if (refusal == null && !(isRecreation && mayRecreate.test(recordHash))) {
+        refusal = findRefusal(kind, status);
+      }
       if (status.apply(kind) != status) {
         changedStatuses = changedStatuses == null ? new HashMap<>() : changedStatuses;
         changedStatuses.put(recordHash, status.apply(kind));
       }
-      int fieldCount =
-          baseVersion == Mutation.NO_BASE_VERSION ? 0 : operations.getFieldCount(position);
+      int fieldCount = hasBase ? operations.getFieldCount(position) : 0;
       for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++, fieldNumber++) {
-        if (index.getForeignVersion(operations.getFieldHash(position, fieldIndex), authorHash)
-            > baseVersion) {
+        long fieldHash = operations.getFieldHash(position, fieldIndex);
+        if (index.getForeignVersion(fieldHash, ownHash) > baseVersion) {
           conflicts = conflicts == null ? new BitSet() : conflicts;
           conflicts.set(fieldNumber);
+          isExact &= !index.mayHaveValue(fieldHash, operations.getValueHash(position, fieldIndex));
         }
       }
     }
     return new MutationCheck(
-        refusal, conflicts == null ? JournalEntry.NO_CONFLICTS : conflicts.toByteArray());
+        refusal, conflicts == null ? JournalEntry.NO_CONFLICTS : conflicts.toByteArray(), isExact);
   }
 
-  /** Returns the fields of {@code operations} whose bits are set in {@code conflicts}. */
-  static List<MutationResult.Conflict> listConflicts(Operations operations, byte[] conflicts) {
-    if (conflicts.length == 0) {
-      return List.of();
+  /** Checks {@code resolved} against the index of {@code copy}, and its image if that is needed. */
+  static MutationCheck checkPatient(
+      MutationResolver.Resolved resolved, PatientCopy copy, long ownHash, Hashes hashes) {
+    long statedVersion = resolved.mutation().baseVersion();
+    // A version above the patient's is from a history that a restore has lost.
+    long baseVersion = statedVersion > copy.getVersion() ? 0 : statedVersion;
+    boolean mayConflict =
+        baseVersion != Mutation.NO_BASE_VERSION && baseVersion < copy.getVersion();
+    PatientIndex index = copy.getIndex();
+    MutationCheck check =
+        checkIndex(
+            resolved.operations(),
+            mayConflict ? baseVersion : Mutation.NO_BASE_VERSION,
+            index,
+            ownHash,
+            _ -> false);
+    if (check.isExact) {
+      return check;
     }
-    BitSet bits = BitSet.valueOf(conflicts);
-    List<MutationResult.Conflict> fields = new ArrayList<>(bits.cardinality());
-    int fieldNumber = 0;
-    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-      while (scanner.nextField()) {
-        if (bits.get(fieldNumber++)) {
-          fields.add(new MutationResult.Conflict(scanner.getRecord(), scanner.getFieldName()));
-        }
-      }
-    }
-    return fields.size() == 1 ? fields : fields.stream().distinct().toList();
+    ConflictFinder finder = new ConflictFinder(copy.getImage(), hashes, baseVersion, ownHash);
+    LongPredicate mayRecreate =
+        recordHash ->
+            index.getStatus(recordHash) != RecordStatus.DELETED
+                || finder.hasSeenDeletion(recordHash);
+    return new MutationCheck(
+        checkIndex(resolved.operations(), Mutation.NO_BASE_VERSION, index, ownHash, mayRecreate)
+            .refusal,
+        mayConflict
+            ? finder.findPushConflicts(resolved.mutation().operations())
+            : JournalEntry.NO_CONFLICTS,
+        true);
   }
 
   private static MutationResult.@Nullable Reason findRefusal(

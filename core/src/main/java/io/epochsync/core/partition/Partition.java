@@ -8,6 +8,7 @@ import io.epochsync.core.directory.Directory;
 import io.epochsync.core.message.Inbox;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.message.Outbox;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Invariants;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.patient.PatientCopy;
@@ -55,6 +56,7 @@ public final class Partition {
   private final MessageApplier messageApplier;
   private long appliedIndex;
   private long lastContentId;
+  private int featureLevel = FeatureLevel.INITIAL;
 
   private Partition(
       PartitionConfig config, Store store, BuildCache cache, PartitionListener listener) {
@@ -144,6 +146,7 @@ public final class Partition {
       return List.of();
     }
     LogEntry entry = LogEntry.decode(payload);
+    featureLevel = entry.featureLevel();
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
     List<Command.Push> adjacentPushes = new ArrayList<>();
     for (Command command : entry.commands()) {
@@ -183,6 +186,11 @@ public final class Partition {
   /** Drops the decoded patients that recent commands have needed. */
   public void releaseImages() {
     storage.releaseImages();
+  }
+
+  /** Returns the feature level of the entry that is being applied. */
+  int getFeatureLevel() {
+    return featureLevel;
   }
 
   Team getOrCreateTeam(String name) {
@@ -237,6 +245,9 @@ public final class Partition {
       case Command.Push _ -> throw new IllegalArgumentException("command must not be a push");
       case Command.ResolveHeld resolve -> {
         return mutationApplier.resolveHeldWrite(resolve, timeMillis);
+      }
+      case Command.ReleaseHeld release -> {
+        return mutationApplier.releaseHeldWrites(release, timeMillis);
       }
       case Command.Deliver deliver -> {
         return new CommandResult.Delivered(

@@ -11,17 +11,23 @@ import java.util.Arrays;
  * operations are addressed by positions, from 0 up to {@link #getEndPosition}. Immutable.
  */
 public final class HashedOperations {
+  static final long UNSET_HASH = 0;
+
   private static final Operation.Kind[] KINDS = Operation.Kind.values();
   private static final int HEADER_WORDS = 2;
+  private static final int FIELD_WORDS = 2;
   private static final int KIND_BITS = 2;
 
-  /** For each operation: its record hash, its field count and kind, and its field hashes. */
+  /**
+   * For each operation: its record hash, its field count and kind, and the hashes of the name and
+   * the value of each field.
+   */
   private final long[] words;
 
   private final int wordCount;
 
   public HashedOperations(Operations operations, Hashes hashes) {
-    long[] output = new long[HEADER_WORDS + 1];
+    long[] output = new long[HEADER_WORDS + FIELD_WORDS];
     int count = 0;
     for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
       int position = count;
@@ -30,9 +36,11 @@ public final class HashedOperations {
       output[position] = hashRecord(hashes, operations, scanner);
       output[position + 1] = scanner.getKind().ordinal();
       while (scanner.nextField()) {
-        output = ensureLength(output, ++count);
+        count += FIELD_WORDS;
+        output = ensureLength(output, count);
         output[position + 1] += 1 << KIND_BITS;
-        output[count - 1] = hashField(hashes, output[position], operations, scanner);
+        output[count - 2] = hashField(hashes, output[position], operations, scanner);
+        output[count - 1] = hashValue(hashes, operations, scanner);
       }
     }
     words = output;
@@ -53,12 +61,20 @@ public final class HashedOperations {
         hashes.hashRange(operations.getBytes(), scanner.getNameStart(), scanner.getNameLength()));
   }
 
+  /** Returns the hash of the value at which {@code scanner} stands. */
+  static long hashValue(Hashes hashes, Operations operations, OperationScanner scanner) {
+    return scanner.isUnset()
+        ? UNSET_HASH
+        : hashes.hashRange(
+            operations.getBytes(), scanner.getValueStart(), scanner.getValueLength());
+  }
+
   public int getEndPosition() {
     return wordCount;
   }
 
   public int getNextPosition(int position) {
-    return position + HEADER_WORDS + getFieldCount(position);
+    return position + HEADER_WORDS + FIELD_WORDS * getFieldCount(position);
   }
 
   public long getRecordHash(int position) {
@@ -74,7 +90,12 @@ public final class HashedOperations {
   }
 
   public long getFieldHash(int position, int fieldIndex) {
-    return words[position + HEADER_WORDS + fieldIndex];
+    return words[position + HEADER_WORDS + FIELD_WORDS * fieldIndex];
+  }
+
+  /** Returns {@link #UNSET_HASH} if the operation unsets the field. */
+  public long getValueHash(int position, int fieldIndex) {
+    return words[position + HEADER_WORDS + FIELD_WORDS * fieldIndex + 1];
   }
 
   private static long[] ensureLength(long[] array, int minLength) {

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key the idempotency key, or the record ID for {@code RECORD_PURGED}
  * @param version the patient version after the entry
- * @param conflicts a bit for each field of {@code operations} that conflicted, in scan order
+ * @param conflicts see {@link ConflictBits}
+ * @param timeMillis the commit time of a write. It is 0 in other entries and at feature level 1.
+ * @param baseVersion for {@code HELD}, the version after which changes conflict with a release
  */
 public record JournalEntry(
     Kind kind,
@@ -20,10 +22,16 @@ public record JournalEntry(
     long authorHash,
     byte[] conflicts,
     Operations operations,
-    @Nullable HeldWrite held) {
+    @Nullable HeldWrite held,
+    long timeMillis,
+    long baseVersion) {
   public static final byte[] NO_CONFLICTS = new byte[0];
 
   private static final Kind[] KINDS = Kind.values();
+
+  /** Set in the encoded kind if a time follows the entry. */
+  private static final int HAS_TIME_FLAG = 64;
+
   private static final RecordCodec<HeldWrite> HELD_CODEC = RecordCodec.of(HeldWrite.class);
 
   /** The order of the constants is part of the storage format. */
@@ -38,11 +46,24 @@ public record JournalEntry(
 
   /** Returns an entry without an author, conflicts or a held write. */
   public static JournalEntry of(Kind kind, String key, long version, Operations operations) {
-    return new JournalEntry(kind, key, version, 0, NO_CONFLICTS, operations, null);
+    return new JournalEntry(kind, key, version, 0, NO_CONFLICTS, operations, null, 0, 0);
+  }
+
+  /**
+   * Returns the time before which this entry lets keys expire. A horizon never goes back, so it
+   * advances only as far as the clocks of the device and of the server agree.
+   */
+  long getKeyHorizonMillis() {
+    long keyMillis = kind == Kind.APPLIED ? IdempotencyKeys.getTimestamp(key) : 0;
+    return keyMillis == IdempotencyKeys.NO_TIMESTAMP
+        ? 0
+        : Math.min(keyMillis, timeMillis) - IdempotencyKeys.RETENTION_MILLIS;
   }
 
   static JournalEntry read(ByteReader reader) {
-    Kind kind = reader.readEnum(KINDS);
+    int header = reader.readByte();
+    boolean hasTime = (header & HAS_TIME_FLAG) != 0;
+    Kind kind = KINDS[header & ~HAS_TIME_FLAG];
     return new JournalEntry(
         kind,
         reader.readString(),
@@ -50,19 +71,27 @@ public record JournalEntry(
         reader.readLong(),
         reader.readBytes(),
         Operations.read(reader),
-        kind == Kind.HELD ? HELD_CODEC.read(reader) : null);
+        kind == Kind.HELD ? HELD_CODEC.read(reader) : null,
+        hasTime ? reader.readVarint() : 0,
+        hasTime && kind == Kind.HELD ? reader.readVarint() : 0);
   }
 
   void write(ByteWriter writer) {
     operations.write(
         writer
-            .writeEnum(kind)
+            .writeByte(kind.ordinal() | (timeMillis == 0 ? 0 : HAS_TIME_FLAG))
             .writeString(key)
             .writeVarint(version)
             .writeLong(authorHash)
             .writeBytes(conflicts));
     if (held != null) {
       HELD_CODEC.write(held, writer);
+    }
+    if (timeMillis != 0) {
+      writer.writeVarint(timeMillis);
+      if (kind == Kind.HELD) {
+        writer.writeVarint(baseVersion);
+      }
     }
   }
 }

@@ -47,9 +47,16 @@ public record KeyOutcome(
     return hashes.hashRange(operations.getBytes(), 0, operations.getByteCount()) | 1;
   }
 
-  /** Returns whether the outcome is forgotten, whether or not a replica still stores it. */
-  boolean isExpired(long keyHorizonMillis) {
-    return !wasHeld && IdempotencyKeys.getTimestamp(key) < keyHorizonMillis;
+  /** Returns whether {@code operations} can be the key's content. An erased hash matches any. */
+  public boolean matchesContent(Operations operations, Hashes hashes) {
+    return contentHash == 0 || contentHash == hashContent(operations, hashes);
+  }
+
+  /** Returns the result of a repeat that has {@code operations}. */
+  public MutationResult toResult(Operations operations) {
+    return refusal == null
+        ? MutationResult.applied(version, true, ConflictBits.listConflicts(operations, conflicts))
+        : MutationResult.refused(refusal);
   }
 
   KeyOutcome resolve(MutationResult.@Nullable Reason newRefusal, long newVersion) {

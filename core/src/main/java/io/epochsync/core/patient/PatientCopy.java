@@ -6,12 +6,14 @@ import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Persistent;
 import io.epochsync.core.store.Table;
+import io.epochsync.protocol.OperationScanner;
+import io.epochsync.protocol.Operations;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,7 @@ public final class PatientCopy extends Persistent {
   private long changeEndOffset;
   private long purgeEndOffset;
   private long keyHorizonMillis;
-  private @Nullable NavigableMap<String, HeldWrite> heldWrites;
+  private @Nullable NavigableSet<HeldWrite> heldWrites;
   private long heldBytes;
   private @Nullable Set<String> purgedRecords;
   private @Nullable PatientIndex index;
@@ -130,7 +132,7 @@ public final class PatientCopy extends Persistent {
     return purgeEndOffset;
   }
 
-  /** Returns the time before which keys with a timestamp are forgotten. */
+  /** Returns the time before which feature level 1 expired the keys of every author. */
   public long getKeyHorizonMillis() {
     return keyHorizonMillis;
   }
@@ -144,14 +146,28 @@ public final class PatientCopy extends Persistent {
     return content.getEntryCount();
   }
 
-  /** Returns the held writes by key. */
-  public NavigableMap<String, HeldWrite> getHeldWrites() {
-    return heldWrites == null ? Collections.emptyNavigableMap() : heldWrites;
+  /** Returns the held writes in the order of their arrival. */
+  public NavigableSet<HeldWrite> getHeldWrites() {
+    return heldWrites == null ? Collections.emptyNavigableSet() : heldWrites;
   }
 
   /** Returns the purged records. A mirror lacks those that were purged before its admission. */
   public Set<String> getPurgedRecords() {
     return purgedRecords == null ? Set.of() : purgedRecords;
+  }
+
+  /** Returns the purged records that {@code operations} name, in their order. */
+  public Set<String> findPurgedRecords(Operations operations) {
+    if (purgedRecords == null) {
+      return Set.of();
+    }
+    Set<String> found = new LinkedHashSet<>();
+    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
+      if (purgedRecords.contains(scanner.getRecord())) {
+        found.add(scanner.getRecord());
+      }
+    }
+    return found;
   }
 
   public long getHeldBytes() {
@@ -225,11 +241,18 @@ public final class PatientCopy extends Persistent {
     if (!getIndex().mayContainKey(keyHash)) {
       return null;
     }
-    KeyOutcome outcome = image == null ? content.findBufferedOutcome(key, storage) : null;
-    if (outcome == null) {
-      outcome = getImage().getLedger().getOutcomes().get(key);
-    }
-    return outcome == null || outcome.isExpired(keyHorizonMillis) ? null : outcome;
+    KeyOutcome outcome =
+        image == null && !isBeforeKeyHorizon(IdempotencyKeys.getTimestamp(key))
+            ? content.findBufferedOutcome(key, storage)
+            : null;
+    return outcome == null ? getImage().getLedger().findOutcome(key, keyHorizonMillis) : outcome;
+  }
+
+  /** Returns whether an unknown key with the timestamp {@code keyMillis} may have been applied. */
+  public boolean mayHaveExpired(long keyMillis, long authorHash) {
+    return keyMillis < keyHorizonMillis
+        || (isBeforeKeyHorizon(keyMillis)
+            && getImage().getLedger().getKeyTable().mayHaveExpired(keyMillis, authorHash));
   }
 
   /** Returns what a team with {@code newRole} receives. */
@@ -284,7 +307,7 @@ public final class PatientCopy extends Persistent {
     }
   }
 
-  /** Appends {@code entry} to the journal and updates the held writes. */
+  /** Appends {@code entry} to the journal, and lists its held write if it has one. */
   public void appendEntry(JournalEntry entry) {
     storage.changes.addBufferedBytes(content.append(entry, storage.journal));
     storage.changes.markDirty(this);
@@ -293,11 +316,13 @@ public final class PatientCopy extends Persistent {
     }
     if (entry.held() != null) {
       addHeldWrite(entry.held());
-    } else if (heldWrites != null
-        && (entry.kind() == JournalEntry.Kind.RELEASED
-            || entry.kind() == JournalEntry.Kind.DISCARDED)) {
-      heldBytes -= Objects.requireNonNull(heldWrites.remove(entry.key())).byteCount();
     }
+  }
+
+  /** Removes a released or discarded write from the held writes. */
+  public void removeHeldWrite(HeldWrite write) {
+    Objects.requireNonNull(heldWrites).remove(write);
+    heldBytes -= write.byteCount();
   }
 
   /** Ends the copy's life. The next checkpoint deletes its rows. */
@@ -326,7 +351,7 @@ public final class PatientCopy extends Persistent {
               changeEndOffset,
               purgeEndOffset,
               keyHorizonMillis,
-              List.copyOf(getHeldWrites().values()),
+              List.copyOf(getHeldWrites()),
               List.copyOf(getPurgedRecords())));
     }
   }
@@ -353,7 +378,11 @@ public final class PatientCopy extends Persistent {
     mirrors = assignment.getMirrors();
   }
 
-  private void releaseIndex() {
+  private boolean isBeforeKeyHorizon(long keyMillis) {
+    return keyMillis < Math.max(keyHorizonMillis, getIndex().getKeyHorizonMillis());
+  }
+
+  public void releaseIndex() {
     if (index != null) {
       index.releaseWords();
       index = null;
@@ -376,9 +405,9 @@ public final class PatientCopy extends Persistent {
 
   private void addHeldWrite(HeldWrite write) {
     if (heldWrites == null) {
-      heldWrites = new TreeMap<>();
+      heldWrites = new TreeSet<>(HeldWrite.ARRIVAL_ORDER);
     }
-    heldWrites.put(write.key(), write);
+    heldWrites.add(write);
     heldBytes += write.byteCount();
   }
 

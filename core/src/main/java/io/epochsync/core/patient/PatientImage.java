@@ -69,6 +69,12 @@ public final class PatientImage {
     return ledger;
   }
 
+  public RecordStatus getStatus(String record) {
+    return records.contains(record)
+        ? RecordStatus.LIVE
+        : ledger.removedRecords.getOrDefault(record, RecordStatus.MISSING);
+  }
+
   /** Returns the uncompressed form that another team receives. */
   public byte[] encodeForTransfer(Scope transferScope, long keyHorizonMillis) {
     return encode(
@@ -86,17 +92,17 @@ public final class PatientImage {
   void apply(JournalEntry entry, Hashes hashes) {
     boolean updatesLedger =
         scope == Scope.RECORDS_AND_LEDGER && entry.kind() != JournalEntry.Kind.MIRRORED;
-    version = entry.version();
     if (updatesLedger) {
-      ledger.recordEntry(entry, hashes);
+      ledger.recordEntry(entry, version, hashes);
     }
+    version = entry.version();
     if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
       records.removeRecord(entry.key());
     } else if (entry.kind() != JournalEntry.Kind.HELD) {
-      records.applyOperations(entry.operations(), updatesLedger ? ledger::setStatus : (_, _) -> {});
       if (updatesLedger) {
-        ledger.stampFields(entry, hashes);
+        ledger.recordOperations(entry, records, hashes);
       }
+      records.applyOperations(entry.operations());
     }
   }
 

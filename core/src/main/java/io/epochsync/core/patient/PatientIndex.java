@@ -4,19 +4,22 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import java.util.List;
+import java.util.Set;
 
 /**
  * What a home needs in memory to apply a mutation without reading the store: about 3 KiB for a
  * typical patient. It is derived from the {@link PatientImage}, so it can be dropped and rebuilt.
  *
- * <p>Records and fields are identified by seeded hashes of at least 62 bits. Keys and sizes are
- * conservative: a possible match or excess is decided against the exact content. The three tables
- * share one block, so that a write misses the cache less often.
+ * <p>Records and fields are identified by seeded hashes of at least 62 bits, and authors by 52.
+ * Keys, values and sizes are conservative: a possible match or excess is decided against the exact
+ * content. The three tables share one block, so that a write misses the cache less often.
  */
 public final class PatientIndex extends IndexArena.Block {
   private static final RecordStatus[] STATUSES = RecordStatus.values();
   private static final long STATUS_MASK = 3;
   private static final int STAMP_WIDTH = 3;
+  private static final long VALUE_MASK = 0xFFF;
 
   /** The writes that any index takes before it grows again. */
   private static final int MIN_SPARE_ENTRIES = 6;
@@ -29,27 +32,34 @@ public final class PatientIndex extends IndexArena.Block {
   private int stampCount;
   private long patientBytesBound;
   private long recordBytesBound;
+  private long keyHorizonMillis;
 
   public PatientIndex(PatientImage image, Hashes hashes, IndexArena arena) {
     super(arena);
     HomeLedger ledger = image.getLedger();
+    List<FieldStamp> stamps = ledger.listFieldStamps();
+    Set<String> keys = ledger.getKeyTable().getKeys();
+    keyHorizonMillis = ledger.getKeyTable().getHorizonMillis();
     allocateTables(
         image.getRecords().getRecordIds().size() + ledger.removedRecords.size(),
-        ledger.getOutcomes().size() + MIN_SPARE_ENTRIES,
-        ledger.getStamps().size() + MIN_SPARE_ENTRIES);
-    ledger.getOutcomes().keySet().forEach(key -> addKey(hashes.hashText(key)));
+        keys.size() + MIN_SPARE_ENTRIES,
+        stamps.size() + MIN_SPARE_ENTRIES);
+    keys.forEach(key -> addKey(hashes.hashText(key)));
     image
         .getRecords()
         .getRecordIds()
         .forEach(record -> setStatus(hashes.hashText(record), RecordStatus.LIVE));
     ledger.removedRecords.forEach((record, status) -> setStatus(hashes.hashText(record), status));
-    for (FieldStamp stamp : ledger.getStamps()) {
+    for (FieldStamp stamp : stamps) {
       putStamp(
           findStamp(stamp.fieldHash()),
           stamp.fieldHash(),
-          stamp.authorHash(),
+          stamp.authorHash() & ~VALUE_MASK,
           stamp.version(),
           stamp.otherVersion());
+    }
+    if (!stamps.isEmpty()) {
+      addValueHashes(new HashedOperations(image.getRecords().encodeAll(), hashes));
     }
     tightenBounds(image.getRecords());
   }
@@ -98,6 +108,22 @@ public final class PatientIndex extends IndexArena.Block {
     return readForeignVersion(findStamp(fieldHash), authorHash);
   }
 
+  /** Returns false if the stamped field certainly has another value than {@code valueHash}. */
+  public boolean mayHaveValue(long fieldHash, long valueHash) {
+    return valueHash == HashedOperations.UNSET_HASH
+        || ((getWords()[findStamp(fieldHash) + 1] ^ valueHash) & VALUE_MASK) == 0;
+  }
+
+  /** Returns whether the patient has a live, deleted or purged record. */
+  public boolean hasRecords() {
+    return recordCount > 0;
+  }
+
+  /** See {@link KeyTable}. */
+  long getKeyHorizonMillis() {
+    return keyHorizonMillis;
+  }
+
   /** Returns false if applying {@code operations} cannot exceed a size limit. */
   public boolean mayExceedLimit(Operations operations) {
     return recordBytesBound + operations.getByteCount() > Limits.MAX_RECORD_BYTES
@@ -112,8 +138,14 @@ public final class PatientIndex extends IndexArena.Block {
     recordBytesBound = actual.getLargestRecordBytes();
   }
 
-  /** Applies {@code entry}, whose operations have the hashes {@code operations}. */
-  public void applyEntry(JournalEntry entry, HashedOperations operations) {
+  /**
+   * Applies {@code entry}, whose operations have the hashes {@code operations}. Returns false if
+   * the index must be rebuilt, because a recreated record would inherit the stamps of the deleted
+   * one.
+   */
+  public boolean applyEntry(JournalEntry entry, HashedOperations operations) {
+    boolean isValid = true;
+    keyHorizonMillis = Math.max(keyHorizonMillis, entry.getKeyHorizonMillis());
     patientBytesBound += entry.operations().getByteCount();
     recordBytesBound += entry.operations().getByteCount();
     for (int position = 0;
@@ -121,7 +153,9 @@ public final class PatientIndex extends IndexArena.Block {
         position = operations.getNextPosition(position)) {
       if (operations.getKind(position) != Operation.Kind.UPDATE) {
         long recordHash = operations.getRecordHash(position);
-        RecordStatus status = getStatus(recordHash).apply(operations.getKind(position));
+        RecordStatus previous = getStatus(recordHash);
+        RecordStatus status = previous.apply(operations.getKind(position));
+        isValid &= previous != RecordStatus.DELETED || status != RecordStatus.LIVE;
         if (status != RecordStatus.MISSING) {
           setStatus(recordHash, status);
         }
@@ -132,11 +166,13 @@ public final class PatientIndex extends IndexArena.Block {
         putStamp(
             index,
             fieldHash,
-            entry.authorHash(),
+            (entry.authorHash() & ~VALUE_MASK)
+                | (operations.getValueHash(position, fieldIndex) & VALUE_MASK),
             entry.version(),
             readForeignVersion(index, entry.authorHash()));
       }
     }
+    return isValid;
   }
 
   /** Returns the hashes of record IDs, with the status in the low two bits. */
@@ -148,7 +184,10 @@ public final class PatientIndex extends IndexArena.Block {
     return new HashTable(getWords(), getStart() + recordCapacity, keyCapacity, 1);
   }
 
-  /** An entry is the field hash, the author hash, and the version and other version in one word. */
+  /**
+   * An entry is the field hash, the author and value hashes in one word, and the version and other
+   * version in one word.
+   */
   private HashTable getStamps() {
     return new HashTable(
         getWords(), getStart() + recordCapacity + keyCapacity, stampCapacity, STAMP_WIDTH);
@@ -188,6 +227,21 @@ public final class PatientIndex extends IndexArena.Block {
     }
   }
 
+  /** Completes the stamps of the fields that {@code records} create. */
+  private void addValueHashes(HashedOperations records) {
+    long[] words = getWords();
+    for (int position = 0;
+        position < records.getEndPosition();
+        position = records.getNextPosition(position)) {
+      for (int fieldIndex = 0; fieldIndex < records.getFieldCount(position); fieldIndex++) {
+        int index = findStamp(records.getFieldHash(position, fieldIndex));
+        if (words[index] != 0) {
+          words[index + 1] |= records.getValueHash(position, fieldIndex) & VALUE_MASK;
+        }
+      }
+    }
+  }
+
   private int findStamp(long fieldHash) {
     return getStamps().findEntry(fieldHash | 1, -1);
   }
@@ -195,15 +249,18 @@ public final class PatientIndex extends IndexArena.Block {
   private long readForeignVersion(int index, long authorHash) {
     long[] words = getWords();
     return FieldStamp.getForeignVersion(
-        authorHash, words[index + 1], words[index + 2] >>> 32, words[index + 2] & 0xFFFFFFFFL);
+        authorHash & ~VALUE_MASK,
+        words[index + 1] & ~VALUE_MASK,
+        words[index + 2] >>> 32,
+        words[index + 2] & 0xFFFFFFFFL);
   }
 
   private void putStamp(
-      int index, long fieldHash, long authorHash, long version, long otherVersion) {
+      int index, long fieldHash, long authorAndValue, long version, long otherVersion) {
     long[] words = getWords();
     boolean isNew = words[index] == 0;
     words[index] = fieldHash | 1;
-    words[index + 1] = authorHash;
+    words[index + 1] = authorAndValue;
     words[index + 2] = version << 32 | otherVersion;
     if (isNew && getStamps().isFull(++stampCount)) {
       growTables();

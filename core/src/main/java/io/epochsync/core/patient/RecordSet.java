@@ -6,12 +6,13 @@ import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.RecordContent;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The live records of a patient, in ID order. It applies operations exactly as a client does. */
@@ -28,6 +29,19 @@ public final class RecordSet {
 
   public Set<String> getRecordIds() {
     return records.keySet();
+  }
+
+  /** Returns a {@code CREATE} operation for each live record among {@code recordIds}. */
+  public Operations encodeRecords(Collection<String> recordIds) {
+    return RecordContent.encodeCreations(
+        recordIds.stream().map(records::get).filter(Objects::nonNull).toList());
+  }
+
+  /**
+   * Returns whether the field at which {@code scanner} stands would leave its live record as it is.
+   */
+  boolean hasValue(OperationScanner scanner) {
+    return Objects.requireNonNull(records.get(scanner.getRecord())).hasValue(scanner);
   }
 
   public long getByteCount() {
@@ -53,18 +67,13 @@ public final class RecordSet {
     byteCount -= content == null ? 0 : content.getByteCount();
   }
 
-  /** Reports each create as {@code LIVE}, and each delete of a live record as {@code DELETED}. */
-  void applyOperations(Operations operations, BiConsumer<String, RecordStatus> statusListener) {
+  void applyOperations(Operations operations) {
     for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
       String record = scanner.getRecord();
-      if (scanner.getKind() == Operation.Kind.DELETE && contains(record)) {
+      if (scanner.getKind() == Operation.Kind.DELETE) {
         removeRecord(record);
-        statusListener.accept(record, RecordStatus.DELETED);
-      } else if (scanner.getKind() == Operation.Kind.CREATE) {
-        if (!contains(record)) {
-          addRecord(new RecordContent(record));
-        }
-        statusListener.accept(record, RecordStatus.LIVE);
+      } else if (scanner.getKind() == Operation.Kind.CREATE && !contains(record)) {
+        addRecord(new RecordContent(record));
       }
       RecordContent content = records.get(record);
       if (content != null) {
@@ -85,7 +94,7 @@ public final class RecordSet {
       }
     }
     long untouchedBytes = byteCount - touched.byteCount;
-    touched.applyOperations(operations, (_, _) -> {});
+    touched.applyOperations(operations);
     if (touched.getLargestRecordBytes() > Limits.MAX_RECORD_BYTES) {
       return "a record would have "
           + touched.getLargestRecordBytes()

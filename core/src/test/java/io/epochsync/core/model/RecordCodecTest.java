@@ -80,6 +80,7 @@ final class RecordCodecTest {
         Mutation.of("key", "p1", Operations.of(Operation.create("a", Field.of("f", "1"))));
     byte[] payload =
         LogEntry.encode(
+            FeatureLevel.LATEST,
             1000,
             Stream.of(
                     new Command.Push(

@@ -1,16 +1,11 @@
 package io.epochsync.core.partition;
 
-import static io.epochsync.core.testing.TestCluster.NORTH;
 import static io.epochsync.core.testing.TestCluster.NURSE;
-import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static io.epochsync.core.testing.TestCluster.createField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.model.Author;
-import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.IdempotencyKeys;
-import io.epochsync.core.testing.TestCluster;
-import io.epochsync.core.testing.TestReader;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -20,36 +15,11 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 
-/** Versions, keys, conflicts and held writes. Each test runs with every kind of interruption. */
-@ParameterizedClass
-@EnumSource(WriteTest.Interruption.class)
-final class WriteTest {
-  private static final Author OTHER_DEVICE = new Author("nurse", "phone");
-  private static final Operation CREATE_CHART = Operation.create("chart", Field.of("pulse", "60"));
-
-  /** What happens before each write. None may change a result. */
-  enum Interruption {
-    NONE,
-    RESTART,
-    HANDOFF
-  }
-
-  private final TestCluster cluster = new TestCluster();
-  private final Interruption interruption;
-  private TeamRef home = NORTH;
-
-  WriteTest(Interruption interruption) {
-    this.interruption = interruption;
-    cluster.assignPatient("p1", home);
-    assertThat(writeOperations("create", CREATE_CHART)).isEqualTo(createApplied(1));
-  }
-
+/** Versions, keys and held writes. */
+final class WriteTest extends PatientFixture {
   @Test
   void mutationChangesOnlyItsFields() {
     writeOperations("a", Operation.update("chart", Field.of("note", "1"), Field.of("alert", "2")));
@@ -143,11 +113,12 @@ final class WriteTest {
 
   @Test
   void forgottenKeyIsHeldAndCannotBeReleasedEvenIfTheClockGoesBack() {
-    String oldKey = createTimestampedKey();
+    String oldKey = createTimestampedKey(0);
     writeOperations(oldKey, Operation.create("visit"));
     cluster.advanceTime(IdempotencyKeys.RETENTION_MILLIS + 1);
-    writeOperations(createTimestampedKey(), Operation.create("later"));
+    writeOperations(createTimestampedKey(0), Operation.create("later"));
     cluster.advanceTime(-IdempotencyKeys.RETENTION_MILLIS);
+
     assertThat(writeOperations(oldKey, Operation.create("visit")).reason())
         .isEqualTo(Reason.KEY_EXPIRED);
     assertThat(resolveHeldWrite(oldKey, true).reason()).isEqualTo(Reason.KEY_EXPIRED);
@@ -155,13 +126,72 @@ final class WriteTest {
   }
 
   @Test
-  void recordPurgeRefusesWritesAndRetriesAndErasesHeldOperations() {
+  void oldKeyIsAppliedOnceAndRememberedFromItsCommit() {
+    writeMutation(
+        OTHER_DEVICE,
+        Mutation.of(createTimestampedKey(0), "p1", Operations.of(updateChart("bed", 1))));
+    String oldKey = createTimestampedKey(4 * IdempotencyKeys.RETENTION_MILLIS);
+    assertThat(writeOperations(oldKey, updateChart("pulse", 70))).isEqualTo(createApplied(3));
+
+    cluster.advanceTime(IdempotencyKeys.RETENTION_MILLIS);
+    writeOperations(createTimestampedKey(0), updateChart("pulse", 80));
+
+    assertThat(writeOperations(oldKey, updateChart("pulse", 70)))
+        .isEqualTo(MutationResult.applied(3, true, List.of()));
+  }
+
+  @Test
+  void expiredKeysAffectOnlyOlderKeysOfTheirDevice() {
+    String older = createTimestampedKey(3);
+    String otherOlder = createTimestampedKey(2);
+    writeOperations(createTimestampedKey(1), updateChart("pulse", 70));
+    String newer = createTimestampedKey(0);
+    cluster.advanceTime(2 * IdempotencyKeys.RETENTION_MILLIS);
+    writeOperations(createTimestampedKey(0), updateChart("pulse", 80));
+
+    assertThat(writeOperations(older, updateChart("bed", 1)).reason())
+        .isEqualTo(Reason.KEY_EXPIRED);
+    assertThat(writeOperations(newer, updateChart("bed", 2))).isEqualTo(createApplied(4));
+    assertThat(writeAtVersion(otherOlder, OTHER_DEVICE, 4, updateChart("bed", 3)))
+        .isEqualTo(createApplied(5));
+  }
+
+  @Test
+  void recordPurgeKeepsOutcomesAndErasesHeldOperations() {
     writeOperations("held", CREATE_CHART, Operation.update("visit"));
+    writeAtVersion("emptied", OTHER_DEVICE, 0, updateChart("pulse", 70));
     cluster.purgePatient("p1", "chart");
-    assertThat(writeOperations("create", CREATE_CHART).reason()).isEqualTo(Reason.PURGED);
-    assertThat(writeOperations("new", CREATE_CHART).reason()).isEqualTo(Reason.PURGED);
+
+    MutationResult purged =
+        MutationResult.refused(Reason.PURGED).withPurgedRecords(List.of("chart"));
+    assertThat(writeOperations("create", Operation.delete("chart")))
+        .isEqualTo(MutationResult.applied(1, true, List.of()).withPurgedRecords(List.of("chart")));
+    assertThat(writeOperations("new", CREATE_CHART)).isEqualTo(purged);
+    assertThat(writeOperations("emptied", updateChart("pulse", 70))).isEqualTo(purged);
     assertThat(resolveHeldWrite("held", true)).isEqualTo(createApplied(3));
     assertThat(readRecords()).containsOnlyKeys("visit");
+  }
+
+  @Test
+  void mutationLosesOnlyItsOperationsOnPurgedRecords() {
+    Operation visit = Operation.create("visit", Field.of("note", "1"));
+    cluster.purgePatient("p1", "chart");
+
+    MutationResult held = MutationResult.refused(Reason.RECORD_PURGED);
+    assertThat(writeOperations("a", updateChart("pulse", 70), visit))
+        .isEqualTo(held.withPurgedRecords(List.of("chart")));
+    assertThat(writeOperations("a", visit)).isEqualTo(held);
+    assertThat(resolveHeldWrite("a", true)).isEqualTo(createApplied(3));
+    assertThat(readRecords()).isEqualTo(Map.of("visit", Map.of("note", "1")));
+  }
+
+  @Test
+  void retryWithoutItsPurgedOperationsIsADuplicate() {
+    writeOperations("a", updateChart("pulse", 70), Operation.create("visit"));
+    cluster.purgePatient("p1", "chart");
+
+    assertThat(writeOperations("a", Operation.create("visit")))
+        .isEqualTo(MutationResult.applied(2, true, List.of()));
   }
 
   @Test
@@ -178,52 +208,11 @@ final class WriteTest {
         .isEqualTo(Reason.TOO_LARGE);
   }
 
-  private static MutationResult createApplied(long version) {
-    return MutationResult.applied(version, false, List.of());
-  }
-
-  private String createTimestampedKey() {
-    return new UUID(cluster.getTimeMillis() << 16 | 0x7000, Long.MIN_VALUE).toString();
-  }
-
   private MutationResult updatePulse(
       String key, Author author, long baseVersion, boolean holdOnConflict) {
     Operations operations =
         Operations.of(Operation.update("chart", Field.of(key, "0"), createField("pulse", key)));
-    applyInterruption();
-    return cluster.writeMutation(
-        home,
-        author,
-        new Mutation(key, "p1", operations, baseVersion, null, holdOnConflict, false));
-  }
-
-  private MutationResult writeOperations(String key, Operation... operations) {
-    applyInterruption();
-    return cluster.writeMutation(home, NURSE, Mutation.of(key, "p1", Operations.of(operations)));
-  }
-
-  private MutationResult resolveHeldWrite(String key, boolean release) {
-    applyInterruption();
-    return cluster.resolveHeldWrite(home, "p1", key, release);
-  }
-
-  private void applyInterruption() {
-    switch (interruption) {
-      case RESTART -> {
-        cluster.getLeader(home).writeCheckpoint();
-        cluster.getLeader(home).reloadPartition();
-      }
-      case HANDOFF -> {
-        home = home.equals(NORTH) ? SOUTH : NORTH;
-        cluster.assignPatient("p1", home);
-      }
-      case NONE -> {}
-    }
-  }
-
-  private Map<String, Map<String, String>> readRecords() {
-    TestReader reader = cluster.createReader(home);
-    reader.pullAll();
-    return reader.getRecords("p1");
+    return writeMutation(
+        author, new Mutation(key, "p1", operations, baseVersion, null, holdOnConflict, false));
   }
 }

@@ -67,7 +67,9 @@ final class HomeLedgerTest {
             0,
             JournalEntry.NO_CONFLICTS,
             Operations.of(operations),
-            held),
+            held,
+            1,
+            0),
         HASHES);
   }
 
@@ -82,13 +84,13 @@ final class HomeLedgerTest {
   }
 
   private static void assertStampsErased(HomeLedger ledger) {
-    assertThat(ledger.getStamps())
+    assertThat(ledger.listFieldStamps())
         .extracting(FieldStamp::recordHash)
         .containsExactly(HASHES.hashText("kept"));
   }
 
   private static void assertOutcomesErased(HomeLedger ledger) {
-    assertThat(ledger.getOutcomes().values())
+    assertThat(ledger.getKeyTable().compactOutcomes(0))
         .hasSize(5)
         .filteredOn(outcome -> outcome.contentHash() != 0 || !outcome.recordHashes().isEmpty())
         .extracting(KeyOutcome::key)

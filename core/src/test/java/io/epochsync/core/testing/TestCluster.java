@@ -14,6 +14,7 @@ import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.PartitionConfig;
@@ -45,6 +46,7 @@ public final class TestCluster {
   private final List<TestReplica> leaders = new ArrayList<>();
   private BiConsumer<Integer, List<CommandResult>> commitListener = (_, _) -> {};
   private long timeMillis = 1_800_000_000_000L;
+  private int featureLevel = FeatureLevel.LATEST;
   private long lastId;
 
   public TestCluster() {
@@ -85,6 +87,11 @@ public final class TestCluster {
     commitCommand(partition, new Command.StartTerm(++lastId));
   }
 
+  /** Sets the feature level of later entries. */
+  public void setFeatureLevel(int level) {
+    featureLevel = level;
+  }
+
   public long getTimeMillis() {
     return timeMillis;
   }
@@ -104,7 +111,9 @@ public final class TestCluster {
 
   public List<CommandResult> commitEntry(int partition, List<Command> commands) {
     logs.get(partition)
-        .add(LogEntry.encode(timeMillis, commands.stream().map(Command.CODEC::encode).toList()));
+        .add(
+            LogEntry.encode(
+                featureLevel, timeMillis, commands.stream().map(Command.CODEC::encode).toList()));
     List<CommandResult> results = getLeader(partition).applyLog();
     commitListener.accept(partition, results);
     return results;

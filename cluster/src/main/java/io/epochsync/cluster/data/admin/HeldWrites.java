@@ -120,7 +120,9 @@ public final class HeldWrites implements HeldWriteService {
                           case WriteOutcome.Decided decided ->
                               Optional.of(requireOutcome(decided.result(), key, release));
                           case WriteOutcome.NotHeld _ -> throw createNotFound(patient, key);
-                          case WriteOutcome.Forward _, WriteOutcome.Reroute _ ->
+                          case WriteOutcome.Forward _,
+                              WriteOutcome.Conflicting _,
+                              WriteOutcome.Reroute _ ->
                               Optional.<MutationResult>empty();
                         }));
   }
@@ -156,9 +158,13 @@ public final class HeldWrites implements HeldWriteService {
       if ((query.patient == null || query.patient.equals(patient))
           && (query.team == null || copy.getAssignment().includesTeam(query.team))) {
         for (HeldWrite write :
-            copy.getHeldWrites()
-                .tailMap(patient.equals(query.afterPatient) ? query.afterKey : "", false)
-                .values()) {
+            copy.getHeldWrites().stream()
+                .filter(
+                    held ->
+                        !patient.equals(query.afterPatient)
+                            || held.key().compareTo(query.afterKey) > 0)
+                .sorted(Comparator.comparing(HeldWrite::key))
+                .toList()) {
           writes.add(summarize(patient, write));
           if (writes.size() == query.limit) {
             return new Answer(writes);

@@ -11,6 +11,7 @@ import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.model.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -95,7 +96,7 @@ public final class LeaseGrantor {
     }
     List<Integer> members = group.getMemberNodes();
     return group
-        .propose(LogEntry.encode(loop.getWallMillis(), List.of()))
+        .propose(LogEntry.encode(FeatureLevel.LATEST, loop.getWallMillis(), List.of()))
         .thenRun(
             () -> {
               committedMembers = members;

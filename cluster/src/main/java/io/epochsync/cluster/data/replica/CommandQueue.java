@@ -11,6 +11,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.partition.CommandRedaction;
 import io.epochsync.protocol.Mutation;
 import java.util.ArrayDeque;
@@ -126,7 +127,9 @@ public final class CommandQueue {
     long proposalMillis = context.loop.getMonotonicMillis();
     Futures.onComplete(
         context.loop,
-        replica.getGroup().propose(LogEntry.encode(context.loop.getWallMillis(), commands)),
+        replica
+            .getGroup()
+            .propose(LogEntry.encode(FeatureLevel.LATEST, context.loop.getWallMillis(), commands)),
         results -> {
           context.windows.recordCommit(proposalMillis);
           finishEntry();

@@ -12,6 +12,7 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.store.Checkpoint;
@@ -150,7 +151,8 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   @Override
   public byte[] createLeaderEntry() {
     Command start = new Command.StartTerm(context.loop.getRandom().nextLong(Long.MAX_VALUE));
-    return LogEntry.encode(context.loop.getWallMillis(), List.of(Command.CODEC.encode(start)));
+    return LogEntry.encode(
+        FeatureLevel.LATEST, context.loop.getWallMillis(), List.of(Command.CODEC.encode(start)));
   }
 
   @Override

@@ -229,7 +229,8 @@ final class PushJob {
         case WriteOutcome.Forward forward ->
             queue.route =
                 new WriteRoute.ToTeam(forward.home(), new Authority.ViaMirror(forward.mirror()));
-        case WriteOutcome.Reroute _, WriteOutcome.NotHeld _ -> queue.route = null;
+        case WriteOutcome.Reroute _, WriteOutcome.NotHeld _, WriteOutcome.Conflicting _ ->
+            queue.route = null;
       }
     }
   }

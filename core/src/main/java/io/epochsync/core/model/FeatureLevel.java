@@ -1,0 +1,18 @@
+package io.epochsync.core.model;
+
+/**
+ * The versions of the state machine's rules. Each log entry names its level, and is applied by the
+ * rules of that level on every replica and in every later release.
+ */
+public final class FeatureLevel {
+  /** The rules of release 0.1.0. */
+  public static final int INITIAL = 1;
+
+  /** Exact conflicts, key expiry per device, and mutations that outlive a record purge. */
+  public static final int CHECKED_WRITES = 2;
+
+  /** The highest level that this release can apply. */
+  public static final int LATEST = CHECKED_WRITES;
+
+  private FeatureLevel() {}
+}

@@ -1,0 +1,206 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.Command.ReleaseHeld.OnConflict;
+import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.patient.HashedOperations;
+import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.patient.HomeLedger.HeldMutation;
+import io.epochsync.core.patient.JournalEntry;
+import io.epochsync.core.patient.KeyOutcome;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.team.Team;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.MutationResult.Conflict;
+import io.epochsync.protocol.MutationResult.Reason;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Carries out one decision of an administrator on the held writes of a home copy. */
+final class HeldDecision {
+  /** Precedes the key of a held write in the key of its copy. No pushed key contains it. */
+  private static final String COPY_PREFIX = "~";
+
+  private final Partition partition;
+  private final Team team;
+  private final PatientCopy copy;
+  private final PatientImage image;
+  private final Hashes hashes;
+  private final String actor;
+  private final long timeMillis;
+
+  /** A held write, and the operations that its release applies. */
+  private record Release(HeldWrite write, List<Operation> operations) {}
+
+  HeldDecision(Partition partition, Team team, PatientCopy copy, String actor, long timeMillis) {
+    this.partition = partition;
+    this.team = team;
+    this.copy = copy;
+    this.actor = actor;
+    this.timeMillis = timeMillis;
+    image = copy.getImage();
+    hashes = partition.config.hashes();
+  }
+
+  WriteOutcome discardWrite(String key) {
+    HeldMutation held = image.getLedger().findHeldMutation(key);
+    if (held != null) {
+      appendDiscard(held.write());
+      finishDecision(held.write(), false);
+    }
+    return findEarlierDecision(key, false);
+  }
+
+  List<WriteOutcome> releaseWrites(Command.ReleaseHeld command) {
+    Map<String, WriteOutcome> outcomes = new HashMap<>();
+    List<HeldMutation> releasable = new ArrayList<>();
+    boolean isRefused =
+        command.reviewedVersion() != null && command.reviewedVersion() > copy.getVersion();
+    for (String key : new LinkedHashSet<>(command.keys())) {
+      HeldMutation held = image.getLedger().findHeldMutation(key);
+      if (held == null) {
+        WriteOutcome earlier = findEarlierDecision(key, command.isCopy());
+        outcomes.put(key, earlier);
+        isRefused |=
+            !(earlier instanceof WriteOutcome.Decided decided && decided.result().reason() == null);
+      } else if ((held.write().reason() == Reason.KEY_EXPIRED) != command.isCopy()) {
+        outcomes.put(key, new WriteOutcome.Decided(MutationResult.refused(held.write().reason())));
+        isRefused = true;
+      } else {
+        List<Conflict> conflicts = findUnreviewedConflicts(held, command);
+        outcomes.put(key, new WriteOutcome.Conflicting(copy.getVersion(), conflicts));
+        isRefused |= !conflicts.isEmpty();
+        releasable.add(held);
+      }
+    }
+    if (!isRefused) {
+      applyReleases(planReleases(releasable, command.onConflict()), command.isCopy(), outcomes);
+    }
+    return command.keys().stream().map(key -> Objects.requireNonNull(outcomes.get(key))).toList();
+  }
+
+  private WriteOutcome findEarlierDecision(String key, boolean isCopy) {
+    KeyOutcome outcome = image.getLedger().findOutcome(key, copy.getKeyHorizonMillis());
+    if (outcome == null || !outcome.wasHeld()) {
+      return new WriteOutcome.NotHeld();
+    }
+    KeyOutcome ofCopy = isCopy ? image.getLedger().findOutcome(COPY_PREFIX + key, 0) : null;
+    return new WriteOutcome.Decided(
+        Objects.requireNonNullElse(ofCopy, outcome).toResult(Operations.EMPTY));
+  }
+
+  private List<Conflict> findUnreviewedConflicts(HeldMutation held, Command.ReleaseHeld command) {
+    long seenVersion =
+        command.onConflict() == OnConflict.REFUSE
+            ? 0
+            : Objects.requireNonNullElse(command.reviewedVersion(), copy.getVersion());
+    return HeldReview.findConflicts(image, held, seenVersion, hashes);
+  }
+
+  /**
+   * Orders the writes, drops what must be kept, and turns updates of absent records into creates.
+   */
+  private List<Release> planReleases(List<HeldMutation> writes, OnConflict onConflict) {
+    writes.sort(Comparator.comparing(HeldMutation::write, HeldWrite.ARRIVAL_ORDER));
+    Map<String, Boolean> isLive = new HashMap<>();
+    List<Release> releases = new ArrayList<>();
+    for (HeldMutation held : writes) {
+      Set<Conflict> kept =
+          new HashSet<>(
+              onConflict == OnConflict.KEEP
+                  ? HeldReview.findConflicts(image, held, 0, hashes)
+                  : List.of());
+      List<Operation> operations = new ArrayList<>();
+      for (Operation operation : held.operations().decode()) {
+        String record = operation.record();
+        if (!kept.contains(new Conflict(record, null))) {
+          boolean recreates =
+              operation.kind() == Operation.Kind.UPDATE
+                  && !isLive.getOrDefault(record, image.getRecords().contains(record));
+          operations.add(
+              new Operation(
+                  recreates ? Operation.Kind.CREATE : operation.kind(),
+                  record,
+                  operation.set().stream()
+                      .filter(field -> !kept.contains(new Conflict(record, field.name())))
+                      .toList(),
+                  operation.unset().stream()
+                      .filter(name -> !kept.contains(new Conflict(record, name)))
+                      .toList()));
+          isLive.put(record, operation.kind() != Operation.Kind.DELETE);
+        }
+      }
+      releases.add(new Release(held.write(), operations));
+    }
+    return releases;
+  }
+
+  private void applyReleases(
+      List<Release> releases, boolean isCopy, Map<String, WriteOutcome> outcomes) {
+    String exceededLimit =
+        HomeWriter.findExceededLimit(
+            copy,
+            Operations.encode(
+                releases.stream().flatMap(release -> release.operations.stream()).toList()));
+    for (Release release : releases) {
+      outcomes.put(
+          release.write.key(),
+          new WriteOutcome.Decided(
+              exceededLimit == null
+                  ? applyRelease(release, isCopy)
+                  : MutationResult.refused(Reason.TOO_LARGE, exceededLimit)));
+    }
+  }
+
+  private MutationResult applyRelease(Release release, boolean isCopy) {
+    HeldWrite write = release.write;
+    String key = isCopy ? COPY_PREFIX + write.key() : write.key();
+    Operations operations = Operations.encode(release.operations);
+    HomeWriter writer =
+        new HomeWriter(
+            partition, team, isCopy ? new Author(actor, "") : write.author(), timeMillis);
+    writer.commitChange(
+        copy,
+        writer.createChange(
+            copy,
+            isCopy ? JournalEntry.Kind.APPLIED : JournalEntry.Kind.RELEASED,
+            key,
+            operations,
+            JournalEntry.NO_CONFLICTS),
+        new HashedOperations(operations, hashes));
+    if (isCopy) {
+      appendDiscard(write);
+    }
+    finishDecision(write, true);
+    return MutationResult.applied(copy.getVersion(), false, List.of());
+  }
+
+  private void appendDiscard(HeldWrite write) {
+    copy.appendEntry(
+        JournalEntry.of(
+            JournalEntry.Kind.DISCARDED, write.key(), copy.getVersion(), Operations.EMPTY));
+  }
+
+  private void finishDecision(HeldWrite write, boolean isRelease) {
+    copy.removeHeldWrite(write);
+    partition
+        .getAuditLog()
+        .append(
+            AuditEvent.ofDecision(actor, copy.getPatient(), write.key(), isRelease, timeMillis));
+    partition.updateHeldListing(copy);
+    partition.listener.onTeamChanged(team);
+  }
+}
