@@ -1,0 +1,111 @@
+package io.epochsync.client;
+
+import static io.epochsync.client.Pages.createChange;
+import static io.epochsync.client.Pages.createPage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.client.sqlite.SqliteStorage;
+import io.epochsync.client.store.LocalWrite;
+import io.epochsync.protocol.Operation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens store-0.1.0.zip: the database and write-ahead log that {@code OfflineClient} of release
+ * 0.1.0 (commit 94f8136) left at {@code Runtime.halt}, after it stored the data asserted here.
+ */
+final class ReleasedStoreTest {
+  @TempDir private Path directory;
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final ManualTransport transport = new ManualTransport();
+  private SyncClient client;
+
+  @BeforeEach
+  void upgradeAndReopenStore() throws IOException {
+    try (ZipInputStream archive =
+        new ZipInputStream(getClass().getResourceAsStream("/store-0.1.0.zip"))) {
+      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+        Files.copy(archive, directory.resolve(entry.getName()));
+      }
+    }
+    openClient().close();
+    client = openClient();
+  }
+
+  @AfterEach
+  void closeClient() {
+    client.close();
+  }
+
+  @Test
+  void showsRecordsWithAcknowledgedAndQueuedWrites() {
+    assertThat(client.listPatients("north")).containsExactly("p1");
+    assertThat(client.listPatients("south")).containsExactly("p2", "p4");
+    assertThat(client.getPatient("p1").orElseThrow().records())
+        .isEqualTo(
+            Map.of(
+                "chart", Map.of("dose", "1.00", "pulse", "60", "weight", "70"),
+                "visit-1", Map.of("note", "\"acknowledged\""),
+                "visit-2", Map.of("note", "\"queued\"")));
+    assertThat(client.getPatient("p2").orElseThrow().records())
+        .isEqualTo(Map.of("chart", Map.of("allergy", "\"penicillin\"")));
+  }
+
+  @Test
+  void listsHeldRejectedAndQueuedWrites() {
+    assertThat(client.listWrites().stream().map(ReleasedStoreTest::describeWrite))
+        .containsExactly(
+            "p3 ACCESS_REVOKED \"lost patient\"",
+            "p1 CONFLICT 72",
+            "p2 TOO_LARGE \"rejected\"",
+            "p1 queued \"queued\"",
+            "p4 queued 80");
+  }
+
+  @Test
+  void resumesCursorsAndPushesQueuedWritesWithTheirKeys() {
+    client.startFollowing();
+    transport.getOpen("/v1/teams").respond(200, "{'teams':[]}");
+    assertThat(
+            transport.listOpen("/v1/push").stream()
+                .map(ManualTransport.Exchange::getBody)
+                .collect(Collectors.joining()))
+        .containsSubsequence(
+            "01a31893-3e80-7629-a73b-fa533f07a4cb",
+            "\"baseVersion\":4",
+            "queued",
+            "01a31893-3e80-7fb9-b844-86c2017a2c41",
+            "\"createPatient\":true")
+        .doesNotContain("acknowledged");
+    assertThat(transport.getOpen("/south/pull").getBody()).contains("\"cursor\":\"s1\"");
+    assertThat(transport.getOpen("/north/pull").getBody()).contains("\"cursor\":\"n2\"");
+    transport
+        .getOpen("/north/pull")
+        .streamPage(createPage("n3", createChange("p1", 5, Operation.create("visit-1"))));
+    assertThat(client.getPatient("p1").orElseThrow().version()).isEqualTo(5);
+  }
+
+  private SyncClient openClient() {
+    return SyncClient.open(
+        ClientConfig.of(List.of("seed"), () -> "token"),
+        SqliteStorage.open(directory.resolve("tablet.db")),
+        new ClientRuntime(transport, scheduler, new Random(1)));
+  }
+
+  private static String describeWrite(LocalWrite write) {
+    return write.mutation().patient()
+        + (write.isQueued() ? " queued " : " " + write.result().reason() + " ")
+        + write.mutation().operations().decode().get(0).set().get(0).getJsonText();
+  }
+}
