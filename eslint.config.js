@@ -16,7 +16,7 @@ export default defineConfig(
         'error',
         ...['innerHTML', 'outerHTML', 'insertAdjacentHTML'].map((property) => ({
           property,
-          message: 'Use createElement, which never parses text as HTML.',
+          message: 'Use a lit-html template, which never parses its values as HTML.',
         })),
       ],
     },

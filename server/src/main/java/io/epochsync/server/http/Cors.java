@@ -11,7 +11,7 @@ record Cors(List<String> allowedOrigins) {
           "text/plain",
           """
       access-control-allow-methods: GET, POST, PUT, DELETE\r
-      access-control-allow-headers: authorization, content-type, accept\r
+      access-control-allow-headers: authorization, content-type, accept, idempotency-key, request-expires\r
       access-control-max-age: 7200\r
       """,
           () -> new byte[0]);
