@@ -22,6 +22,7 @@ public final class ApiRoutes {
             new ErasureRoutes(services).getRoutes(),
             new ReportRoutes(services).getRoutes(),
             new ClusterRoutes(services.cluster()).getRoutes(),
+            FileRoutes.createRoutes(),
             new PublicRoutes(services.readiness(), registry).getRoutes())
         .flatMap(List::stream)
         .toList();
