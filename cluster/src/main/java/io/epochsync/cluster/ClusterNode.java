@@ -60,10 +60,7 @@ public final class ClusterNode {
     node.loop.execute(
         () ->
             StateCache.load(
-                node.loop,
-                runtime.disk(),
-                config.nodeId(),
-                cache -> node.joinCluster(cache, createCluster)));
+                runtime, config.nodeId(), cache -> node.joinCluster(cache, createCluster)));
     return node;
   }
 

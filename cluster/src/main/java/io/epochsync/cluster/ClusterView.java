@@ -20,11 +20,17 @@ public interface ClusterView {
 
   int getPartitionCount();
 
+  /** Returns the committed feature level, which every node supports. */
+  int getFeatureLevel();
+
   /** Returns the keys that verify cursors. The first one signs new cursors. */
   List<CursorKey> getCursorKeys();
 
   /** Returns the nodes that hold {@code partition}, starting with its last known leader. */
   List<Integer> getReplicaNodes(int partition);
+
+  /** Returns the nodes whose replicas of {@code partition} vote. */
+  List<Integer> getVoterNodes(int partition);
 
   /** Returns the nodes of the cluster in ID order, without the removed ones. */
   List<Integer> getNodes();

@@ -1,8 +1,10 @@
 package io.epochsync.cluster;
 
+import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.runtime.Disk;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Network;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.store.StoreProvider;
 
 /**
@@ -12,6 +14,21 @@ import io.epochsync.core.store.StoreProvider;
  * @param disk the directory of the write-ahead log and of the cached cluster view
  * @param network listening, but not started
  * @param heapBytes the size of the heap, from which cache sizes are derived
+ * @param supportedLevels the feature levels at which the node can run
  */
 public record NodeRuntime(
-    EventLoop loop, Disk disk, Network network, StoreProvider stores, long heapBytes) {}
+    EventLoop loop,
+    Disk disk,
+    Network network,
+    StoreProvider stores,
+    long heapBytes,
+    LevelRange supportedLevels) {
+  /** The feature levels at which this release runs. It also replays the entries of lower ones. */
+  public static final LevelRange RELEASE_LEVELS =
+      new LevelRange(FeatureLevel.CHECKED_WRITES, FeatureLevel.LATEST);
+
+  public NodeRuntime(
+      EventLoop loop, Disk disk, Network network, StoreProvider stores, long heapBytes) {
+    this(loop, disk, network, stores, heapBytes, RELEASE_LEVELS);
+  }
+}

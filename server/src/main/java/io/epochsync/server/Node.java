@@ -3,10 +3,13 @@ package io.epochsync.server;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.cluster.control.StartupCheck;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.NodeDataPlane;
 import io.epochsync.consensus.netty.NettyEventLoop;
 import io.epochsync.consensus.netty.NettyNetwork;
+import io.epochsync.consensus.netty.PeerProbe;
+import io.epochsync.consensus.netty.PeerTls;
 import io.epochsync.consensus.runtime.FileDisk;
 import io.epochsync.server.api.ApiRoutes;
 import io.epochsync.server.api.Services;
@@ -30,6 +33,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,7 +96,7 @@ public final class Node implements AutoCloseable {
               () -> tls.getCertificateExpiry().getEpochSecond())
           .register(registry);
     }
-    NodeRuntime runtime = createRuntime(tls);
+    NodeRuntime runtime = createRuntime(clusterConfig, tls == null ? null : tls::getPeerTls);
     DataPlaneConfig dataConfig =
         DataPlaneConfig.createDefault(runtime.heapBytes())
             .withRetentionMillis(TimeUnit.HOURS.toMillis(config.cluster().retentionHours()));
@@ -143,7 +147,14 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private NodeRuntime createRuntime(@Nullable TlsContexts tls) throws IOException {
+  private NodeRuntime createRuntime(
+      ClusterNodeConfig clusterConfig, @Nullable Supplier<PeerTls> tls) throws IOException {
+    FileDisk disk = new FileDisk(config.dataDirectory().resolve("log"));
+    StartupCheck.checkRelease(
+        clusterConfig,
+        disk,
+        NodeRuntime.RELEASE_LEVELS,
+        addresses -> PeerProbe.readLevels(addresses, tls));
     Path storeDirectory = config.dataDirectory().resolve("store");
     RocksStoreProvider stores =
         addResource(
@@ -154,14 +165,9 @@ public final class Node implements AutoCloseable {
     addResource(loop);
     NettyNetwork network =
         NettyNetwork.bind(
-            loop, config.peer().listen().toSocketAddress(), tls == null ? null : tls::getPeerTls);
+            loop, config.peer().listen().toSocketAddress(), tls, NodeRuntime.RELEASE_LEVELS);
     addResource(network);
-    return new NodeRuntime(
-        loop,
-        new FileDisk(config.dataDirectory().resolve("log")),
-        network,
-        stores,
-        Runtime.getRuntime().maxMemory());
+    return new NodeRuntime(loop, disk, network, stores, Runtime.getRuntime().maxMemory());
   }
 
   private void startHttpServer(

@@ -440,6 +440,17 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/CursorKey"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/feature-level:
+    post:
+      operationId: commitFeatureLevel
+      summary: Raise the feature level permanently, if every node is up and supports it
+      security: [{token: ["admin:cluster"]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FeatureLevel"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
   /health/live:
     get:
       operationId: checkLiveness
@@ -902,9 +913,16 @@ components:
         before: {$ref: "#/components/schemas/Time"}
       examples:
         - {before: "2020-01-01T00:00:00Z"}
+    FeatureLevel:
+      type: object
+      required: [level]
+      properties:
+        level: {type: integer, minimum: 1}
+      examples:
+        - {level: 2}
     Cluster:
       type: object
-      required: [clusterId, isCurrent, reportingNode, isSettled, replicationFactor, teamCount, signingKeyId, nodes, controller, partitions]
+      required: [clusterId, isCurrent, reportingNode, isSettled, replicationFactor, teamCount, signingKeyId, featureLevel, nodes, controller, partitions]
       properties:
         clusterId: {type: string}
         isCurrent: {type: boolean}
@@ -913,12 +931,13 @@ components:
         replicationFactor: {type: integer}
         teamCount: {type: integer}
         signingKeyId: {type: integer}
+        featureLevel: {type: integer}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         controller: {$ref: "#/components/schemas/RaftGroup"}
         partitions: {type: array, items: {$ref: "#/components/schemas/RaftGroup"}}
     Node:
       type: object
-      required: [id, peerAddress, clientUrl, zone, mode, health, replicaCount, leaderCount, loadPerSecond]
+      required: [id, peerAddress, clientUrl, zone, mode, health, replicaCount, leaderCount, loadPerSecond, minFeatureLevel, maxFeatureLevel]
       properties:
         id: {type: integer}
         peerAddress: {type: string}
@@ -929,6 +948,8 @@ components:
         replicaCount: {type: integer}
         leaderCount: {type: integer}
         loadPerSecond: {type: integer, format: int64}
+        minFeatureLevel: {type: integer, description: 0 if the node has not reported.}
+        maxFeatureLevel: {type: integer}
     RaftGroup:
       type: object
       required: [id, leader, teamCount, replicas]

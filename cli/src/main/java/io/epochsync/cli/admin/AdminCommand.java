@@ -42,7 +42,8 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       NodeCommands.class,
       NodeCommands.ConfirmDisk.class,
-      RotateCursorKeyCommand.class
+      RotateCursorKeyCommand.class,
+      CommitFeatureLevelCommand.class
     })
 public final class AdminCommand implements AutoCloseable {
   private static final String TOKEN_VARIABLE = "EPOCHSYNC_TOKEN";

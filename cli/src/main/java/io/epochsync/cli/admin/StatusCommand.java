@@ -37,7 +37,8 @@ final class StatusCommand extends AdminSubcommand implements Callable<Integer> {
             .put("cluster", status.path("clusterId").asText())
             .put("state", describeState(status))
             .put("partitionCount", status.path("partitions").size());
-    for (String member : List.of("replicationFactor", "teamCount", "signingKeyId", "nodes")) {
+    for (String member :
+        List.of("replicationFactor", "teamCount", "signingKeyId", "featureLevel", "nodes")) {
       view.set(member, status.get(member));
     }
     List<GroupRow> rows =

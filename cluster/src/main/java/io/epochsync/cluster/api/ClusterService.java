@@ -45,4 +45,7 @@ public interface ClusterService {
 
   /** Starts to sign cursors with a new key, and returns its ID. Earlier cursors stay valid. */
   CompletableFuture<Integer> rotateCursorKey();
+
+  /** Raises the feature level permanently. Every node must be up and support {@code level}. */
+  CompletableFuture<Void> commitFeatureLevel(int level);
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     of {@code reportingNode}, and only that node's replicas have a known condition.
  * @param isSettled whether every replica serves, every group has a leader, and no move is under way
  *     or due
+ * @param featureLevel the committed level, at which leaders write log entries
  * @param controller the controller's Raft group, whose {@code id} is -1
  */
 public record ClusterStatus(
@@ -21,6 +22,7 @@ public record ClusterStatus(
     int replicationFactor,
     int teamCount,
     int signingKeyId,
+    int featureLevel,
     List<Node> nodes,
     Group controller,
     List<Group> partitions) {
@@ -63,6 +65,8 @@ public record ClusterStatus(
    * One node. The counts cover partitions only.
    *
    * @param loadPerSecond the work that its replicas served recently
+   * @param minFeatureLevel the lowest level that its release supports, or 0 if it has not reported
+   * @param maxFeatureLevel the highest such level
    */
   public record Node(
       int id,
@@ -73,7 +77,9 @@ public record ClusterStatus(
       NodeHealth health,
       int replicaCount,
       int leaderCount,
-      long loadPerSecond) {}
+      long loadPerSecond,
+      int minFeatureLevel,
+      int maxFeatureLevel) {}
 
   /**
    * One Raft group.

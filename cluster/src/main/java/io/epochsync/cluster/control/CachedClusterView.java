@@ -12,6 +12,7 @@ import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.Succession;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -77,6 +78,11 @@ final class CachedClusterView implements ClusterView {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return state.getFeatureLevel();
+  }
+
+  @Override
   public List<CursorKey> getCursorKeys() {
     return state.getCursorKeys().keys();
   }
@@ -105,6 +111,11 @@ final class CachedClusterView implements ClusterView {
       routes[partition] = route;
     }
     return route.nodes();
+  }
+
+  @Override
+  public List<Integer> getVoterNodes(int partition) {
+    return state.getPlacement(partition).voters().stream().map(Member::node).toList();
   }
 
   @Override

@@ -61,6 +61,7 @@ final class HeartbeatSender {
     NodeReport report =
         new NodeReport(
             NodeDescriptor.fromConfig(config),
+            node.cache().getSupportedLevels(),
             isStopping,
             node.cache().getDurableVersion(),
             node.replicas().createReports());

@@ -110,6 +110,11 @@ record NodeClusterService(
     return ApiCalls.runOnLoop(loop, controller::rotateCursorKey);
   }
 
+  @Override
+  public CompletableFuture<Void> commitFeatureLevel(int level) {
+    return ApiCalls.runOnLoop(loop, () -> controller.commitFeatureLevel(level));
+  }
+
   private CompletableFuture<Void> changeModes(Map<Integer, NodeMode> modes) {
     int lowestNode = Collections.min(modes.keySet());
     if (lowestNode < 0) {
@@ -123,7 +128,11 @@ record NodeClusterService(
   private ClusterStatus buildLocalStatus() {
     Observation.Node localNode =
         new Observation.Node(
-            cache.getLocalNode(), ClusterStatus.NodeHealth.UP, 0, replicas.createReports());
+            cache.getLocalNode(),
+            ClusterStatus.NodeHealth.UP,
+            0,
+            cache.getSupportedLevels(),
+            replicas.createReports());
     return new StatusBuilder(cache.getState(), new Observation(List.of(localNode)))
         .buildStatus(cache.getLocalNode(), false, false);
   }

@@ -9,6 +9,7 @@ import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
+import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftHost;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ record StatusBuilder(ClusterState state, Observation observation) {
         settings.replicationFactor(),
         state.getTeamCount(),
         state.getCursorKeys().getSigningKeyId(),
+        state.getFeatureLevel(),
         buildNodes(partitions),
         buildGroup(state.getPlacement(RaftHost.CONTROLLER_GROUP)),
         partitions);
@@ -48,6 +50,7 @@ record StatusBuilder(ClusterState state, Observation observation) {
     List<ClusterStatus.Node> nodes = new ArrayList<>();
     for (NodeRecord record : state.getNodes()) {
       NodeDescriptor node = record.descriptor();
+      LevelRange levels = observation.getNode(node.id()).supportedLevels();
       long load =
           observation.getNode(node.id()).replicas().stream()
               .mapToLong(replica -> replica.load().recent())
@@ -62,7 +65,9 @@ record StatusBuilder(ClusterState state, Observation observation) {
               observation.getHealth(node.id()),
               replicaCounts.getOrDefault(node.id(), 0),
               leaderCounts.getOrDefault(node.id(), 0),
-              load));
+              load,
+              levels.minimum(),
+              levels.maximum()));
     }
     return nodes;
   }

@@ -23,7 +23,12 @@ final class SegmentFormat {
 
   private static final int RECORD_HEADER_BYTES = 8;
   private static final int BATCH_MAGIC = 0xE57A10C5;
-  private static final int FORMAT_VERSION = 1;
+
+  /**
+   * The layout equals that of version 1, whose release must not apply the entries of later ones.
+   */
+  private static final int FORMAT_VERSION = 2;
+
   private static final int SEGMENT_START = 1;
   private static final int GROUP_ENTRY = 2;
   private static final int GROUP_STATE = 3;
@@ -69,7 +74,11 @@ final class SegmentFormat {
     return isValid ? (long) offset + BATCH_HEADER_BYTES + length : -1;
   }
 
-  /** Returns the records of the batch at {@code offset}, or none if any part of it is invalid. */
+  /**
+   * Returns the records of the batch at {@code offset}, or none if any part of it is damaged.
+   *
+   * @throws UnknownRecordException if an intact record cannot be decoded
+   */
   static List<StoredRecord> readBatch(ByteBuffer file, int segment, int offset) {
     long end = readBatchEnd(file, segment, offset);
     if (end < 0 || end > file.limit()) {
@@ -80,6 +89,8 @@ final class SegmentFormat {
       for (int next = offset + BATCH_HEADER_BYTES; next < end; next += records.getLast().length()) {
         records.add(readRecord(file, next, (int) end));
       }
+    } catch (UnknownRecordException e) {
+      throw e;
     } catch (MalformedRecordException e) {
       return List.of();
     }
@@ -107,8 +118,12 @@ final class SegmentFormat {
     if (file.getInt(offset + 4) != Checksums.computeCrc32c(file.array(), bodyStart, length)) {
       throw new MalformedRecordException("the record's checksum does not match");
     }
-    LogRecord content = Encoding.decode(file.array(), bodyStart, length, SegmentFormat::readBody);
-    return new StoredRecord(content, offset, RECORD_HEADER_BYTES + length);
+    try {
+      LogRecord content = Encoding.decode(file.array(), bodyStart, length, SegmentFormat::readBody);
+      return new StoredRecord(content, offset, RECORD_HEADER_BYTES + length);
+    } catch (MalformedRecordException e) {
+      throw new UnknownRecordException(e);
+    }
   }
 
   private static int computeHeaderChecksum(long location, int length) {
@@ -149,10 +164,9 @@ final class SegmentFormat {
     return switch (type) {
       case SEGMENT_START -> {
         int version = input.readUnsignedByte();
-        if (version != FORMAT_VERSION) {
-          // The checksum matched, so this is not damage, and recovery must not discard the file.
-          throw new UnsupportedOperationException(
-              "the write-ahead log has format version " + version + ", expected " + FORMAT_VERSION);
+        if (version > FORMAT_VERSION) {
+          throw new MalformedRecordException(
+              "format version " + version + ", expected at most " + FORMAT_VERSION);
         }
         yield new LogRecord.SegmentStart(input.readInt());
       }

@@ -2,6 +2,7 @@ package io.epochsync.consensus.netty;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.log.MalformedRecordException;
 import io.epochsync.consensus.netty.Handshake.Purpose;
@@ -35,6 +36,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private static final long WARNING_INTERVAL_MILLIS = 5_000;
 
   private final NettyEventLoop loop;
+  private final LevelRange levels;
   private final Sockets sockets;
   private final DiscoveryTransport discovery;
   private final Map<Integer, Peer> peers = new HashMap<>();
@@ -44,9 +46,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private long nextWarningMillis = Long.MIN_VALUE;
 
   private NettyNetwork(
-      NettyEventLoop loop, InetSocketAddress address, @Nullable Supplier<PeerTls> tls)
+      NettyEventLoop loop,
+      InetSocketAddress address,
+      @Nullable Supplier<PeerTls> tls,
+      LevelRange levels)
       throws IOException {
     this.loop = loop;
+    this.levels = levels;
     this.sockets = new Sockets(loop, tls);
     this.discovery = new DiscoveryTransport(loop, sockets);
     this.serverChannel =
@@ -61,11 +67,15 @@ public final class NettyNetwork implements Network, AutoCloseable {
    *
    * @param tls called for each new connection, so that certificates can be reloaded; null disables
    *     TLS
+   * @param levels a peer that supports none of them is refused
    */
   public static NettyNetwork bind(
-      NettyEventLoop loop, InetSocketAddress address, @Nullable Supplier<PeerTls> tls)
+      NettyEventLoop loop,
+      InetSocketAddress address,
+      @Nullable Supplier<PeerTls> tls,
+      LevelRange levels)
       throws IOException {
-    return new NettyNetwork(loop, address, tls);
+    return new NettyNetwork(loop, address, tls, levels);
   }
 
   /** Returns the bound address. Any thread may call this method. */
@@ -75,7 +85,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public void start(long clusterId, int localNode, Receiver frameReceiver) {
-    identity = new Handshake(Purpose.MESSAGES, clusterId, localNode, loop.getRandom().nextLong());
+    identity =
+        new Handshake(Purpose.MESSAGES, clusterId, localNode, loop.getRandom().nextLong(), levels);
     receiver = frameReceiver;
   }
 
@@ -167,7 +178,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     Handshake local = requireIdentity();
     // The reply precedes the check, so that both sides can log the cause of a refusal.
     connection.send(local.withPurpose(remote.purpose()).encode());
-    requireSameCluster(remote);
+    if (remote.equals(Handshake.PROBE)) {
+      connection.setFrameHandler(0, _ -> connection.close());
+      loop.schedule(HANDSHAKE_TIMEOUT_MILLIS, connection::close);
+      return;
+    }
+    requireCompatiblePeer(remote);
     getPeer(remote.node()).addConnection(connection, remote, remote.node() < local.node());
   }
 
@@ -178,7 +194,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return identity;
   }
 
-  private void requireSameCluster(Handshake remote) {
+  private void requireCompatiblePeer(Handshake remote) {
     Handshake local = requireIdentity();
     if (remote.clusterId() != local.clusterId()) {
       throw new MalformedRecordException(
@@ -186,6 +202,15 @@ public final class NettyNetwork implements Network, AutoCloseable {
               + Long.toHexString(remote.clusterId())
               + ", expected "
               + Long.toHexString(local.clusterId()));
+    }
+    if (!remote.levels().overlaps(levels)) {
+      throw new MalformedRecordException(
+          "node "
+              + remote.node()
+              + " runs a release that supports "
+              + remote.levels()
+              + ", but this node supports "
+              + levels);
     }
     if (remote.node() == local.node()) {
       throw new MalformedRecordException("the peer has this node's ID " + local.node());
@@ -260,7 +285,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       return awaitHandshake(
           connection,
           remote -> {
-            requireSameCluster(remote);
+            requireCompatiblePeer(remote);
             if (remote.node() != node) {
               throw new MalformedRecordException(
                   "the peer is node " + remote.node() + ", expected " + node);

@@ -11,8 +11,11 @@ import io.epochsync.consensus.peer.PeerMessage.RpcResponse;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** The wire format of {@link PeerMessage}: a type byte and fixed-width, big-endian fields. */
+/**
+ * The wire format of {@link PeerMessage}: a length, a type byte and fixed-width, big-endian fields.
+ */
 final class MessageCodec {
   /** The ordinals are part of the wire format. */
   private enum Type {
@@ -41,6 +44,12 @@ final class MessageCodec {
   private MessageCodec() {}
 
   static void write(ByteBuf output, PeerMessage message) {
+    int start = output.writeInt(0).writerIndex();
+    writeMessage(output, message);
+    output.setInt(start - Integer.BYTES, output.writerIndex() - start);
+  }
+
+  private static void writeMessage(ByteBuf output, PeerMessage message) {
     switch (message) {
       case RpcRequest request -> {
         writeType(output, Type.RPC_REQUEST).writeLong(request.callId()).writeInt(request.type());
@@ -64,17 +73,26 @@ final class MessageCodec {
   }
 
   /**
-   * Returns the messages of {@code frame}.
+   * Returns the messages of {@code frame} that this release can decode, and passes the error of
+   * each other one to {@code errorHandler}.
    *
-   * @throws MalformedRecordException if any of them is invalid
+   * @throws MalformedRecordException if a message's length is invalid
    */
-  static List<PeerMessage> readFrame(byte[] frame) {
+  static List<PeerMessage> readFrame(
+      byte[] frame, Consumer<MalformedRecordException> errorHandler) {
     return Encoding.decode(
         frame,
         input -> {
           List<PeerMessage> messages = new ArrayList<>();
           while (input.isReadable()) {
-            messages.add(readMessage(input));
+            int length = Encoding.readCount(input, 1);
+            try {
+              messages.add(
+                  Encoding.decode(frame, input.readerIndex(), length, MessageCodec::readMessage));
+            } catch (MalformedRecordException e) {
+              errorHandler.accept(e);
+            }
+            input.skipBytes(length);
           }
           return messages;
         });

@@ -142,7 +142,14 @@ public final class Messenger implements PeerRpc, Network.Receiver {
   public void onFrame(int sourceNode, byte[] frame) {
     List<PeerMessage> messages;
     try {
-      messages = MessageCodec.readFrame(frame);
+      messages =
+          MessageCodec.readFrame(
+              frame,
+              error ->
+                  LOGGER.error(
+                      "Dropped a message of an unknown format from node {}: {}",
+                      sourceNode,
+                      error.getMessage()));
     } catch (MalformedRecordException e) {
       LOGGER.error("Dropped a malformed frame from node {}: {}", sourceNode, e.getMessage());
       return;

@@ -47,9 +47,21 @@ final class SegmentFormatTest {
 
   @Test
   void newerFormatIsNotMistakenForDamage() {
-    assertThatThrownBy(() -> readRecord(addHeader(new byte[] {1, 2, 0, 0, 0, 0})))
-        .isInstanceOf(UnsupportedOperationException.class)
-        .hasMessageContaining("format version 2, expected 1");
+    assertUnknownFormat(new byte[] {1, 99, 0, 0, 0, 0}, "format version 99");
+    assertUnknownFormat(new byte[] {99}, "unknown record type 99");
+    assertUnknownFormat(new byte[] {1, 1, 0, 0, 0, 0, 0}, "1 bytes follow the last field");
+  }
+
+  private static void assertUnknownFormat(byte[] body, String expectedMessage) {
+    byte[] batch =
+        Encoding.encode(
+            output ->
+                SegmentFormat.sealBatch(
+                    output.writeZero(SegmentFormat.BATCH_HEADER_BYTES).writeBytes(addHeader(body)),
+                    SegmentFormat.toLocation(7, 0)));
+    assertThatThrownBy(() -> SegmentFormat.readBatch(ByteBuffer.wrap(batch), 7, 0))
+        .isInstanceOf(UnknownRecordException.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   private static LogRecord createRecord(RandomValues values) {

@@ -3,6 +3,7 @@ package io.epochsync.consensus.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.log.RandomValues;
 import io.epochsync.consensus.runtime.Network;
 import io.netty.buffer.ByteBuf;
@@ -16,6 +17,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -31,9 +33,10 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class NettyNetworkTest {
   private static final long CLUSTER_ID = 7;
+  private static final LevelRange LEVELS = new LevelRange(2, 3);
   private static final byte[] FRAME = {1, 2, 3};
   private static final byte[] HANDSHAKE =
-      new Handshake(Handshake.Purpose.MESSAGES, CLUSTER_ID, 1, 1).encode();
+      new Handshake(Handshake.Purpose.MESSAGES, CLUSTER_ID, 1, 1, LEVELS).encode();
 
   private final List<Node> nodes = new ArrayList<>();
 
@@ -128,7 +131,8 @@ final class NettyNetworkTest {
     try (Socket earlier = connectAsPeer(receiver, HANDSHAKE);
         Socket later =
             connectAsPeer(
-                receiver, new Handshake(Handshake.Purpose.MESSAGES, CLUSTER_ID, 1, 2).encode())) {
+                receiver,
+                new Handshake(Handshake.Purpose.MESSAGES, CLUSTER_ID, 1, 2, LEVELS).encode())) {
       assertThat(earlier.getInputStream().read()).isEqualTo(-1);
       later.getOutputStream().write(encodeFrame(FRAME));
       assertThat(receiver.frames.take()).isEqualTo(FRAME);
@@ -169,11 +173,32 @@ final class NettyNetworkTest {
   }
 
   @Test
-  void handshakeParserNamesVersionAndSurvivesMutations() {
-    byte[] newer = HANDSHAKE.clone();
-    newer[5] = 2;
-    assertThatThrownBy(() -> Handshake.decode(newer))
-        .hasMessageContaining("format version 2, expected 1");
+  void connectsOnlyNodesWithACommonFeatureLevel() throws Exception {
+    Node receiver = new Node(CLUSTER_ID, 0, null);
+    assertUndeliverable(new Node(CLUSTER_ID, 1, null, new LevelRange(1, 1)), receiver);
+    assertUndeliverable(new Node(CLUSTER_ID, 2, null, new LevelRange(4, 5)), receiver);
+
+    new Node(CLUSTER_ID, 3, null, new LevelRange(3, 4)).sendFrame(receiver, FRAME);
+    assertThat(receiver.frames.take()).isEqualTo(FRAME);
+  }
+
+  @Test
+  void probeReturnsTheLevelsOfTheNodesThatRespond() throws Exception {
+    X509Bundle authority = createAuthority();
+    PeerTls tls = createTls(authority, authority);
+    String initial = new Node(CLUSTER_ID, 0, () -> tls, new LevelRange(1, 1)).getAddress();
+    String current = new Node(CLUSTER_ID, 1, () -> tls).getAddress();
+    String plaintext = new Node(CLUSTER_ID, 2, null).getAddress();
+
+    assertThat(PeerProbe.readLevels(List.of(initial, current, plaintext), () -> tls))
+        .isEqualTo(Map.of(initial, new LevelRange(1, 1), current, LEVELS));
+  }
+
+  @Test
+  void handshakeParserAcceptsLaterVersionAndSurvivesMutations() {
+    byte[] newer = Arrays.copyOf(HANDSHAKE, HANDSHAKE.length + 4);
+    newer[5] = 3;
+    assertThat(Handshake.decode(newer).levels()).isEqualTo(LEVELS);
     LongStream.range(0, 50)
         .forEach(seed -> new RandomValues(seed).fuzzParser(HANDSHAKE, Handshake::decode));
   }
@@ -231,9 +256,13 @@ final class NettyNetworkTest {
     final NettyNetwork network;
 
     Node(long clusterId, int id, Supplier<PeerTls> tls) throws IOException {
+      this(clusterId, id, tls, LEVELS);
+    }
+
+    Node(long clusterId, int id, Supplier<PeerTls> tls, LevelRange levels) throws IOException {
       this.id = id;
       nodes.add(this);
-      network = NettyNetwork.bind(loop, new InetSocketAddress("127.0.0.1", 0), tls);
+      network = NettyNetwork.bind(loop, new InetSocketAddress("127.0.0.1", 0), tls, levels);
       CompletableFuture.runAsync(() -> network.start(clusterId, id, this), loop::execute).join();
     }
 

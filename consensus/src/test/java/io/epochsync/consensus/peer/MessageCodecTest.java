@@ -8,12 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 final class MessageCodecTest {
   @Property(tries = 100, seed = "1")
   void everyMessageRoundTrips(@ForAll long seed) {
     List<PeerMessage> expected = createMessages(new RandomValues(seed));
-    assertThat(MessageCodec.readFrame(encodeFrame(expected)))
+    assertThat(MessageCodec.readFrame(encodeFrame(expected), _ -> {}))
         .usingRecursiveComparison()
         .isEqualTo(expected);
   }
@@ -21,7 +22,21 @@ final class MessageCodecTest {
   @Property(tries = 300, seed = "2")
   void parserSurvivesMutatedFrames(@ForAll long seed) {
     RandomValues values = new RandomValues(seed);
-    values.fuzzParser(encodeFrame(createMessages(values)), MessageCodec::readFrame);
+    values.fuzzParser(
+        encodeFrame(createMessages(values)), frame -> MessageCodec.readFrame(frame, _ -> {}));
+  }
+
+  @Test
+  void unknownMessageTypeDropsOnlyItsMessage() {
+    List<PeerMessage> messages = createMessages(new RandomValues(1));
+    byte[] frame = encodeFrame(messages);
+    frame[Integer.BYTES] = 99;
+    List<RuntimeException> errors = new ArrayList<>();
+
+    assertThat(MessageCodec.readFrame(frame, errors::add))
+        .usingRecursiveComparison()
+        .isEqualTo(messages.subList(1, messages.size()));
+    assertThat(errors).hasSize(1);
   }
 
   private static byte[] encodeFrame(List<PeerMessage> messages) {

@@ -1,6 +1,7 @@
 package io.epochsync.consensus.raft;
 
 import io.epochsync.consensus.ConsensusConfig;
+import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.RaftReplica;
@@ -54,7 +55,8 @@ public final class ReplicationBenchmark {
       throws IOException {
     Disk disk = new FileDisk(directory.resolve("node" + node));
     Network network =
-        NettyNetwork.bind(loop, new InetSocketAddress("127.0.0.1", firstPort + node), null);
+        NettyNetwork.bind(
+            loop, new InetSocketAddress("127.0.0.1", firstPort + node), null, new LevelRange(2, 2));
     host =
         callOnLoop(() -> MicroRaftHost.open(loop, disk, network, ConsensusConfig.DEFAULT, 1, node))
             .join();

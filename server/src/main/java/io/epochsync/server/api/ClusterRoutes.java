@@ -40,7 +40,9 @@ final class ClusterRoutes {
             this::confirmDisk,
             Permission.CLUSTER),
         Route.create(
-            "POST /v1/admin/cluster/cursor-keys", this::rotateCursorKey, Permission.CLUSTER));
+            "POST /v1/admin/cluster/cursor-keys", this::rotateCursorKey, Permission.CLUSTER),
+        Route.create(
+            "POST /v1/admin/cluster/feature-level", this::commitFeatureLevel, Permission.CLUSTER));
   }
 
   private Route createNodeRoute(
@@ -74,6 +76,11 @@ final class ClusterRoutes {
         .get()
         .rotateCursorKey()
         .thenApply(keyId -> Response.createDocument(Map.of("keyId", keyId)));
+  }
+
+  private CompletableFuture<Response> commitFeatureLevel(Request request) {
+    int level = (int) request.parseBody("level").getInteger("level", 1, Integer.MAX_VALUE);
+    return Response.acknowledgeCall(service.get().commitFeatureLevel(level));
   }
 
   private static int getNode(Request request) {

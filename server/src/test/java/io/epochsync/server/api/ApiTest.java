@@ -3,6 +3,7 @@ package io.epochsync.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameReader;
 import io.epochsync.server.http.Route;
@@ -142,6 +143,14 @@ class ApiTest {
                 .map(response -> response.get("status").asText())
                 .collect(Collectors.joining(" ")))
         .isEqualTo("200 200 409 ".repeat(patientCount) + "200");
+  }
+
+  @Test
+  void committingTheCurrentFeatureLevelChangesNothing() throws Exception {
+    int level = node.callAsAdmin("GET /v1/admin/cluster", "").get("featureLevel").asInt();
+    node.callAsAdmin("POST /v1/admin/cluster/feature-level", "{'level':" + level + "}");
+    assertThat(node.callAsAdmin("GET /v1/admin/cluster", "").get("featureLevel").asInt())
+        .isEqualTo(FeatureLevel.LATEST);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.state.ClusterSettings;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
+import io.epochsync.cluster.control.state.FeatureLevelRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.Placement;
@@ -180,7 +181,7 @@ final class Balancer {
               Objects.toString(placement.leaving(), "none"));
       case CursorKeyRing ring ->
           LOGGER.info("Cursor key {} signs new cursors", ring.getSigningKeyId());
-      case ClusterSettings _, TeamRecord _ -> {}
+      case ClusterSettings _, TeamRecord _, FeatureLevelRecord _ -> {}
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
+import io.epochsync.cluster.control.planning.FeatureLevelPlanner;
 import io.epochsync.cluster.control.planning.NodePlanner;
 import io.epochsync.cluster.control.planning.TeamPlacement;
 import io.epochsync.cluster.control.rpc.ControllerRequest;
@@ -102,6 +103,7 @@ final class ControllerLeader {
       case REGISTER_NODE -> registerNode(NodeDescriptor.read(body));
       case CHANGE_MODES -> changeModes(body);
       case ROTATE_CURSOR_KEY -> rotateCursorKey();
+      case COMMIT_FEATURE_LEVEL -> commitFeatureLevel(body.readVarintAsInt());
       case GET_STATUS -> group.confirmLeadership().thenApply(_ -> encodeStatus());
     };
   }
@@ -147,12 +149,20 @@ final class ControllerLeader {
                 new ByteWriter().writeVarint(state.getCursorKeys().getNewestKeyId()).toByteArray());
   }
 
+  private CompletableFuture<byte[]> commitFeatureLevel(int level) {
+    return commitChange(() -> FeatureLevelPlanner.raiseLevel(state, observeNodes(), level));
+  }
+
+  private Observation observeNodes() {
+    return detector.observeNodes(state.getNodes(), loop.getMonotonicMillis());
+  }
+
   private CompletableFuture<byte[]> commitChange(Supplier<List<StateRecord>> planner) {
     return changes.commitChange(planner).thenApply(_ -> EMPTY_BODY);
   }
 
   private byte[] encodeStatus() {
-    Observation observation = detector.observeNodes(state.getNodes(), loop.getMonotonicMillis());
+    Observation observation = observeNodes();
     ByteWriter writer = new ByteWriter().writeBoolean(balancer.isSettled(observation));
     observation.write(writer);
     return writer.toByteArray();

@@ -6,6 +6,7 @@ import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.consensus.LevelRange;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -65,6 +66,7 @@ final class FailureDetector {
           node,
           report.isStopping() ? NodeHealth.STOPPING : NodeHealth.UP,
           silenceMillis,
+          report.supportedLevels(),
           report.replicas());
     }
     NodeHealth health = NodeHealth.DOWN;
@@ -73,6 +75,11 @@ final class FailureDetector {
     } else if (heartbeat == null && missedCount < UNKNOWN_HEARTBEATS) {
       health = NodeHealth.UNKNOWN;
     }
-    return new Observation.Node(node, health, silenceMillis, List.of());
+    return new Observation.Node(
+        node,
+        health,
+        silenceMillis,
+        heartbeat == null ? LevelRange.UNKNOWN : heartbeat.report().supportedLevels(),
+        List.of());
   }
 }

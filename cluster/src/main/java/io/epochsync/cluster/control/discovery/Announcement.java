@@ -1,6 +1,7 @@
 package io.epochsync.cluster.control.discovery;
 
 import io.epochsync.cluster.control.state.NodeDescriptor;
+import io.epochsync.consensus.LevelRange;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 
@@ -15,6 +16,7 @@ import io.epochsync.protocol.ByteWriter;
  */
 record Announcement(
     NodeDescriptor descriptor,
+    LevelRange supportedLevels,
     long clusterId,
     long stateVersion,
     long diskId,
@@ -22,13 +24,14 @@ record Announcement(
     int replicationFactor,
     byte[] changes) {
   static final long NO_CLUSTER = 0;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   static Announcement decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     reader.readFormatVersion("the discovery message", FORMAT_VERSION);
     return new Announcement(
         NodeDescriptor.read(reader),
+        new LevelRange(reader.readVarintAsInt(), reader.readVarintAsInt()),
         reader.readLong(),
         reader.readVarint(),
         reader.readLong(),
@@ -45,6 +48,8 @@ record Announcement(
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
     descriptor.write(writer);
     return writer
+        .writeVarint(supportedLevels.minimum())
+        .writeVarint(supportedLevels.maximum())
         .writeLong(clusterId)
         .writeVarint(stateVersion)
         .writeLong(diskId)

@@ -141,6 +141,7 @@ public final class ClusterFormation {
   private void adoptState(Announcement member) {
     ClusterState state = new ClusterState();
     state.applyChanges(member.changes());
+    state.requireSupportedLevel(cache.getSupportedLevels());
     NodeRecord record = state.findNode(config.nodeId());
     if (record == null) {
       scheduleRound("waiting for the controller to register this node");

@@ -107,7 +107,9 @@ public final class Discovery {
     CompletableFuture<Void> registration = completedFuture(null);
     if (controller != null && peer.isMember()) {
       setAddress(peer.descriptor());
-    } else if (controller != null && state.findNode(peer.descriptor().id()) == null) {
+    } else if (controller != null
+        && state.findNode(peer.descriptor().id()) == null
+        && peer.supportedLevels().contains(state.getFeatureLevel())) {
       registration = controller.registerNode(peer.descriptor());
     }
     return registration.handle(
@@ -124,6 +126,7 @@ public final class Discovery {
   private Announcement createAnnouncement(byte[] changes) {
     return new Announcement(
         NodeDescriptor.fromConfig(config),
+        cache.getSupportedLevels(),
         getClusterId(),
         state.getVersion(),
         cache.getDiskId(),

@@ -5,6 +5,7 @@ import io.epochsync.cluster.control.planning.InitialPlacement;
 import io.epochsync.cluster.control.state.ClusterSettings;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
+import io.epochsync.cluster.control.state.FeatureLevelRecord;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.StateCache;
@@ -23,6 +24,7 @@ final class InitialState {
 
   /** Returns why the node with {@code config} cannot create a cluster of {@code founders}. */
   static Optional<String> findObstacle(ClusterNodeConfig config, List<Announcement> founders) {
+    int featureLevel = selectFeatureLevel(founders);
     Set<Integer> nodeIds = new HashSet<>();
     for (Announcement founder : founders) {
       int node = founder.descriptor().id();
@@ -31,6 +33,15 @@ final class InitialState {
               && !founder.descriptor().peerAddress().equals(config.peerAddress());
       if (!nodeIds.add(node) || isOtherNodeWithLocalId) {
         return Optional.of("cannot create the cluster: two nodes have nodeId " + node);
+      }
+      if (!founder.supportedLevels().contains(featureLevel)) {
+        return Optional.of(
+            "cannot create the cluster: node "
+                + node
+                + " supports "
+                + founder.supportedLevels()
+                + ", but another seed supports at most level "
+                + featureLevel);
       }
       if (founder.diskId() == StateCache.NO_DISK_ID) {
         return Optional.of(
@@ -72,6 +83,7 @@ final class InitialState {
             config.partitionCount(),
             config.replicationFactor(),
             founders.stream().map(Announcement::diskId).toList()));
+    records.add(new FeatureLevelRecord(selectFeatureLevel(founders)));
     records.add(CursorKeyRing.createInitial(secureRandom));
     founders.forEach(founder -> records.add(NodeRecord.createJoined(founder.descriptor())));
     records.addAll(
@@ -83,6 +95,13 @@ final class InitialState {
     ClusterState state = new ClusterState();
     state.appendRecords(records);
     return state;
+  }
+
+  private static int selectFeatureLevel(List<Announcement> founders) {
+    return founders.stream()
+        .mapToInt(founder -> founder.supportedLevels().maximum())
+        .min()
+        .orElseThrow();
   }
 
   private static List<NodeDescriptor> getActiveNodes(List<Announcement> founders) {

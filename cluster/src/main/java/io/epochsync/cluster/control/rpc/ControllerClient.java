@@ -95,6 +95,11 @@ public final class ControllerClient {
         .thenApply(ByteReader::readVarintAsInt);
   }
 
+  public CompletableFuture<Void> commitFeatureLevel(int level) {
+    return runCommand(
+        ControllerRequest.Type.COMMIT_FEATURE_LEVEL, new ByteWriter().writeVarint(level));
+  }
+
   public CompletableFuture<Status> getStatus() {
     return startCall(ControllerRequest.Type.GET_STATUS, new ByteWriter(), STATUS_TIMEOUT_MILLIS)
         .thenApply(reader -> new Status(reader.readBoolean(), Observation.read(reader)));

@@ -26,7 +26,9 @@ public record ControllerRequest(Type type, long knownVersion, byte[] body) {
     /** Returns the ID of the new key. */
     ROTATE_CURSOR_KEY,
     /** Returns whether the cluster is settled, and an {@link Observation}. */
-    GET_STATUS
+    GET_STATUS,
+    /** The feature level to commit. */
+    COMMIT_FEATURE_LEVEL
   }
 
   public static ControllerRequest decode(byte[] bytes) {

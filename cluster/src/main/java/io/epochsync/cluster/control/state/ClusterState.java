@@ -2,8 +2,10 @@ package io.epochsync.cluster.control.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.Checksums;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
@@ -39,6 +41,9 @@ public final class ClusterState {
   private long topologyVersion;
   private long digest;
 
+  /** A cluster that release 0.1.0 created has no record, and all its nodes upgrade at once. */
+  private int featureLevel = FeatureLevel.CHECKED_WRITES;
+
   /** Returns the version of the latest record, or 0 if the state is empty. */
   public long getVersion() {
     return version;
@@ -65,6 +70,23 @@ public final class ClusterState {
 
   public ClusterSettings getSettings() {
     return requireNonNull(settings, "the cluster state is empty");
+  }
+
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  /** Throws {@link IllegalStateException} unless {@code levels} contains the feature level. */
+  public void requireSupportedLevel(LevelRange levels) {
+    if (!isEmpty() && !levels.contains(featureLevel)) {
+      throw new IllegalStateException(
+          "the cluster has committed feature level "
+              + featureLevel
+              + ", but this release supports "
+              + levels
+              + "; start a release that supports level "
+              + featureLevel);
+    }
   }
 
   public CursorKeyRing getCursorKeys() {
@@ -170,6 +192,7 @@ public final class ClusterState {
     switch (record) {
       case ClusterSettings newSettings -> settings = newSettings;
       case CursorKeyRing ring -> cursorKeys = ring;
+      case FeatureLevelRecord(int level) -> featureLevel = level;
       case NodeRecord node -> {
         nodes.put(node.getId(), node);
         topologyVersion = version;

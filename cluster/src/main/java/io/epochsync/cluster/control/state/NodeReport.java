@@ -1,5 +1,6 @@
 package io.epochsync.cluster.control.state;
 
+import io.epochsync.consensus.LevelRange;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.List;
@@ -11,12 +12,14 @@ import java.util.List;
  */
 public record NodeReport(
     NodeDescriptor descriptor,
+    LevelRange supportedLevels,
     boolean isStopping,
     long durableVersion,
     List<ReplicaReport> replicas) {
   public static NodeReport read(ByteReader reader) {
     return new NodeReport(
         NodeDescriptor.read(reader),
+        new LevelRange(reader.readVarintAsInt(), reader.readVarintAsInt()),
         reader.readBoolean(),
         reader.readVarint(),
         reader.readList(ReplicaReport::read));
@@ -25,6 +28,8 @@ public record NodeReport(
   public void write(ByteWriter writer) {
     descriptor.write(writer);
     writer
+        .writeVarint(supportedLevels.minimum())
+        .writeVarint(supportedLevels.maximum())
         .writeBoolean(isStopping)
         .writeVarint(durableVersion)
         .writeList(replicas, ReplicaReport::write);

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.control.state;
 
 import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
+import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.protocol.ByteReader;
@@ -17,9 +18,15 @@ public final class Observation {
    * One node.
    *
    * @param silenceMillis the time since its last heartbeat or, without one, since the election
+   * @param supportedLevels those of its last heartbeat, or {@link LevelRange#UNKNOWN}
    * @param replicas empty unless the node is running
    */
-  public record Node(int id, NodeHealth health, long silenceMillis, List<ReplicaReport> replicas) {}
+  public record Node(
+      int id,
+      NodeHealth health,
+      long silenceMillis,
+      LevelRange supportedLevels,
+      List<ReplicaReport> replicas) {}
 
   private record ReplicaId(int group, int node) {}
 
@@ -54,6 +61,7 @@ public final class Observation {
                     input.readVarintAsInt(),
                     input.readEnum(NodeHealth.values()),
                     input.readVarint(),
+                    new LevelRange(input.readVarintAsInt(), input.readVarintAsInt()),
                     input.readList(ReplicaReport::read))));
   }
 
@@ -65,12 +73,16 @@ public final class Observation {
                 .writeVarint(node.id())
                 .writeEnum(node.health())
                 .writeVarint(node.silenceMillis())
+                .writeVarint(node.supportedLevels().minimum())
+                .writeVarint(node.supportedLevels().maximum())
                 .writeList(node.replicas(), ReplicaReport::write));
   }
 
   public Node getNode(int node) {
     Node observed = nodes.get(node);
-    return observed != null ? observed : new Node(node, NodeHealth.UNKNOWN, 0, List.of());
+    return observed != null
+        ? observed
+        : new Node(node, NodeHealth.UNKNOWN, 0, LevelRange.UNKNOWN, List.of());
   }
 
   public NodeHealth getHealth(int node) {

@@ -1,10 +1,9 @@
 package io.epochsync.cluster.control.state;
 
-import io.epochsync.consensus.runtime.Disk;
+import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
-import io.epochsync.protocol.ByteReader;
-import io.epochsync.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,8 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class StateCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateCache.class);
-  private static final String FILE_NAME = "cluster-view";
-  private static final int FORMAT_VERSION = 1;
 
   /** The disk ID of a data directory that must not take part in creating a cluster. */
   public static final long NO_DISK_ID = 0;
@@ -29,24 +26,33 @@ public final class StateCache {
   private final EventLoop loop;
   private final StateFile file;
   private final int localNode;
+  private final LevelRange supportedLevels;
   private long diskId = NO_DISK_ID;
   private long durableVersion;
 
-  private StateCache(EventLoop loop, Disk disk, int localNode) {
-    this.loop = loop;
+  private StateCache(NodeRuntime runtime, int localNode) {
+    loop = runtime.loop();
+    supportedLevels = runtime.supportedLevels();
     this.localNode = localNode;
-    file = new StateFile(loop, disk, FILE_NAME);
+    file = new StateFile(loop, runtime.disk(), CacheContent.FILE_NAME);
   }
 
-  /** Reads the file, or creates it. A file of another node halts the event loop. */
-  public static void load(
-      EventLoop loop, Disk disk, int localNode, Consumer<StateCache> continuation) {
-    StateCache cache = new StateCache(loop, disk, localNode);
+  /**
+   * Reads the file, or creates it. A file of another node, or with an unsupported feature level,
+   * halts the event loop.
+   */
+  public static void load(NodeRuntime runtime, int localNode, Consumer<StateCache> continuation) {
+    StateCache cache = new StateCache(runtime, localNode);
     cache.file.readContent(
         content -> {
           if (content.bytes().length > 0) {
-            cache.decodeFile(content.bytes());
-            continuation.accept(cache);
+            CacheContent stored = CacheContent.decode(content.bytes());
+            cache.restoreContent(stored);
+            if (stored.isInitialFormat()) {
+              cache.saveAndContinue(continuation);
+            } else {
+              continuation.accept(cache);
+            }
           } else if (content.damage() != null) {
             LOGGER.error(
                 "Node {} fetches the cluster state from its seeds: {}",
@@ -54,9 +60,8 @@ public final class StateCache {
                 content.damage());
             continuation.accept(cache);
           } else {
-            cache.diskId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
-            Futures.continueOnLoop(
-                loop, cache.saveFile(), _ -> continuation.accept(cache), loop::halt);
+            cache.diskId = cache.loop.getRandom().nextLong(1, Long.MAX_VALUE);
+            cache.saveAndContinue(continuation);
           }
         });
   }
@@ -64,6 +69,10 @@ public final class StateCache {
   /** Returns the live copy. Change it only through {@link #applyChanges}. */
   public ClusterState getState() {
     return state;
+  }
+
+  public LevelRange getSupportedLevels() {
+    return supportedLevels;
   }
 
   public int getLocalNode() {
@@ -95,10 +104,15 @@ public final class StateCache {
     topologyListeners.add(listener);
   }
 
-  /** Applies the output of {@link ClusterState#encodeChanges}, and saves it in the background. */
+  /**
+   * Applies the output of {@link ClusterState#encodeChanges}, and saves it in the background.
+   *
+   * @throws IllegalStateException if this node does not support the committed feature level
+   */
   public void applyChanges(byte[] changes) {
     long oldTopologyVersion = state.getTopologyVersion();
     if (state.applyChanges(changes)) {
+      state.requireSupportedLevel(supportedLevels);
       saveFile();
     }
     if (state.getTopologyVersion() != oldTopologyVersion) {
@@ -115,7 +129,7 @@ public final class StateCache {
                 + " has cached, up to version "
                 + state.getVersion()
                 + "; restore the controller's current disks, or accept the loss by deleting this node's file "
-                + FILE_NAME));
+                + CacheContent.FILE_NAME));
   }
 
   /** Completes when the current state is durable. */
@@ -130,25 +144,22 @@ public final class StateCache {
     return file.close();
   }
 
-  private byte[] encodeFile() {
-    return new ByteWriter()
-        .writeByte(FORMAT_VERSION)
-        .writeVarint(localNode)
-        .writeLong(diskId)
-        .writeBytes(state.encodeChanges(0))
-        .toByteArray();
+  private void saveAndContinue(Consumer<StateCache> continuation) {
+    Futures.continueOnLoop(loop, saveFile(), _ -> continuation.accept(this), loop::halt);
   }
 
-  private void decodeFile(byte[] bytes) {
-    ByteReader reader = new ByteReader(bytes);
-    reader.readFormatVersion(FILE_NAME, FORMAT_VERSION);
-    int storedNode = reader.readVarintAsInt();
-    if (storedNode != localNode) {
+  private byte[] encodeFile() {
+    return new CacheContent(false, localNode, diskId, state.encodeChanges(0)).encode();
+  }
+
+  private void restoreContent(CacheContent content) {
+    if (content.node() != localNode) {
       throw new IllegalStateException(
-          "nodeId is " + localNode + ", but the data directory belongs to node " + storedNode);
+          "nodeId is " + localNode + ", but the data directory belongs to node " + content.node());
     }
-    diskId = reader.readLong();
-    state.applyChanges(reader.readBytes());
+    diskId = content.diskId();
+    state.applyChanges(content.changes());
+    state.requireSupportedLevel(supportedLevels);
     durableVersion = state.getVersion();
   }
 }

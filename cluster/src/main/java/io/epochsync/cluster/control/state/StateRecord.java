@@ -8,14 +8,15 @@ import io.epochsync.protocol.ByteWriter;
  * {@link Type} and key, and is never deleted.
  */
 public sealed interface StateRecord
-    permits ClusterSettings, NodeRecord, Placement, TeamRecord, CursorKeyRing {
+    permits ClusterSettings, NodeRecord, Placement, TeamRecord, CursorKeyRing, FeatureLevelRecord {
   /** The ordinals are part of the format, so new types go last. */
   enum Type {
     SETTINGS,
     NODE,
     PLACEMENT,
     TEAM,
-    CURSOR_KEYS
+    CURSOR_KEYS,
+    FEATURE_LEVEL
   }
 
   Type getType();
@@ -36,6 +37,7 @@ public sealed interface StateRecord
       case PLACEMENT -> Placement.readContent(reader);
       case TEAM -> TeamRecord.readContent(reader);
       case CURSOR_KEYS -> CursorKeyRing.readContent(reader);
+      case FEATURE_LEVEL -> FeatureLevelRecord.readContent(reader);
     };
   }
 }

@@ -1,0 +1,84 @@
+package io.epochsync.cluster.control;
+
+import io.epochsync.cluster.ClusterNodeConfig;
+import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.control.state.CacheContent;
+import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.NodeRecord;
+import io.epochsync.consensus.LevelRange;
+import io.epochsync.consensus.runtime.Disk;
+import io.epochsync.consensus.runtime.MetadataFile;
+import io.epochsync.protocol.MalformedDataException;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/** Refuses a start with the wrong release, before the node changes a file. */
+public final class StartupCheck {
+  private StartupCheck() {}
+
+  /**
+   * Checks the stored feature level against {@code levels}. If {@code disk} is empty or was written
+   * by release 0.1.0, it also checks the running seeds and members. It blocks.
+   *
+   * @param peerProbe returns the levels of the running nodes among its addresses
+   * @throws IOException if the node must not start
+   */
+  public static void checkRelease(
+      ClusterNodeConfig config,
+      Disk disk,
+      LevelRange levels,
+      Function<Collection<String>, Map<String, LevelRange>> peerProbe)
+      throws IOException {
+    ClusterState state = new ClusterState();
+    byte[] bytes = readCacheFile(disk);
+    if (bytes.length > 0) {
+      try {
+        CacheContent content = CacheContent.decode(bytes);
+        state.applyChanges(content.changes());
+        state.requireSupportedLevel(levels);
+        if (!content.isInitialFormat() && !state.isEmpty()) {
+          return;
+        }
+      } catch (MalformedDataException | IllegalStateException error) {
+        throw new IOException(
+            "this release cannot open the data directory: " + error.getMessage(), error);
+      }
+    }
+    for (Map.Entry<String, LevelRange> peer :
+        peerProbe.apply(listPeerAddresses(config, state)).entrySet()) {
+      if (!peer.getValue().overlaps(levels)) {
+        throw new IOException(
+            "the node at "
+                + peer.getKey()
+                + " runs a release that supports "
+                + peer.getValue()
+                + ", but this release supports "
+                + levels
+                + "; stop every node of that release first. No file was changed.");
+      }
+    }
+  }
+
+  private static byte[] readCacheFile(Disk disk) {
+    try {
+      return new MetadataFile(disk, CacheContent.FILE_NAME).read().orElse(new byte[0]);
+    } catch (IOException damage) {
+      return new byte[0]; // The node reports the damage, and fetches the state from its seeds.
+    }
+  }
+
+  private static Set<String> listPeerAddresses(ClusterNodeConfig config, ClusterState state) {
+    Set<String> addresses = new TreeSet<>(config.seeds());
+    for (NodeRecord node : state.getNodes()) {
+      if (node.mode() != ClusterStatus.NodeMode.REMOVED) {
+        addresses.add(node.descriptor().peerAddress());
+      }
+    }
+    addresses.remove(config.peerAddress());
+    return addresses;
+  }
+}
