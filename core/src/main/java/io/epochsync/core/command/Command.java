@@ -65,6 +65,13 @@ public sealed interface Command {
   /** Queues an access operation in a directory. */
   record Submit(Target target, AccessRequest request) implements Command {}
 
+  /** As {@link Submit}, and a repeat gets the original result for {@code retentionMillis}. */
+  record SubmitCall(Submit submit, long retentionMillis) implements Command {}
+
+  /** Records an idempotency key. Its result is {@link CommandResult.CallRecorded}. */
+  record RecordCall(long id, long fingerprint, @Nullable Long value, long retentionMillis)
+      implements Command {}
+
   /** Finishes an access operation whose fences have been awaited. */
   record CompleteFence(Directory.PendingFence fence) implements Command {}
 

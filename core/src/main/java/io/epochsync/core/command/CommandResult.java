@@ -2,6 +2,7 @@ package io.epochsync.core.command;
 
 import io.epochsync.core.message.OutboxPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What applying a {@link Command} returns to its proposer. */
 public sealed interface CommandResult {
@@ -17,4 +18,7 @@ public sealed interface CommandResult {
 
   /** The last sequence number that the destination has applied from the source. */
   record Delivered(long sequence) implements CommandResult {}
+
+  /** The first fingerprint and the first value that were recorded for an idempotency key. */
+  record CallRecorded(long fingerprint, @Nullable Long value) implements CommandResult {}
 }

@@ -16,7 +16,13 @@ public record AccessOutcome(Status status, long assignmentEpoch, @Nullable Strin
     PATIENT_PURGED,
     PATIENT_UNKNOWN,
     /** A creation found the patient awaiting admission, and only set its teams. */
-    ADMITTED
+    ADMITTED,
+    /** The source version is not above the target's last one. */
+    OUTDATED,
+    /** The patient has never had any of the records of a purge. */
+    NO_SUCH_RECORDS,
+    /** The call has run before, and the {@link CallLedger} no longer has its result. */
+    RESULT_EXPIRED
   }
 
   static AccessOutcome of(Status status, long assignmentEpoch) {

@@ -10,6 +10,7 @@ import io.epochsync.core.patient.PatientImage;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +24,17 @@ final class AccessRules {
   private final TeamRef unassignedTeam;
   private final MessageSender sender;
   private final Predicate<String> isPurgeRecorded;
+  private final BooleanSupplier usesInitialRules;
 
-  AccessRules(int partition, MessageSender sender, Predicate<String> isPurgeRecorded) {
+  AccessRules(
+      int partition,
+      MessageSender sender,
+      Predicate<String> isPurgeRecorded,
+      BooleanSupplier usesInitialRules) {
     this.unassignedTeam = TeamRef.getUnassigned(partition);
     this.sender = sender;
     this.isPurgeRecorded = isPurgeRecorded;
+    this.usesInitialRules = usesInitialRules;
   }
 
   /** Starts {@code request}. If {@code isRepeat}, it has run before and must not run again. */
@@ -47,10 +54,13 @@ final class AccessRules {
         if (patient == null) {
           yield createPatient(entry, 1, assign.teams(), EMPTY_IMAGE, assign.sourceVersion());
         }
-        yield isRepeat
-                || patient.isPurged()
-                || isStale(assign.sourceVersion(), patient.sourceVersion())
-            ? leaveUnchanged(patient)
+        if (isRepeat || patient.isPurged()) {
+          yield leaveUnchanged(patient);
+        }
+        boolean addsAccess = !patient.assignment().teams().containsAll(assign.teams());
+        yield isOutdated(assign.sourceVersion(), patient.sourceVersion(), addsAccess)
+            ? Progress.finish(
+                AccessOutcome.of(AccessOutcome.Status.OUTDATED, patient.assignment().epoch()))
             : assignPatient(entry, patient, assign);
       }
       case AccessOperation.PurgePatient purge ->
@@ -155,11 +165,12 @@ final class AccessRules {
       long timeMillis) {
     Assignment assignment = patient.assignment();
     if (patient.isPurged() || isPurgeRecorded.test(purge.purge())) {
+      boolean keepsId = isPurgeRecorded.test(purge.purge()) || !usesInitialRules.getAsBoolean();
       return Progress.finish(
           new AccessOutcome(
               AccessOutcome.Status.UNCHANGED,
               assignment.epoch(),
-              isPurgeRecorded.test(purge.purge()) ? purge.purge() : patient.purge()));
+              keepsId ? purge.purge() : patient.purge()));
     }
     TeamRef home = assignment.home();
     if (purge.records().isEmpty()) {
@@ -184,8 +195,10 @@ final class AccessRules {
     if (membership.sourceVersion() != null) {
       List<UserEntry.SourceVersion> stored =
           versions.stream().filter(version -> version.team().equals(team.name())).toList();
-      if (!stored.isEmpty() && isStale(membership.sourceVersion(), stored.getFirst().value())) {
-        return leaveUserUnchanged();
+      boolean addsAccess = membership.isMember() && !user.teams().contains(team);
+      if (!stored.isEmpty()
+          && isOutdated(membership.sourceVersion(), stored.getFirst().value(), addsAccess)) {
+        return Progress.finish(AccessOutcome.of(AccessOutcome.Status.OUTDATED, 0));
       }
       versions =
           Lists.append(
@@ -243,8 +256,15 @@ final class AccessRules {
     return teams.isEmpty() ? List.of(unassignedTeam) : teams.stream().distinct().toList();
   }
 
-  private static boolean isStale(@Nullable Long sourceVersion, @Nullable Long storedVersion) {
-    return sourceVersion != null && storedVersion != null && sourceVersion <= storedVersion;
+  /** At an equal version, a call that adds no access applies, so a revoke beats a grant. */
+  private boolean isOutdated(
+      @Nullable Long sourceVersion, @Nullable Long storedVersion, boolean addsAccess) {
+    if (sourceVersion == null || storedVersion == null) {
+      return false;
+    }
+    return (addsAccess || usesInitialRules.getAsBoolean())
+        ? sourceVersion <= storedVersion
+        : sourceVersion < storedVersion;
   }
 
   private static Progress leaveUnchanged(PatientEntry patient) {

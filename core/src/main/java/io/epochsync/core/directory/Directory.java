@@ -4,6 +4,7 @@ import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.message.MessageSender;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.AssignmentInterner;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ public final class Directory {
   private final Map<Target, PendingFence> pendingFences = new LinkedHashMap<>();
   private final AssignmentInterner assignments = new AssignmentInterner();
   private final PurgeLedger purges;
+  private final CallLedger calls;
   private final AuditLog auditLog;
 
   /** Receives events while entries are applied, on every replica. */
@@ -52,13 +55,20 @@ public final class Directory {
       ChangeTracker changes,
       MessageSender sender,
       Listener listener,
-      AuditLog auditLog) {
+      AuditLog auditLog,
+      IntSupplier featureLevel) {
     this.changes = changes;
     this.sender = sender;
     this.listener = listener;
     this.auditLog = auditLog;
     purges = new PurgeLedger(changes);
-    rules = new AccessRules(partition, sender, purges.getPurgesById()::containsKey);
+    calls = new CallLedger(changes);
+    rules =
+        new AccessRules(
+            partition,
+            sender,
+            purges.getPurgesById()::containsKey,
+            () -> featureLevel.getAsInt() == FeatureLevel.INITIAL);
   }
 
   public void load(Store store) {
@@ -77,6 +87,7 @@ public final class Directory {
               });
     }
     purges.load(store);
+    calls.load(store);
   }
 
   public @Nullable PatientEntry findPatient(String patient) {
@@ -98,6 +109,10 @@ public final class Directory {
     return purges;
   }
 
+  public CallLedger getCallLedger() {
+    return calls;
+  }
+
   public List<PendingFence> listPendingFences() {
     return List.copyOf(pendingFences.values());
   }
@@ -113,6 +128,28 @@ public final class Directory {
       entry.queue = Lists.append(entry.queue, request);
       advance(entry, timeMillis);
     }
+  }
+
+  /**
+   * As {@link #submit}, but keeps the result in the {@link CallLedger}, where a repeat finds it.
+   */
+  public void submitCall(
+      Target target, AccessRequest request, long retentionMillis, long timeMillis) {
+    AccessResult result = calls.recordCall(request.id(), 0, null, retentionMillis).result();
+    if (result == null) {
+      submit(target, request, timeMillis);
+    } else {
+      listener.onRequestFinished(request.id(), result.outcome());
+    }
+  }
+
+  /**
+   * Takes the findings of the running purge of {@code patient}, which precede the home's report.
+   */
+  public void receiveFindings(String patient, PurgeFindings findings) {
+    DirectoryEntry entry = Objects.requireNonNull(entries.get(Target.ofPatient(patient)));
+    entry.findings = findings;
+    changes.markDirty(entry);
   }
 
   public void receiveReport(Target target, long timeMillis) {
@@ -164,6 +201,9 @@ public final class Directory {
   private Progress startHead(DirectoryEntry entry, long timeMillis) {
     AccessRequest request = entry.queue.getFirst();
     boolean isRepeat = entry.recentRequestIds.contains(request.id());
+    if (isRepeat && calls.findCall(request.id()) != null) {
+      return Progress.finish(AccessOutcome.of(AccessOutcome.Status.RESULT_EXPIRED, 0));
+    }
     // A repeated creation changes nothing, so imports need no memory for it.
     if (!isRepeat && !(request.operation() instanceof AccessOperation.CreatePatient)) {
       List<Long> ids = entry.recentRequestIds;
@@ -176,20 +216,54 @@ public final class Directory {
 
   private void finishHead(DirectoryEntry entry, AccessOutcome outcome, long timeMillis) {
     AccessRequest request = entry.queue.getFirst();
-    if (outcome.status() == AccessOutcome.Status.CHANGED
-        || outcome.status() == AccessOutcome.Status.ADMITTED) {
-      auditLog.append(AuditEvent.ofRequest(entry.target, request, timeMillis));
-      if (request.operation() instanceof AccessOperation.PurgePatient operation) {
-        purges.addPurge(entry, request.actor(), operation, timeMillis);
-        if (operation.records().isEmpty()) {
-          entry.patient = Objects.requireNonNull(entry.patient).withPurge(operation.purge());
-        }
+    AccessResult result;
+    if (request.operation() instanceof AccessOperation.PurgePatient purge
+        && purge.purge().equals(outcome.purge())) {
+      result = finishPurge(entry, purge, outcome, timeMillis);
+    } else {
+      result = new AccessResult(outcome, entry.listTeams(request.operation()), List.of());
+      if (outcome.status() == AccessOutcome.Status.CHANGED
+          || outcome.status() == AccessOutcome.Status.ADMITTED) {
+        auditLog.append(AuditEvent.ofRequest(entry.target, request, timeMillis));
       }
+    }
+    CallLedger.Call call = calls.findCall(request.id());
+    if (call != null) {
+      calls.recordResult(call, result);
     }
     entry.queue = List.copyOf(entry.queue.subList(1, entry.queue.size()));
     entry.progress = null;
+    entry.findings = null;
     internAssignment(entry);
-    listener.onRequestFinished(request.id(), outcome);
+    listener.onRequestFinished(request.id(), result.outcome());
+  }
+
+  /** Records {@code purge} unless its ID is known, even if an earlier purge removed the data. */
+  private AccessResult finishPurge(
+      DirectoryEntry entry,
+      AccessOperation.PurgePatient purge,
+      AccessOutcome outcome,
+      long timeMillis) {
+    if (!getPurges().containsKey(purge.purge())) {
+      AccessRequest request = entry.queue.getFirst();
+      auditLog.append(AuditEvent.ofRequest(entry.target, request, timeMillis));
+      purges.addPurge(entry, request.actor(), purge, timeMillis);
+    }
+    PatientEntry patient = Objects.requireNonNull(entry.patient);
+    if (purge.records().isEmpty() && !patient.isPurged()) {
+      entry.patient = patient.withPurge(purge.purge());
+    }
+    List<String> missingRecords = purges.listMissingRecords(entry, purge.records());
+    AccessOutcome.Status status = outcome.status();
+    if (!missingRecords.isEmpty() && missingRecords.size() == purge.records().size()) {
+      status = AccessOutcome.Status.NO_SUCH_RECORDS;
+    } else if (entry.findings != null && !entry.findings.hasRemovedData()) {
+      status = AccessOutcome.Status.UNCHANGED;
+    }
+    return new AccessResult(
+        new AccessOutcome(status, outcome.assignmentEpoch(), purge.purge()),
+        List.of(),
+        missingRecords);
   }
 
   private void internAssignment(DirectoryEntry entry) {

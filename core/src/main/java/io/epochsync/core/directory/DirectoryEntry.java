@@ -1,6 +1,7 @@
 package io.epochsync.core.directory;
 
 import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Persistent;
 import io.epochsync.core.store.Table;
@@ -18,13 +19,17 @@ final class DirectoryEntry extends Persistent {
   @Nullable Progress progress;
   List<Long> recentRequestIds = List.of();
 
+  /** What the home has reported for the running purge of records. */
+  @Nullable PurgeFindings findings;
+
   record Row(
       Target target,
       @Nullable PatientEntry patient,
       UserEntry user,
       List<AccessRequest> queue,
       @Nullable Progress progress,
-      List<Long> recentRequestIds) {}
+      List<Long> recentRequestIds,
+      @Nullable PurgeFindings findings) {}
 
   DirectoryEntry(Target target) {
     this.target = target;
@@ -36,7 +41,16 @@ final class DirectoryEntry extends Persistent {
     user = target.kind() == Target.Kind.USER ? row.user : UserEntry.EMPTY;
     queue = List.copyOf(row.queue);
     progress = row.progress;
+    findings = row.findings;
     recentRequestIds = List.copyOf(row.recentRequestIds);
+  }
+
+  /** Returns the {@link AccessResult#teams} of {@code operation}, which has finished. */
+  List<TeamRef> listTeams(AccessOperation operation) {
+    if (operation instanceof AccessOperation.SetMembership membership) {
+      return user.teams().contains(membership.team()) ? List.of(membership.team()) : List.of();
+    }
+    return patient == null ? List.of() : patient.assignment().teams();
   }
 
   @Override
@@ -44,7 +58,7 @@ final class DirectoryEntry extends Persistent {
     checkpoint.putRow(
         getTable(target.kind()).createKey(target.id()),
         ROW_CODEC,
-        new Row(target, patient, user, queue, progress, recentRequestIds));
+        new Row(target, patient, user, queue, progress, recentRequestIds, findings));
   }
 
   static Table getTable(Target.Kind kind) {

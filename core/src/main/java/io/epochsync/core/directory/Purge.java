@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param records the purged records, or an empty list for the whole patient
  * @param teams the current and former teams of the patient at the time of the purge
  * @param erasedAtMillis 0 until the stage is {@code ERASED}
+ * @param missingRecords those of {@code records} that had never existed; null in a row of release
+ *     0.1.0
  */
 public record Purge(
     String id,
@@ -22,13 +24,18 @@ public record Purge(
     long fencedAtMillis,
     List<TeamRef> teams,
     Stage stage,
-    long erasedAtMillis) {
+    long erasedAtMillis,
+    @Nullable List<String> missingRecords) {
   /** The stages in the order in which a purge passes them, which is part of the storage format. */
   public enum Stage {
     FENCED,
     /** A sweep has started, and resumes at once if it is interrupted. */
     SWEEPING,
     ERASED
+  }
+
+  public List<String> listMissingRecords() {
+    return missingRecords == null ? List.of() : missingRecords;
   }
 
   Purge advanceTo(Stage next, long timeMillis) {
@@ -42,6 +49,7 @@ public record Purge(
         fencedAtMillis,
         teams,
         next,
-        next == Stage.ERASED ? timeMillis : 0);
+        next == Stage.ERASED ? timeMillis : 0,
+        missingRecords);
   }
 }

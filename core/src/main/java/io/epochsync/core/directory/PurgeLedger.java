@@ -8,8 +8,12 @@ import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The fenced purges of one patient directory, and their stages. Owned by the state thread. */
@@ -19,6 +23,7 @@ public final class PurgeLedger {
   private final ChangeTracker changes;
   private final NavigableMap<String, Purge> purgesById = new TreeMap<>();
   private final NavigableMap<Long, Purge> unerasedBySequence = new TreeMap<>();
+  private final Map<String, Set<String>> missingRecordsByPatient = new HashMap<>();
 
   PurgeLedger(ChangeTracker changes) {
     this.changes = changes;
@@ -48,6 +53,16 @@ public final class PurgeLedger {
     Table.PURGE.loadRows(store, CODEC, this::indexPurge);
   }
 
+  /** Returns those of {@code records} that the running purge or an earlier one found missing. */
+  List<String> listMissingRecords(DirectoryEntry entry, List<String> records) {
+    Set<String> earlier = missingRecordsByPatient.getOrDefault(entry.target.id(), Set.of());
+    Set<String> current =
+        entry.findings == null ? Set.of() : Set.copyOf(entry.findings.missingRecords());
+    return records.stream()
+        .filter(record -> earlier.contains(record) || current.contains(record))
+        .toList();
+  }
+
   void addPurge(
       DirectoryEntry entry, String actor, AccessOperation.PurgePatient operation, long timeMillis) {
     PatientEntry patient = requireNonNull(entry.patient);
@@ -62,7 +77,8 @@ public final class PurgeLedger {
             timeMillis,
             patient.getCurrentAndFormerTeams(),
             Purge.Stage.FENCED,
-            0));
+            0,
+            listMissingRecords(entry, operation.records())));
   }
 
   private void savePurge(Purge purge) {
@@ -72,6 +88,11 @@ public final class PurgeLedger {
 
   private void indexPurge(Purge purge) {
     purgesById.put(purge.id(), purge);
+    if (!purge.listMissingRecords().isEmpty()) {
+      missingRecordsByPatient
+          .computeIfAbsent(purge.patient(), _ -> new HashSet<>())
+          .addAll(purge.listMissingRecords());
+    }
     if (purge.stage() == Purge.Stage.ERASED) {
       unerasedBySequence.remove(purge.sequence());
     } else {

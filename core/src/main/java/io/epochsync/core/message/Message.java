@@ -1,5 +1,6 @@
 package io.epochsync.core.message;
 
+import io.epochsync.core.directory.PurgeFindings;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.Assignment;
@@ -52,4 +53,7 @@ public sealed interface Message {
 
   /** From a team to a directory: the team has done its part of the current operation. */
   record Report(Target target) implements Message {}
+
+  /** From the home to the directory, before its report of {@link PurgeRecords}. */
+  record ReportFindings(String patient, PurgeFindings findings) implements Message {}
 }

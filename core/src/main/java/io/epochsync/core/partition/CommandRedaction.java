@@ -1,9 +1,11 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Mutation;
@@ -25,9 +27,12 @@ public final class CommandRedaction {
 
   public static Command redactCommand(Partition state, Command command) {
     return switch (command) {
-      case Command.Push push -> redactPush(state.findTeam(push.team()), push);
+      case Command.Push push -> redactPush(state, push);
       case Command.Deliver deliver ->
           redactDelivery(state.getAppliedSequence(deliver.source()), deliver);
+      case Command.SubmitCall call ->
+          new Command.SubmitCall(
+              (Command.Submit) redactCommand(state, call.submit()), call.retentionMillis());
       // A directory never forgets a patient, and creating a known one changes nothing.
       case Command.Submit(
               Target target,
@@ -59,7 +64,8 @@ public final class CommandRedaction {
             fragments.subList(appliedCount, fragments.size()));
   }
 
-  private static Command redactPush(@Nullable Team team, Command.Push push) {
+  private static Command redactPush(Partition state, Command.Push push) {
+    Team team = state.findTeam(push.team());
     List<Mutation> redacted = null;
     @Nullable PatientCopy[] copies =
         team == null
@@ -67,7 +73,8 @@ public final class CommandRedaction {
             : Team.findCopies(Collections.nCopies(push.mutations().size(), team), push.mutations());
     for (int index = 0; index < push.mutations().size(); index++) {
       Mutation mutation = push.mutations().get(index);
-      Operations replacement = findReplacement(copies[index], mutation.operations());
+      Operations replacement =
+          findReplacement(copies[index], mutation, push.authority(), state.config.hashes());
       if (replacement != null) {
         redacted = redacted == null ? new ArrayList<>(push.mutations()) : redacted;
         redacted.set(
@@ -89,10 +96,17 @@ public final class CommandRedaction {
 
   /** Only a home reads operations, and it needs only the IDs of purged records. */
   private static @Nullable Operations findReplacement(
-      @Nullable PatientCopy copy, Operations operations) {
+      @Nullable PatientCopy copy, Mutation mutation, Authority authority, Hashes hashes) {
     if (copy == null || copy.getRole() != PatientCopy.Role.HOME) {
       return Operations.EMPTY;
     }
+    // The home will refuse this import, whatever its operations are.
+    if (authority instanceof Authority.AsImporter
+        && copy.getIndex().hasRecords()
+        && copy.findOutcome(mutation.key(), hashes.hashText(mutation.key())) == null) {
+      return Operations.of(Operation.delete(mutation.key()));
+    }
+    Operations operations = mutation.operations();
     Set<String> purgedRecords = copy.findPurgedRecords(operations);
     return purgedRecords.isEmpty()
         ? null

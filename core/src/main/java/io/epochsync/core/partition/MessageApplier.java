@@ -1,7 +1,10 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.directory.PurgeFindings;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.Message;
+import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Assignment;
@@ -9,8 +12,10 @@ import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.core.team.Team;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,6 +41,8 @@ final class MessageApplier {
       }
       case Message.Report report ->
           partition.getDirectory().receiveReport(report.target(), timeMillis);
+      case Message.ReportFindings report ->
+          partition.getDirectory().receiveFindings(report.patient(), report.findings());
       case Message.Admit admit ->
           updateTeam(
               admit.team(), Target.ofPatient(admit.patient()), team -> admitPatient(team, admit));
@@ -95,12 +102,13 @@ final class MessageApplier {
     Team team = partition.getOrCreateTeam(name);
     update.accept(team);
     partition.listener.onTeamChanged(team);
+    sendToDirectory(target.id(), new Message.Report(target));
+  }
+
+  private void sendToDirectory(String id, Message message) {
     partition.sendMessage(
-        partition
-            .config
-            .hashes()
-            .getDirectoryPartition(target.id(), partition.config.partitionCount()),
-        new Message.Report(target));
+        partition.config.hashes().getDirectoryPartition(id, partition.config.partitionCount()),
+        message);
   }
 
   private void updateCopy(String teamName, String patient, BiConsumer<Team, PatientCopy> update) {
@@ -171,6 +179,12 @@ final class MessageApplier {
                         copy.getIndex().getStatus(partition.config.hashes().hashText(record))
                             != RecordStatus.PURGED)
                 .toList();
+    if (copy.getRole() != PatientCopy.Role.MIRROR
+        && partition.getFeatureLevel() != FeatureLevel.INITIAL) {
+      sendToDirectory(
+          purge.patient(),
+          new Message.ReportFindings(purge.patient(), inspectRecords(copy, records)));
+    }
     for (String record : records) {
       partition.listener.onRemoval(
           team, team.purgeRecord(copy, record, purge.actor(), purge.timeMillis()));
@@ -182,6 +196,19 @@ final class MessageApplier {
         mirror ->
             new Message.PurgeRecords(
                 mirror, purge.patient(), records, purge.actor(), purge.timeMillis()));
+  }
+
+  /** A record also exists if only a held or discarded write names it. */
+  private PurgeFindings inspectRecords(PatientCopy home, List<String> unpurgedRecords) {
+    Hashes hashes = partition.config.hashes();
+    List<String> missingRecords = new ArrayList<>(unpurgedRecords);
+    missingRecords.removeIf(
+        record -> home.getIndex().getStatus(hashes.hashText(record)) != RecordStatus.MISSING);
+    if (!missingRecords.isEmpty()) {
+      Set<Long> heldRecordHashes = home.getImage().getLedger().collectHeldRecordHashes(hashes);
+      missingRecords.removeIf(record -> heldRecordHashes.contains(hashes.hashText(record)));
+    }
+    return new PurgeFindings(missingRecords.size() < unpurgedRecords.size(), missingRecords);
   }
 
   /** Does nothing unless {@code copy} is the home. */

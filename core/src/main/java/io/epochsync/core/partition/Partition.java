@@ -4,6 +4,7 @@ import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.directory.CallLedger;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.message.Inbox;
 import io.epochsync.core.message.Message;
@@ -64,7 +65,14 @@ public final class Partition {
     this.cache = cache;
     this.listener = listener;
     storage = new PatientStorage(store, config.hashes(), changes);
-    directory = new Directory(config.partition(), changes, this::sendMessage, listener, auditLog);
+    directory =
+        new Directory(
+            config.partition(),
+            changes,
+            this::sendMessage,
+            listener,
+            auditLog,
+            this::getFeatureLevel);
     mutationApplier = new MutationApplier(this);
     messageApplier = new MessageApplier(this);
   }
@@ -147,6 +155,7 @@ public final class Partition {
     }
     LogEntry entry = LogEntry.decode(payload);
     featureLevel = entry.featureLevel();
+    directory.getCallLedger().advanceClock(entry.timeMillis());
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
     List<Command.Push> adjacentPushes = new ArrayList<>();
     for (Command command : entry.commands()) {
@@ -262,6 +271,15 @@ public final class Partition {
           trim.positions()
               .forEach(position -> getOutbox(position.destination()).trim(position.sequence()));
       case Command.Submit submit -> directory.submit(submit.target(), submit.request(), timeMillis);
+      case Command.SubmitCall(Command.Submit submit, long retentionMillis) ->
+          directory.submitCall(submit.target(), submit.request(), retentionMillis, timeMillis);
+      case Command.RecordCall call -> {
+        CallLedger.Call first =
+            directory
+                .getCallLedger()
+                .recordCall(call.id(), call.fingerprint(), call.value(), call.retentionMillis());
+        return new CommandResult.CallRecorded(first.fingerprint(), first.value());
+      }
       case Command.CompleteFence complete -> directory.completeFence(complete.fence(), timeMillis);
       case Command.AdvancePurges advance ->
           directory

@@ -77,6 +77,24 @@ public final class HomeLedger {
     return getHeldMutations().values().stream().map(HeldMutation::write).toList();
   }
 
+  /** Returns the hashes of the records that current and former held writes name. */
+  public Set<Long> collectHeldRecordHashes(Hashes hashes) {
+    Set<Long> recordHashes = new HashSet<>();
+    for (String key : getKeyTable().getKeys()) {
+      KeyOutcome outcome = keys.findOutcome(key, 0);
+      if (outcome != null && outcome.wasHeld()) {
+        recordHashes.addAll(outcome.recordHashes());
+      }
+    }
+    // The purge of one record erases all record hashes of an outcome.
+    for (HeldMutation held : getHeldMutations().values()) {
+      for (OperationScanner scanner = held.operations.scan(); scanner.nextOperation(); ) {
+        recordHashes.add(HashedOperations.hashRecord(hashes, held.operations, scanner));
+      }
+    }
+    return recordHashes;
+  }
+
   public KeyTable getKeyTable() {
     erasePurgedRecords();
     return keys;

@@ -25,7 +25,9 @@ public enum Table {
   DEVICE,
   AUDIT_HEAD,
   AUDIT_ENTRY,
-  AUDIT_INDEX;
+  AUDIT_INDEX,
+  CALL,
+  CALL_HEAD;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

@@ -28,6 +28,10 @@ public final class DeviceRegistry extends Persistent {
   private final String team;
   private final ChangeTracker changes;
   private final Map<Author, DeviceSync> devices = new HashMap<>();
+
+  /** The devices that were told to remove the team and have not pulled it since. */
+  private final Map<Author, DeviceSync> formerDevices = new HashMap<>();
+
   private final Set<Author> changedDevices = new HashSet<>();
 
   DeviceRegistry(String team, ChangeTracker changes) {
@@ -36,13 +40,16 @@ public final class DeviceRegistry extends Persistent {
   }
 
   static void loadRegistries(Store store, Function<String, DeviceRegistry> registries) {
-    Table.DEVICE.loadRows(
-        store, CODEC, sync -> registries.apply(sync.team()).devices.put(sync.reader(), sync));
+    Table.DEVICE.loadRows(store, CODEC, sync -> registries.apply(sync.team()).indexSync(sync));
   }
 
   /** Returns the devices in no particular order. */
   public Collection<DeviceSync> getDevices() {
     return Collections.unmodifiableCollection(devices.values());
+  }
+
+  public boolean hasEverPulled(Author reader) {
+    return devices.containsKey(reader) || formerDevices.containsKey(reader);
   }
 
   /** Returns whether {@code sync} differs enough from the registry to be worth a log entry. */
@@ -56,14 +63,13 @@ public final class DeviceRegistry extends Persistent {
 
   /** Replicas report pulls in any order, so neither the epoch nor the time goes back. */
   public void recordSync(DeviceSync sync) {
-    if (sync.kind() == DeviceSync.Kind.TEAM_REMOVED) {
-      devices.remove(sync.reader());
-    } else {
-      devices.merge(
-          sync.reader(),
-          sync,
-          (known, _) ->
-              new DeviceSync(
+    DeviceSync known = devices.remove(sync.reader());
+    formerDevices.remove(sync.reader());
+    if (sync.kind() != DeviceSync.Kind.TEAM_REMOVED) {
+      indexSync(
+          known == null
+              ? sync
+              : new DeviceSync(
                   team,
                   known.reader(),
                   sync.kind(),
@@ -84,7 +90,7 @@ public final class DeviceRegistry extends Persistent {
               .writeString(reader.user())
               .writeString(reader.device())
               .toByteArray();
-      DeviceSync sync = devices.get(reader);
+      DeviceSync sync = (devices.containsKey(reader) ? devices : formerDevices).get(reader);
       if (sync == null) {
         checkpoint.deleteRow(key);
       } else {
@@ -92,6 +98,11 @@ public final class DeviceRegistry extends Persistent {
       }
     }
     changedDevices.clear();
+  }
+
+  private void indexSync(DeviceSync sync) {
+    (sync.kind() == DeviceSync.Kind.REMOVAL_SENT ? formerDevices : devices)
+        .put(sync.reader(), sync);
   }
 
   /** A known device that starts again keeps its old copy until the first page arrives. */

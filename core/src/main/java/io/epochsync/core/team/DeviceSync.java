@@ -13,15 +13,17 @@ public record DeviceSync(String team, Author reader, Kind kind, long accessEpoch
     STARTED,
     /** The pull's cursor proves that the device has applied the removals up to that epoch. */
     CONFIRMED,
+    /** As {@link #REMOVAL_SENT} in entries of feature level 1, which delete the device's row. */
+    TEAM_REMOVED,
     /** The pull was answered with the removal of the team. */
-    TEAM_REMOVED
+    REMOVAL_SENT
   }
 
   /** Describes a pull of {@code team} from {@code position}, on a replica that is current. */
   public static DeviceSync ofPull(
       Partition partition, Team team, Author reader, StartPosition position, long timeMillis) {
     if (team.findDenial(reader) != null) {
-      return new DeviceSync(team.getName(), reader, Kind.TEAM_REMOVED, 0, timeMillis);
+      return new DeviceSync(team.getName(), reader, Kind.REMOVAL_SENT, 0, timeMillis);
     }
     if (!position.hasCursor()) {
       return new DeviceSync(

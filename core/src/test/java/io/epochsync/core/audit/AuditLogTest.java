@@ -4,6 +4,7 @@ import static io.epochsync.core.testing.TestCluster.NORTH;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReplica;
@@ -18,19 +19,22 @@ final class AuditLogTest {
   private final TestReplica replica = cluster.getLeader(cluster.getDirectoryPartition("p1"));
 
   @Test
-  void recordsOnlyChangesAndKeepsThemAcrossARestart() {
+  void recordsOnlyChangesAndNewPurgesAndKeepsThemAcrossARestart() {
     cluster.assignPatient("p1", NORTH);
     cluster.assignPatient("p1", NORTH);
     cluster.purgePatient("p1", "visit");
     replica.writeCheckpoint();
     cluster.purgePatient("p1");
-    cluster.purgePatient("p1");
+    var second = new AccessOperation.PurgePatient("second", List.of(), "case-2");
+    cluster.runOperation(PATIENT, second);
+    cluster.runOperation(PATIENT, second);
     cluster.assignPatient("p1", SOUTH);
     replica.reloadPartition();
 
     assertThat(searchEntries(new AuditLog.Query(0, 0, null, 10)))
         .extracting(entry -> entry.sequence() + " " + entry.event().action())
-        .containsExactly("0 PATIENT_ASSIGNED", "1 RECORDS_PURGED", "2 PATIENT_PURGED");
+        .containsExactly(
+            "0 PATIENT_ASSIGNED", "1 RECORDS_PURGED", "2 PATIENT_PURGED", "3 PATIENT_PURGED");
   }
 
   @Test

@@ -212,8 +212,8 @@ final class AccessChangeTest {
     TestReader reader = cluster.createReader(SOUTH);
     reader.pullAll();
     cluster.writeMutation(NORTH, NURSE, VISIT);
-    String purge = cluster.purgePatient("p1").purge();
-    assertThat(cluster.purgePatient("p1").purge()).isEqualTo(purge);
+    cluster.purgePatient("p1");
+    assertThat(cluster.purgePatient("p1").status()).isEqualTo(Status.UNCHANGED);
     assertThat(cluster.assignPatient("p1", SOUTH).status()).isEqualTo(Status.PATIENT_PURGED);
     var creation =
         new AccessOperation.CreatePatient(

@@ -36,7 +36,8 @@ public final class DeviceConfirmations {
           Answer.class,
           DeviceConfirmations::listInTeam);
 
-  private static final long FLUSH_DELAY_MILLIS = 2_000;
+  /** How long a node buffers a pull before it commits it. */
+  public static final long FLUSH_DELAY_MILLIS = 2_000;
 
   /** Applying a command of this size takes about a millisecond. */
   private static final int MAX_COMMAND_SYNCS = 1_000;
@@ -69,7 +70,7 @@ public final class DeviceConfirmations {
     DeviceSync sync =
         DeviceSync.ofPull(replica.getState(), team, reader, position, context.loop.getWallMillis());
     // A removal can follow a first pull that the registry does not have yet.
-    if (sync.kind() == DeviceSync.Kind.TEAM_REMOVED
+    if (sync.kind() == DeviceSync.Kind.REMOVAL_SENT
         ? position instanceof StartPosition.At
         : team.getDeviceRegistry().isSignificant(sync)) {
       if (!buffers.containsKey(replica.partition)) {

@@ -1,0 +1,14 @@
+package io.epochsync.core.directory;
+
+import io.epochsync.core.model.TeamRef;
+import java.util.List;
+
+/**
+ * What the caller of an operation is told, also when it repeats the call.
+ *
+ * @param teams the patient's teams after the operation. For a membership, its team if the user is
+ *     then a member, and otherwise none.
+ * @param missingRecords the records of a purge that the patient has never had
+ */
+public record AccessResult(
+    AccessOutcome outcome, List<TeamRef> teams, List<String> missingRecords) {}

@@ -1,0 +1,145 @@
+package io.epochsync.core.directory;
+
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.Persistent;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent administrator calls of one partition, by which a repeat gets the original result. It
+ * is replicated state. Owned by the state thread.
+ *
+ * <p>Retention is measured on the ledger's own clock. That clock adds up the intervals between log
+ * entries and limits each, so that a jump of a leader's clock removes no call early.
+ */
+public final class CallLedger extends Persistent {
+  /** Above this count, the call whose retention ends first is removed. */
+  static final int MAX_CALL_COUNT = 50_000;
+
+  static final long MAX_CLOCK_STEP_MILLIS = 10_000;
+
+  private static final int MAX_REMOVALS_PER_ENTRY = 1_000;
+  private static final RecordCodec<Call> CALL_CODEC = RecordCodec.of(Call.class);
+  private static final RecordCodec<Head> HEAD_CODEC = RecordCodec.of(Head.class);
+
+  private final ChangeTracker changes;
+  private final Map<Long, Call> callsById = new HashMap<>();
+  private final NavigableSet<Call> callsByRetention =
+      new TreeSet<>(
+          Comparator.comparingLong(Call::retainedUntilMillis).thenComparingLong(Call::id));
+
+  private long clockMillis;
+  private long lastEntryMillis;
+
+  /**
+   * An idempotency key or an access operation.
+   *
+   * @param fingerprint the hash of the first request with the key, or 0 for an operation
+   * @param value the result that was recorded with the key, if any
+   * @param result the result of the operation, once it has finished
+   */
+  public record Call(
+      long id,
+      long retainedUntilMillis,
+      long fingerprint,
+      @Nullable Long value,
+      @Nullable AccessResult result) {}
+
+  private record Head(long clockMillis, long lastEntryMillis) {}
+
+  CallLedger(ChangeTracker changes) {
+    this.changes = changes;
+  }
+
+  public @Nullable Call findCall(long id) {
+    return callsById.get(id);
+  }
+
+  /**
+   * Adds a call or extends its retention, and returns it. The first fingerprint and the first value
+   * are kept. With another fingerprint, nothing changes.
+   */
+  public Call recordCall(long id, long fingerprint, @Nullable Long value, long retentionMillis) {
+    Call known = callsById.getOrDefault(id, new Call(id, 0, fingerprint, null, null));
+    if (known.fingerprint != fingerprint) {
+      return known;
+    }
+    if (callsById.size() == MAX_CALL_COUNT && !callsById.containsKey(id)) {
+      removeFirstCall();
+    }
+    Call call =
+        new Call(
+            id,
+            Math.max(known.retainedUntilMillis, clockMillis + retentionMillis),
+            fingerprint,
+            known.value == null ? value : known.value,
+            known.result);
+    saveCall(call);
+    return call;
+  }
+
+  /** Takes the time of the next log entry, and removes calls whose retention has ended. */
+  public void advanceClock(long entryMillis) {
+    if (!callsById.isEmpty()) {
+      clockMillis += Math.clamp(entryMillis - lastEntryMillis, 0, MAX_CLOCK_STEP_MILLIS);
+      changes.markDirty(this);
+    }
+    lastEntryMillis = entryMillis;
+    for (int count = 0;
+        count < MAX_REMOVALS_PER_ENTRY
+            && !callsById.isEmpty()
+            && callsByRetention.first().retainedUntilMillis < clockMillis;
+        count++) {
+      removeFirstCall();
+    }
+  }
+
+  void recordResult(Call call, AccessResult result) {
+    saveCall(new Call(call.id, call.retainedUntilMillis, call.fingerprint, call.value, result));
+  }
+
+  void load(Store store) {
+    Table.CALL.loadRows(store, CALL_CODEC, this::indexCall);
+    Table.CALL_HEAD.loadRows(
+        store,
+        HEAD_CODEC,
+        head -> {
+          clockMillis = head.clockMillis;
+          lastEntryMillis = head.lastEntryMillis;
+        });
+  }
+
+  @Override
+  protected void captureRows(Checkpoint checkpoint) {
+    checkpoint.putRow(
+        Table.CALL_HEAD.getPrefix(), HEAD_CODEC, new Head(clockMillis, lastEntryMillis));
+  }
+
+  private void saveCall(Call call) {
+    indexCall(call);
+    changes.getNextCheckpoint().putRow(Table.CALL.createKey(call.id), CALL_CODEC, call);
+    changes.markDirty(this);
+  }
+
+  private void indexCall(Call call) {
+    Call replaced = callsById.put(call.id, call);
+    if (replaced != null) {
+      callsByRetention.remove(replaced);
+    }
+    callsByRetention.add(call);
+  }
+
+  private void removeFirstCall() {
+    long id = callsByRetention.removeFirst().id;
+    callsById.remove(id);
+    changes.getNextCheckpoint().deleteRow(Table.CALL.createKey(id));
+  }
+}
