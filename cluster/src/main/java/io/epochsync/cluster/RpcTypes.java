@@ -41,5 +41,11 @@ public final class RpcTypes {
   public static final int EXPLAIN_CURSOR = 74;
   public static final int LIST_PURGES = 75;
 
+  // Administrators' calls.
+  public static final int READ_CLOCK = 96;
+  public static final int EXECUTE_COMMAND_BEFORE = 97;
+  public static final int RUN_ADMIN_CALL = 98;
+  public static final int FIND_DEVICE = 99;
+
   private RpcTypes() {}
 }

@@ -14,6 +14,10 @@ public enum ErrorCode implements WireName {
   PATIENT_PURGED(409),
   /** The target's state does not permit the call. */
   CONFLICT(409),
+  /** The request arrived after its {@code Request-Expires} and had no effect. */
+  REQUEST_EXPIRED(409),
+  /** The {@code Idempotency-Key} belongs to another request. Use a new key. */
+  KEY_REUSED(409),
   /** The request exceeds a limit. Split it. */
   TOO_LARGE(413),
   /** This node has no replica of the data. Use one of {@code replicas}. */

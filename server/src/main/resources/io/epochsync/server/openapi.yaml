@@ -73,6 +73,7 @@ paths:
       operationId: createTeam
       summary: Create a team
       security: [{token: ["admin:access"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
@@ -100,19 +101,27 @@ paths:
       operationId: grantMembership
       summary: Add a user to a team
       security: [{token: ["admin:access"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/MembershipResult"}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: revokeMembership
       summary: Remove a user from a team, and wait for the fence
       security: [{token: ["admin:access"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/MembershipResult"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/teams/{team}/patients:
     parameters:
@@ -138,8 +147,12 @@ paths:
       operationId: revokeDevice
       summary: Revoke a device, and wait for the fence
       security: [{token: ["admin:access"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/DeviceRevocation"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/patients/{patient}:
     parameters:
@@ -161,6 +174,7 @@ paths:
       operationId: assignPatient
       summary: Create or reassign a patient, and wait for the fence
       security: [{token: ["admin:access"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Assignment"}}}
@@ -205,6 +219,7 @@ paths:
       operationId: releaseHeldWrite
       summary: Apply a held mutation
       security: [{token: ["admin:write"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200":
           description: Success
@@ -219,6 +234,7 @@ paths:
       operationId: discardHeldWrite
       summary: Discard a held mutation
       security: [{token: ["admin:write"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200":
           description: Success
@@ -246,6 +262,7 @@ paths:
       operationId: importPatients
       summary: Create patients with their records, one per line
       security: [{token: ["admin:write"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         required: true
         content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ImportLine"}}}
@@ -260,6 +277,7 @@ paths:
       operationId: runBatch
       summary: Run team, member, device, assignment and purge calls, each authorized by itself
       security: [{token: ["admin:access"]}, {token: ["admin:purge"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
@@ -287,6 +305,7 @@ paths:
       operationId: purgeData
       summary: Purge a patient or some records, and wait for the fence
       security: [{token: ["admin:purge"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PurgeRequest"}}}
@@ -314,6 +333,7 @@ paths:
       operationId: startErasureSweep
       summary: Start to erase fenced purges from every disk
       security: [{token: ["admin:purge"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200":
           description: Success
@@ -356,6 +376,7 @@ paths:
       operationId: truncateFeeds
       summary: Drop the changes committed before a time from every feed
       security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Truncation"}}}
@@ -380,6 +401,7 @@ paths:
       operationId: addNode
       summary: Make a spare, drained or removed node take replicas
       security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
@@ -390,6 +412,7 @@ paths:
       operationId: drainNode
       summary: Start to move every replica off a node
       security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
@@ -400,6 +423,7 @@ paths:
       operationId: removeNode
       summary: Start to drain a node and then remove it
       security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
@@ -410,6 +434,7 @@ paths:
       operationId: replaceNode
       summary: Activate another node and remove this one
       security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Replacement"}}}
@@ -423,6 +448,7 @@ paths:
       operationId: confirmDisk
       summary: State that a node's disk is not an old copy
       security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200":
           description: Success
@@ -434,6 +460,7 @@ paths:
       operationId: rotateCursorKey
       summary: Sign cursors with a new key, keeping earlier cursors valid
       security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200":
           description: Success
@@ -508,6 +535,8 @@ components:
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     purge: {name: purge, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     node: {name: node, in: path, required: true, schema: {type: integer, minimum: 0}}
+    idempotencyKey: {name: Idempotency-Key, in: header, description: A repeat with this key gets the original result., schema: {$ref: "#/components/schemas/Id"}}
+    requestExpires: {name: Request-Expires, in: header, description: The request does not start after this time., schema: {$ref: "#/components/schemas/Time"}}
     teamFilter: {name: team, in: query, schema: {$ref: "#/components/schemas/Id"}}
     patientFilter: {name: patient, in: query, schema: {$ref: "#/components/schemas/Id"}}
     userFilter: {name: user, in: query, schema: {$ref: "#/components/schemas/Id"}}
@@ -518,7 +547,7 @@ components:
   responses:
     Done:
       description: The call is complete.
-      content: {application/json: {schema: {type: object, properties: {}}}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/CallResult"}}}
     Problem:
       description: A refusal. After status 503 the outcome is unknown, so repeat the same request.
       headers:
@@ -534,8 +563,9 @@ components:
       required: [status, code, detail]
       properties:
         status: {type: integer}
-        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, patient_purged, conflict, too_large, wrong_node, unavailable, overloaded]}
+        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, patient_purged, conflict, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
         detail: {type: string}
+        serverTime: {$ref: "#/components/schemas/Time"}
         replicas: {type: array, items: {type: string}}
     TeamRoutes:
       type: object
@@ -721,10 +751,44 @@ components:
         sourceVersion: {type: integer, format: int64, minimum: 0}
       examples:
         - {teams: [north]}
+    UnchangedReason:
+      enum: [already_exists, already_member, not_a_member, already_revoked, already_assigned, outdated_source_version, already_purged,
+        no_such_records, no_pending_purges, no_line_imported, no_older_changes, already_in_mode, already_committed, rotation_in_progress]
+    CallResult:
+      type: object
+      required: [changed]
+      properties:
+        changed: {type: boolean}
+        reason: {$ref: "#/components/schemas/UnchangedReason"}
+    MembershipResult:
+      type: object
+      required: [changed, isMember]
+      properties:
+        changed: {type: boolean}
+        reason: {$ref: "#/components/schemas/UnchangedReason"}
+        isMember: {type: boolean}
+    DeviceRevocation:
+      type: object
+      required: [changed, wasSeen]
+      properties:
+        changed: {type: boolean}
+        reason: {$ref: "#/components/schemas/UnchangedReason"}
+        wasSeen: {type: boolean}
+    SkippedLine:
+      type: object
+      required: [line, patient, reason]
+      properties:
+        line: {type: integer}
+        patient: {$ref: "#/components/schemas/Id"}
+        reason: {enum: [already_exists]}
     AssignmentResult:
       type: object
-      required: [assignmentEpoch]
+      required: [changed, assignmentEpoch, created, teams]
       properties:
+        changed: {type: boolean}
+        reason: {$ref: "#/components/schemas/UnchangedReason"}
+        created: {type: boolean}
+        teams: {type: array, items: {$ref: "#/components/schemas/Id"}}
         assignmentEpoch: {type: integer, format: int64}
     PendingDevices:
       type: object
@@ -767,8 +831,12 @@ components:
         - {patient: p3, teams: [north], records: [{record: chart, fields: {pulse: 64}}]}
     ImportResult:
       type: object
-      required: [created, existing, errors]
+      required: [changed, created, existing, errors, filled, skipped]
       properties:
+        changed: {type: boolean}
+        reason: {$ref: "#/components/schemas/UnchangedReason"}
+        filled: {type: integer}
+        skipped: {type: array, items: {$ref: "#/components/schemas/SkippedLine"}}
         created: {type: integer}
         existing: {type: integer}
         errors: {type: array, items: {$ref: "#/components/schemas/ImportError"}}
@@ -815,8 +883,11 @@ components:
         - {scope: records, patient: p1, records: [visit-2], reference: case-81}
     PurgeResult:
       type: object
-      required: [purge, status]
+      required: [changed, purge, status, missingRecords]
       properties:
+        changed: {type: boolean}
+        reason: {$ref: "#/components/schemas/UnchangedReason"}
+        missingRecords: {type: array, items: {$ref: "#/components/schemas/Id"}}
         purge: {$ref: "#/components/schemas/Id"}
         status: {enum: [fenced]}
     PurgeList:
@@ -842,8 +913,10 @@ components:
         pendingDevices: {type: array, items: {$ref: "#/components/schemas/PendingDevice"}}
     SweepResult:
       type: object
-      required: [pendingPurges]
+      required: [changed, pendingPurges]
       properties:
+        changed: {type: boolean}
+        reason: {$ref: "#/components/schemas/UnchangedReason"}
         pendingPurges: {type: integer, format: int64}
     AuditEventList:
       type: object
@@ -981,8 +1054,10 @@ components:
         confirmedReplicas: {type: integer}
     CursorKey:
       type: object
-      required: [keyId]
+      required: [changed, keyId]
       properties:
+        changed: {type: boolean}
+        reason: {$ref: "#/components/schemas/UnchangedReason"}
         keyId: {type: integer}
     Health:
       type: object

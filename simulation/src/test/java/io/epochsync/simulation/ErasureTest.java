@@ -4,6 +4,7 @@ import static io.epochsync.core.testing.MarkerScanner.createMarkedField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.ClusterNode;
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.Scheduler;
@@ -34,7 +35,7 @@ final class ErasureTest {
   void sweepResumesAfterAPowerLossOfAllNodes() {
     Fixture fixture = new Fixture(FOUR_NODES);
     String purge = fixture.createAndPurgePatient();
-    fixture.callAdminService(AdminService::startErasureSweep);
+    fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
 
     fixture.cluster.getNodes().forEach(SimulatedNode::cutPower);
     fixture.cluster.getNodes().forEach(SimulatedNode::startProcess);
@@ -49,7 +50,7 @@ final class ErasureTest {
     for (int round = 0; round < 5; round++) {
       String purge = fixture.createAndPurgePatient();
 
-      fixture.callAdminService(AdminService::startErasureSweep);
+      fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
       fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
 
       assertThat(fixture.findMarkers()).isEmpty();
@@ -74,11 +75,12 @@ final class ErasureTest {
     SimulatedNode stopped = fixture.cluster.getNodes().getLast();
     String purge = fixture.createAndPurgePatient();
     stopped.killProcess();
-    fixture.callAdminService(AdminService::startErasureSweep);
+    fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
     fixture.scheduler.runFor(120_000);
     assertThat(fixture.readStatus(purge).pendingReplicas()).containsExactly(stopped.getId());
 
-    fixture.callNode(node -> node.getClusterService().removeNode(stopped.getId()));
+    fixture.callNode(
+        node -> node.getClusterService().removeNode(AdminCall.of("admin"), stopped.getId()));
     fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
 
     assertThat(fixture.findMarkers()).contains("chart");
@@ -90,16 +92,16 @@ final class ErasureTest {
   void nodeThatGainsAReplicaAfterItsReportErasesAgain() {
     Fixture fixture = new Fixture(FOUR_NODES);
     List<SimulatedNode> slowNodes = fixture.cluster.getNodes().subList(0, 3);
-    fixture.callNode(node -> node.getClusterService().drainNode(3));
+    fixture.callNode(node -> node.getClusterService().drainNode(AdminCall.of("admin"), 3));
     fixture.scheduler.runFor(60_000);
 
     String purge = fixture.createAndPurgePatient();
     setMaintenanceSuspended(slowNodes, true);
-    fixture.callAdminService(AdminService::startErasureSweep);
+    fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
     fixture.scheduler.runFor(2_000);
     assertThat(fixture.readStatus(purge).pendingReplicas()).containsExactly(0, 1, 2);
 
-    fixture.callNode(node -> node.getClusterService().addNode(3));
+    fixture.callNode(node -> node.getClusterService().addNode(AdminCall.of("admin"), 3));
     SimulatedNode added = fixture.cluster.getNodes().getLast();
     fixture.scheduler.runUntil(
         "node 3 receives the purged data", 30_000, () -> !scanNode(added).isEmpty());
@@ -150,7 +152,11 @@ final class ErasureTest {
       assertThat(findMarkers()).contains("chart");
       return callAdminService(
           service ->
-              service.purge("admin", new AdminService.PurgeRequest(patient, List.of(), null)));
+              service
+                  .purge(
+                      AdminCall.of("admin"),
+                      new AdminService.PurgeRequest(patient, List.of(), null))
+                  .thenApply(result -> result.outcome().purge()));
     }
 
     AdminService.PurgeStatus readStatus(String purge) {

@@ -1,5 +1,6 @@
 package io.epochsync.simulation;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.Scheduler;
@@ -185,10 +186,11 @@ final class FaultInjector {
             (random.nextBoolean() ? 1L : -1L) * choices.drawLogUniform(100, 86_400_000));
         yield () -> clock.setWallOffset(0);
       }
-      case DRAIN -> evacuateNode(node, ClusterService::drainNode);
+      case DRAIN ->
+          evacuateNode(node, (service, id) -> service.drainNode(AdminCall.of("admin"), id));
       case NODE_REMOVAL -> {
         node.recordRemoval();
-        yield evacuateNode(node, ClusterService::removeNode);
+        yield evacuateNode(node, (service, id) -> service.removeNode(AdminCall.of("admin"), id));
       }
       case DISK_CONFIRMATION -> {
         // An operator's confirmation must be true, so it never names a node that can lose its disk.
@@ -198,7 +200,7 @@ final class FaultInjector {
         yield () -> {};
       }
       case KEY_ROTATION -> {
-        callClusterService(ClusterService::rotateCursorKey);
+        callClusterService(service -> service.rotateCursorKey(AdminCall.of("admin")));
         yield () -> {};
       }
     };
@@ -296,9 +298,10 @@ final class FaultInjector {
   }
 
   private Runnable evacuateNode(
-      SimulatedNode node, BiFunction<ClusterService, Integer, CompletableFuture<Void>> call) {
+      SimulatedNode node, BiFunction<ClusterService, Integer, CompletableFuture<Boolean>> call) {
     callClusterService(service -> call.apply(service, node.getId()));
-    return () -> callClusterService(service -> service.addNode(node.getId()));
+    return () ->
+        callClusterService(service -> service.addNode(AdminCall.of("admin"), node.getId()));
   }
 
   /** Makes one attempt. The cluster may refuse it, for example to drain a node that it needs. */

@@ -2,6 +2,7 @@ package io.epochsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.cluster.ClusterShape;
@@ -30,7 +31,11 @@ final class LargeImportTest {
 
     List<AdminService.ImportOutcome> outcomes =
         scenario.awaitResult(
-            scenario.leader.getProcess().getAdminService().importPatients("admin", patients));
+            scenario
+                .leader
+                .getProcess()
+                .getAdminService()
+                .importPatients(AdminCall.of("admin"), patients));
 
     assertThat(outcomes).hasSameSizeAs(patients).endsWith(AdminService.ImportOutcome.EXISTING);
     assertThat(outcomes.subList(0, PATIENT_COUNT)).containsOnly(AdminService.ImportOutcome.CREATED);

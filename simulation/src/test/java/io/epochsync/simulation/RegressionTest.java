@@ -3,6 +3,7 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.Edit;
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.SimulatedClock;
@@ -41,7 +42,7 @@ final class RegressionTest {
             node, SimulatedCluster.ADMINISTRATOR, List.of(Mutation.of("key", "p1", visit))));
     // A first sweep seals the block that holds the marker.
     scenario.awaitResult(scenario.administrator.purgePatient("p1", List.of("chart")));
-    scenario.awaitResult(service.startErasureSweep());
+    scenario.awaitResult(service.startErasureSweep(AdminCall.of("admin")));
     scenario.scheduler.runFor(10_000);
     assertThat(node.scanStores()).containsExactly("visit");
 
@@ -49,7 +50,7 @@ final class RegressionTest {
     String purge =
         scenario.awaitResult(scenario.administrator.purgePatient("p1", List.of("visit")));
     node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.MAINTENANCE, true);
-    scenario.awaitResult(service.startErasureSweep());
+    scenario.awaitResult(service.startErasureSweep(AdminCall.of("admin")));
     scenario.scheduler.runFor(8_000);
     node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.MAINTENANCE, false);
     // These writes compact the log, so that its erasure causes no further checkpoint.
@@ -91,7 +92,8 @@ final class RegressionTest {
     scenario.importPatient("p1", "north");
     scenario.awaitResult(scenario.administrator.purgePatient("p1", List.of("chart")));
     // The sweep makes every replica write a checkpoint.
-    scenario.awaitResult(scenario.leader.getProcess().getAdminService().startErasureSweep());
+    scenario.awaitResult(
+        scenario.leader.getProcess().getAdminService().startErasureSweep(AdminCall.of("admin")));
     scenario.scheduler.runFor(10_000);
     scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "visit"));
 
@@ -110,7 +112,8 @@ final class RegressionTest {
     scenario.importPatient("p1", "north");
     scenario.scheduler.runFor(2_000);
     SimulatedNode.Backup backup = node.createBackup();
-    scenario.awaitResult(scenario.leader.getProcess().getClusterService().rotateCursorKey());
+    scenario.awaitResult(
+        scenario.leader.getProcess().getClusterService().rotateCursorKey(AdminCall.of("admin")));
     scenario.scheduler.runFor(5_000);
     scenario.pullEvents(reader, scenario.leader);
     scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "visit"));

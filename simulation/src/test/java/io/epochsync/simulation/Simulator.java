@@ -3,6 +3,7 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.ClusterNode;
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.SyncService;
@@ -121,7 +122,7 @@ final class Simulator {
             if (node.mode() == ClusterStatus.NodeMode.REMOVED) {
               callCluster(
                   "add node " + node.id(),
-                  process -> process.getClusterService().addNode(node.id()));
+                  process -> process.getClusterService().addNode(AdminCall.of("admin"), node.id()));
             }
           }
           return status.isSettled() && cluster.getNodes().stream().allMatch(SimulatedNode::isReady);

@@ -8,6 +8,7 @@ import io.epochsync.client.routing.Route;
 import io.epochsync.client.runtime.BaseUrls;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
@@ -17,15 +18,18 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Calls the administrator API. Every call can be repeated, so it follows a 421 and retries
- * transient failures on the other nodes until its timeout. Thread-safe.
+ * Calls the administrator API. It follows a 421, and retries transient failures on the other nodes
+ * until its timeout. All attempts of a call have one idempotency key, and each expires when the
+ * client stops waiting for it. Thread-safe.
  */
 final class AdminClient {
   private static final String PATH_PREFIX = "/v1/admin";
@@ -38,6 +42,9 @@ final class AdminClient {
 
   /** The index in {@link #baseUrls} of the node that answered last. */
   private volatile int preferredIndex;
+
+  /** How far the last node that refused a request as expired is ahead of this machine. */
+  private volatile long clockOffsetMillis;
 
   AdminClient(
       HttpClient httpClient, List<String> baseUrls, String token, Duration timeout, Output output) {
@@ -62,6 +69,7 @@ final class AdminClient {
         HttpRequest.newBuilder()
             .header("Authorization", "Bearer " + token)
             .header("Content-Type", contentType)
+            .header("Idempotency-Key", UUID.randomUUID().toString())
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     List<String> nodes = new ArrayList<>(baseUrls);
     Collections.rotate(nodes, -preferredIndex);
@@ -74,6 +82,9 @@ final class AdminClient {
       long attemptNanos =
           Math.clamp(
               deadlineNanos - System.nanoTime(), 1, timeout.toNanos() / Math.min(nodes.size(), 2));
+      request.setHeader(
+          "Request-Expires",
+          Instant.now().plusMillis(clockOffsetMillis).plusNanos(attemptNanos).toString());
       Problem problem;
       try {
         HttpResponse<byte[]> response =
@@ -90,6 +101,9 @@ final class AdminClient {
                 response.statusCode(),
                 response.headers().firstValue("Retry-After").orElse(null),
                 response.body());
+        if (problem.hasCode(ErrorCode.REQUEST_EXPIRED)) {
+          problem = adoptServerTime(Json.MAPPER.readTree(response.body()));
+        }
       } catch (CompletionException e) {
         problem = describeFailure(baseUrl, requireNonNull(e.getCause()));
       }
@@ -120,6 +134,14 @@ final class AdminClient {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the command was interrupted");
     }
+  }
+
+  /** Returns a transient failure, because the next attempt has an expiry on the node's clock. */
+  private Problem adoptServerTime(JsonNode refusal) {
+    clockOffsetMillis =
+        Instant.parse(refusal.path("serverTime").asText()).toEpochMilli()
+            - System.currentTimeMillis();
+    return Problem.withoutResponse(refusal.path("detail").asText());
   }
 
   private static Problem describeFailure(String baseUrl, Throwable failure) throws IOException {

@@ -5,6 +5,7 @@ import io.epochsync.protocol.Identifiers;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,26 @@ abstract class AdminSubcommand {
           new Output(spec.commandLine().getOut(), spec.commandLine().getErr(), admin.printsJson);
     }
     return output;
+  }
+
+  /** Sends a change of access, prints its result under a summary, and returns the exit code. */
+  final int sendChange(
+      String method, String path, JsonNode body, Function<JsonNode, String> summarize)
+      throws IOException {
+    JsonNode response = getClient().send(method, path, body);
+    getOutput().printResult(response, summarize.apply(response));
+    return reportFinding(method, body, response);
+  }
+
+  /** Prints what {@link ResultCheck} finds, and returns the exit code. */
+  final int reportFinding(String method, JsonNode body, JsonNode response) {
+    Optional<ResultCheck.Finding> finding = ResultCheck.checkResult(method, body, response);
+    finding.ifPresent(
+        found ->
+            getOutput()
+                .printDiagnostic(
+                    "epochsync: " + (found.isFailure() ? "" : "warning: ") + found.detail()));
+    return finding.filter(ResultCheck.Finding::isFailure).isPresent() ? 1 : 0;
   }
 
   /** Prints the array {@code member} of every page of a listing. Null filter values are omitted. */

@@ -1,5 +1,7 @@
 package io.epochsync.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,6 +10,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,6 +30,7 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
   record Call(@Nullable String method, @Nullable String path, @Nullable ObjectNode body) {}
 
   private long succeededCount;
+  private long unchangedCount;
 
   @Override
   public Integer call() throws IOException {
@@ -41,7 +45,11 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
                 "Line " + lines.getLast().number() + ": " + succeededCount + " calls succeeded.");
       }
     }
-    return errors.printSummary(Json.MAPPER.createObjectNode().put("succeeded", succeededCount));
+    return errors.printSummary(
+        Json.MAPPER
+            .createObjectNode()
+            .put("succeeded", succeededCount)
+            .put("unchanged", unchangedCount));
   }
 
   private static Map<Long, Call> parseCalls(List<JsonLinesReader.Line> lines, LineErrors errors)
@@ -69,15 +77,33 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
             .send("POST", "/batch", Map.of("requests", callsByLine.values()))
             .path("responses");
     int index = 0;
-    for (long lineNumber : callsByLine.keySet()) {
+    for (Map.Entry<Long, Call> entry : callsByLine.entrySet()) {
+      long lineNumber = entry.getKey();
       JsonNode response = responses.path(index++);
       if (response.path("status").asInt() == 200) {
-        succeededCount++;
+        checkResult(lineNumber, entry.getValue(), response.path("body"), errors);
       } else {
         errors.report(
             lineNumber,
             "HTTP " + response.path("status") + ": " + response.at("/body/detail").asText());
       }
+    }
+  }
+
+  private void checkResult(long lineNumber, Call call, JsonNode result, LineErrors errors) {
+    Optional<ResultCheck.Finding> finding =
+        ResultCheck.checkResult(
+            requireNonNull(call.method()),
+            call.body() == null ? Json.MAPPER.missingNode() : call.body(),
+            result);
+    if (finding.isPresent() && finding.get().isFailure()) {
+      errors.report(lineNumber, finding.get().detail());
+      return;
+    }
+    finding.ifPresent(warning -> errors.printNotice(lineNumber, "warning: " + warning.detail()));
+    succeededCount++;
+    if (!result.path("changed").asBoolean()) {
+      unchangedCount++;
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.epochsync.cli.admin;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -9,11 +8,14 @@ import picocli.CommandLine.Parameters;
 @Command(name = "device", description = "Revoke devices.")
 final class DeviceCommands extends AdminSubcommand {
   @Command(name = "revoke", description = "Permanently revoke one device of a user.")
-  void revokeDevice(
+  int revokeDevice(
       @Parameters(paramLabel = "USER") String user,
       @Parameters(paramLabel = "DEVICE") String device)
       throws IOException {
-    JsonNode response = getClient().send("DELETE", buildPath("/users/{}/devices/{}", user, device));
-    getOutput().printResult(response, "Device " + device + " of " + user + " is revoked.");
+    return sendChange(
+        "DELETE",
+        buildPath("/users/{}/devices/{}", user, device),
+        Json.MAPPER.createObjectNode(),
+        _ -> "Device " + device + " of " + user + " is revoked.");
   }
 }

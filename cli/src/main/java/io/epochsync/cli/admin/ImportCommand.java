@@ -3,12 +3,15 @@ package io.epochsync.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.protocol.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -40,10 +43,17 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
   private @Nullable Path checkpointFile;
 
   private record Upload(
-      List<JsonLinesReader.Line> lines, String digest, Future<JsonNode> response) {}
+      List<JsonLinesReader.Line> lines, String digest, Future<JsonNode> response) {
+    /** Returns the number in the file of the request's line that {@code element} names. */
+    long getLineNumber(JsonNode element) {
+      return lines.get(element.path("line").asInt() - 1).number();
+    }
+  }
 
   private final Deque<Upload> uploads = new ArrayDeque<>();
+  private final ArrayNode skippedLines = Json.MAPPER.createArrayNode();
   private long createdCount;
+  private long filledCount;
   private long existingCount;
   private boolean isCheckpointVerified;
 
@@ -81,7 +91,12 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
       checkpoint.delete();
     }
     return errors.printSummary(
-        Json.MAPPER.createObjectNode().put("created", createdCount).put("existing", existingCount));
+        Json.MAPPER
+            .createObjectNode()
+            .put("created", createdCount)
+            .put("filled", filledCount)
+            .put("existing", existingCount),
+        Map.of("skipped", skippedLines));
   }
 
   /** Repeats one completed batch, which shows whether the checkpoint is for another cluster. */
@@ -105,10 +120,21 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
       JsonNode response = awaitResponse(upload);
       createdCount += response.path("created").asLong();
       existingCount += response.path("existing").asLong();
+      filledCount += response.path("filled").asLong();
+      for (JsonNode skipped : response.path("skipped")) {
+        long lineNumber = upload.getLineNumber(skipped);
+        errors.printNotice(
+            lineNumber,
+            "skipped patient "
+                + skipped.path("patient").asText()
+                + ": "
+                + skipped.path("reason").asText());
+        if (skippedLines.size() < LineErrors.MAX_KEPT_COUNT) {
+          skippedLines.add(((ObjectNode) skipped).put("line", lineNumber));
+        }
+      }
       for (JsonNode error : response.path("errors")) {
-        errors.report(
-            upload.lines().get(error.path("line").asInt() - 1).number(),
-            error.path("detail").asText());
+        errors.report(upload.getLineNumber(error), error.path("detail").asText());
       }
       if (response.path("errors").isEmpty()) {
         checkpoint.add(upload.digest());

@@ -3,10 +3,11 @@ package io.epochsync.cli.admin;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
+import java.util.Map;
 
 /** Prints each error of an input file as it occurs, and keeps the first ones for JSON output. */
 final class LineErrors {
-  private static final int MAX_KEPT_COUNT = 10_000;
+  static final int MAX_KEPT_COUNT = 10_000;
 
   private final Path file;
   private final Output output;
@@ -18,8 +19,13 @@ final class LineErrors {
     this.output = output;
   }
 
+  /** Prints {@code text} for a line without counting an error. */
+  void printNotice(long lineNumber, String text) {
+    output.printDiagnostic(file + ":" + lineNumber + ": " + text);
+  }
+
   void report(long lineNumber, String detail) {
-    output.printDiagnostic(file + ":" + lineNumber + ": " + detail);
+    printNotice(lineNumber, detail);
     if (errorCount++ < MAX_KEPT_COUNT) {
       keptErrors.addObject().put("line", lineNumber).put("detail", detail);
     }
@@ -27,8 +33,14 @@ final class LineErrors {
 
   /** Prints {@code totals} with the errors, and returns the command's exit code. */
   int printSummary(ObjectNode totals) {
+    return printSummary(totals, Map.of());
+  }
+
+  /** As {@link #printSummary(ObjectNode)}, with further {@code lists} in the JSON output. */
+  int printSummary(ObjectNode totals, Map<String, ArrayNode> lists) {
     totals.put("errorCount", errorCount);
-    output.printDocument(totals.deepCopy().set("errors", keptErrors), totals);
+    ObjectNode document = totals.deepCopy().setAll(lists);
+    output.printDocument(document.set("errors", keptErrors), totals);
     return errorCount == 0 ? 0 : 1;
   }
 }

@@ -1,6 +1,5 @@
 package io.epochsync.cli.admin;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
@@ -12,24 +11,31 @@ import picocli.CommandLine.Parameters;
 @Command(name = "patient", description = "Assign and read patients.")
 final class PatientCommands extends AdminSubcommand {
   @Command(name = "assign", description = "Create a patient or replace its teams.")
-  void assignPatient(
+  int assignPatient(
       @Parameters(index = "0", paramLabel = "PATIENT") String patient,
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "TEAM") List<String> teams,
       @Mixin SourceVersionOption sourceVersion)
       throws IOException {
-    ObjectNode body = sourceVersion.createBody().putPOJO("teams", teams);
-    JsonNode response = getClient().send("PUT", buildPath("/patients/{}/teams", patient), body);
-    String teamList = teams.isEmpty() ? "no team" : String.join(", ", teams);
-    getOutput()
-        .printResult(
-            response, patient + " is assigned to " + teamList + sourceVersion.describeCondition());
+    ObjectNode body = sourceVersion.createBody();
+    teams.forEach(body.putArray("teams")::add);
+    return sendChange(
+        "PUT",
+        buildPath("/patients/{}/teams", patient),
+        body,
+        response -> {
+          List<String> current = ResultCheck.listTexts(response.path("teams"));
+          return patient
+              + " is assigned to "
+              + (current.isEmpty() ? "no team" : String.join(", ", current))
+              + ".";
+        });
   }
 
   @Command(name = "unassign", description = "Remove a patient from all teams and keep its records.")
-  void unassignPatient(
+  int unassignPatient(
       @Parameters(paramLabel = "PATIENT") String patient, @Mixin SourceVersionOption sourceVersion)
       throws IOException {
-    assignPatient(patient, List.of(), sourceVersion);
+    return assignPatient(patient, List.of(), sourceVersion);
   }
 
   @Command(name = "show", description = "Print a patient's teams, version and records.")

@@ -28,18 +28,18 @@ final class PurgeCommands extends AdminSubcommand {
       String scope, String patient, @Nullable List<String> records, @Nullable String reference) {}
 
   @Command(name = "patient", description = "Purge a patient. This cannot be undone.")
-  void purgePatient(@Parameters(paramLabel = "PATIENT") String patient, @Mixin PurgeOptions options)
+  int purgePatient(@Parameters(paramLabel = "PATIENT") String patient, @Mixin PurgeOptions options)
       throws IOException {
-    sendPurge(new Request("patient", patient, null, options.reference), options);
+    return sendPurge(new Request("patient", patient, null, options.reference), options);
   }
 
   @Command(name = "records", description = "Purge records of a patient. This cannot be undone.")
-  void purgeRecords(
+  int purgeRecords(
       @Parameters(index = "0", paramLabel = "PATIENT") String patient,
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "RECORD") List<String> records,
       @Mixin PurgeOptions options)
       throws IOException {
-    sendPurge(new Request("records", patient, records, options.reference), options);
+    return sendPurge(new Request("records", patient, records, options.reference), options);
   }
 
   @Command(
@@ -56,12 +56,19 @@ final class PurgeCommands extends AdminSubcommand {
 
   @Command(name = "sweep", description = "Start an erasure sweep now.")
   void startSweep() throws IOException {
-    getOutput().printResult(getClient().send("POST", "/erasure-sweeps"), "A sweep has started.");
+    JsonNode response = getClient().send("POST", "/erasure-sweeps");
+    getOutput()
+        .printResult(
+            response,
+            response.path("changed").asBoolean()
+                ? "A sweep has started."
+                : "No purge awaits a sweep.");
   }
 
-  private void sendPurge(Request request, PurgeOptions options) throws IOException {
+  private int sendPurge(Request request, PurgeOptions options) throws IOException {
     JsonNode response = getClient().send("POST", "/purges", request);
-    if (options.waitsForErasure) {
+    int exitCode = reportFinding("POST", Json.MAPPER.valueToTree(request), response);
+    if (options.waitsForErasure && exitCode == 0) {
       String purge = response.path("purge").asText();
       getOutput().printDiagnostic("Purge " + purge + " is fenced.");
       getClient().send("POST", "/erasure-sweeps");
@@ -72,5 +79,6 @@ final class PurgeCommands extends AdminSubcommand {
               status -> "Waiting for nodes: " + Table.formatCell(status.path("pendingReplicas")));
     }
     getOutput().printDocument(response);
+    return exitCode;
   }
 }

@@ -9,19 +9,13 @@ final class SourceVersionOption {
   @Option(
       names = "--source-version",
       paramLabel = "N",
-      description = "Change nothing unless N is above the target's last source version.")
+      description =
+          "Change nothing if N is below the last source version. At an equal one, only remove access.")
   private @Nullable Long sourceVersion;
 
   /** Returns a request body with the option's value, if it was given. */
   ObjectNode createBody() {
     ObjectNode body = Json.MAPPER.createObjectNode();
     return sourceVersion == null ? body : body.put("sourceVersion", sourceVersion);
-  }
-
-  /** Ends a summary. The response does not say whether the source version was high enough. */
-  String describeCondition() {
-    return sourceVersion == null
-        ? "."
-        : ", unless source version " + sourceVersion + " was outdated.";
   }
 }

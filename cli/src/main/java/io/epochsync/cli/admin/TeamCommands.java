@@ -1,6 +1,5 @@
 package io.epochsync.cli.admin;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,34 +16,21 @@ final class TeamCommands extends AdminSubcommand {
   }
 
   @Command(name = "grant", description = "Make a user a member of a team.")
-  void grantMembership(
+  int grantMembership(
       @Parameters(paramLabel = "TEAM") String team,
       @Parameters(paramLabel = "USER") String user,
       @Mixin SourceVersionOption sourceVersion)
       throws IOException {
-    JsonNode response =
-        getClient()
-            .send("PUT", buildPath("/teams/{}/members/{}", team, user), sourceVersion.createBody());
-    getOutput()
-        .printResult(
-            response, user + " is a member of " + team + sourceVersion.describeCondition());
+    return setMembership("PUT", team, user, sourceVersion);
   }
 
   @Command(name = "revoke", description = "End a user's membership of a team.")
-  void revokeMembership(
+  int revokeMembership(
       @Parameters(paramLabel = "TEAM") String team,
       @Parameters(paramLabel = "USER") String user,
       @Mixin SourceVersionOption sourceVersion)
       throws IOException {
-    JsonNode response =
-        getClient()
-            .send(
-                "DELETE",
-                buildPath("/teams/{}/members/{}", team, user),
-                sourceVersion.createBody());
-    getOutput()
-        .printResult(
-            response, user + " is not a member of " + team + sourceVersion.describeCondition());
+    return setMembership("DELETE", team, user, sourceVersion);
   }
 
   @Command(name = "list", description = "List teams.")
@@ -60,5 +46,20 @@ final class TeamCommands extends AdminSubcommand {
   @Command(name = "patients", description = "List a team's patients.")
   void listPatients(@Parameters(paramLabel = "TEAM") String team) throws IOException {
     printListing(buildPath("/teams/{}/patients", team), "patients");
+  }
+
+  private int setMembership(
+      String method, String team, String user, SourceVersionOption sourceVersion)
+      throws IOException {
+    return sendChange(
+        method,
+        buildPath("/teams/{}/members/{}", team, user),
+        sourceVersion.createBody(),
+        response ->
+            user
+                + (response.path("isMember").asBoolean() ? " is" : " is not")
+                + " a member of "
+                + team
+                + ".");
   }
 }

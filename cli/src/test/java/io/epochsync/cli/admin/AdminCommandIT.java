@@ -73,6 +73,42 @@ final class AdminCommandIT {
   }
 
   @Test
+  void exitsWithOneIfAccessRemainsOrAPurgeMatchesNothing() throws IOException {
+    admin.runSuccessfully("team grant north nurse-5 --source-version 5");
+    admin.runSuccessfully("patient assign p5 north --source-version 5");
+    Path file =
+        writeLines(
+            "{'method':'DELETE','path':'/v1/admin/teams/north/members/nurse-5','body':{'sourceVersion':4}}",
+            "{'method':'PUT','path':'/v1/admin/patients/p5/teams','body':{'teams':[],'sourceVersion':4}}",
+            "{'method':'POST','path':'/v1/admin/purges','body':{'scope':'records','patient':'p5','records':['typo']}}");
+    String[] details = {
+      "still a member", "still assigned to north", "never had these records: typo"
+    };
+
+    assertThat(admin.runUnsuccessfully("team revoke north nurse-5 --source-version 4"))
+        .contains(details[0]);
+    assertThat(admin.runUnsuccessfully("patient unassign p5 --source-version 4"))
+        .contains(details[1]);
+    assertThat(admin.runUnsuccessfully("purge records p5 typo")).contains(details[2]);
+    assertThat(admin.runUnsuccessfully("batch", file)).contains(details).doesNotContain("warning");
+    assertThat(admin.runSuccessfully("team revoke north nurse-5 --source-version 5"))
+        .contains("is not a member");
+  }
+
+  @Test
+  void importFillsAnAssignedPatientAndListsSkippedLines() throws IOException {
+    admin.runSuccessfully("patient assign p6 north");
+    Path file =
+        writeLines(
+            "",
+            "{'patient':'p6','teams':['north'],'records':[{'record':'chart','fields':{'bed':6}}]}");
+
+    assertThat(admin.runSuccessfully("import", file)).contains("filled: 1");
+    assertThat(admin.runSuccessfully("patient show p6")).contains("{\"bed\":6}");
+    assertThat(admin.readJson("import", file).at("/skipped/0/line").asInt()).isEqualTo(2);
+  }
+
+  @Test
   void rotatesCursorKey() throws IOException {
     int keyId = admin.readJson("status").get("signingKeyId").asInt();
     admin.runSuccessfully("rotate-cursor-key --wait");

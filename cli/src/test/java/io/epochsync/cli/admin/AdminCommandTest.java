@@ -11,9 +11,12 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -125,6 +128,29 @@ final class AdminCommandTest {
         .containsExactly("PATIENT  HELD AT", "p1       \\u001b[2J", "p2       -");
     assertThat(admin.readJson("held list --team a&b").findValuesAsText("patient"))
         .containsExactly("p1", "p2");
+  }
+
+  @Test
+  void retryKeepsItsKeyAndTakesItsExpiryFromTheServersClock() {
+    Instant serverTime = Instant.now().plus(Duration.ofHours(1));
+    List<String> keys = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/v1/admin/teams",
+        exchange -> {
+          keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+          if (Instant.parse(exchange.getRequestHeaders().getFirst("Request-Expires"))
+              .isAfter(serverTime)) {
+            sendResponse(exchange, 200, "{}");
+          } else {
+            sendResponse(
+                exchange,
+                409,
+                "{\"code\":\"request_expired\",\"serverTime\":\"" + serverTime + "\"}");
+          }
+        });
+
+    admin.runSuccessfully("team create north");
+    assertThat(keys).hasSize(2).doesNotContainNull().containsOnly(keys.getFirst());
   }
 
   @Test

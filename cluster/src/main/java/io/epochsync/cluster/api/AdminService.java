@@ -1,11 +1,11 @@
 package io.epochsync.cluster.api;
 
+import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Operations;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * including its fence, and fail only with {@link ApiException}.
  */
 public interface AdminService {
-  /** Who makes a call, and its optional {@code sourceVersion}. */
-  record Origin(String actor, OptionalLong sourceVersion) {}
 
   /**
    * A patient to import.
@@ -29,6 +27,8 @@ public interface AdminService {
   /** What an import did with one patient. */
   enum ImportOutcome {
     CREATED,
+    /** The patient existed and had never had a record. */
+    FILLED,
     EXISTING,
     PURGED,
     UNKNOWN_TEAM,
@@ -41,6 +41,9 @@ public interface AdminService {
    * @param records the records to purge, or an empty list for the whole patient
    */
   record PurgeRequest(String patient, List<String> records, @Nullable String reference) {}
+
+  /** Whether the device was not revoked before, and whether it has ever pulled a team. */
+  record DeviceRevocation(boolean isChanged, boolean wasSeen) {}
 
   /** A device that has not confirmed a removal, and the time of its last pull. */
   record PendingDevice(String team, String user, String device, long lastSyncMillis) {}
@@ -59,31 +62,37 @@ public interface AdminService {
     }
   }
 
-  CompletableFuture<Void> createTeam(String team);
+  /** Fails if the key of {@code call} was used with another request. It precedes every change. */
+  CompletableFuture<Void> reserveKey(AdminCall call);
 
-  CompletableFuture<Void> setMembership(Origin origin, String team, String user, boolean isMember);
+  /** Returns whether the team is new. */
+  CompletableFuture<Boolean> createTeam(AdminCall call, String team);
 
-  CompletableFuture<Void> revokeDevice(String actor, String user, String device);
+  CompletableFuture<AccessResult> setMembership(
+      AdminCall call, String team, String user, boolean isMember, @Nullable Long sourceVersion);
 
-  /** Returns the assignment epoch. */
-  CompletableFuture<Long> assignPatient(Origin origin, String patient, List<String> teams);
+  CompletableFuture<DeviceRevocation> revokeDevice(AdminCall call, String user, String device);
+
+  CompletableFuture<AccessResult> assignPatient(
+      AdminCall call, String patient, List<String> teams, @Nullable Long sourceVersion);
 
   /** Returns one outcome for each patient, in order. */
   CompletableFuture<List<ImportOutcome>> importPatients(
-      String actor, List<ImportedPatient> patients);
+      AdminCall call, List<ImportedPatient> patients);
 
   /** Sends a {@link GatedResponse.Patient} to {@code channel}, or fails it. */
   void readPatient(String patient, ResponseChannel channel);
 
-  /** Returns the purge's ID once it is fenced. */
-  CompletableFuture<String> purge(String actor, PurgeRequest request);
+  /** Completes when the purge is fenced. */
+  CompletableFuture<AccessResult> purge(AdminCall call, PurgeRequest request);
 
   CompletableFuture<PurgeStatus> getPurge(String purge);
 
   /** Starts a sweep that survives crashes, and returns the number of purges that it will erase. */
-  CompletableFuture<Long> startErasureSweep();
+  CompletableFuture<Long> startErasureSweep(AdminCall call);
 
-  CompletableFuture<Void> truncateFeeds(long beforeMillis);
+  /** Returns whether a change was dropped. */
+  CompletableFuture<Boolean> truncateFeeds(AdminCall call, long beforeMillis);
 
   /** Returns the partition that coordinates the access changes of {@code target}. */
   int getDirectoryPartition(Target target);

@@ -10,10 +10,13 @@ import org.jspecify.annotations.Nullable;
  * the event loop and fail only with {@link ApiException}.
  *
  * <p>A call that changes a node completes when the controller has committed the change. Replicas
- * then move in the background, and {@link #getStatus} shows their progress. Every call can be
- * repeated.
+ * then move in the background, and {@link #getStatus} shows their progress. Its result says whether
+ * a mode changed.
  */
 public interface ClusterService {
+  /** The newest cursor key. {@code isChanged} is false if its rotation was already under way. */
+  record KeyRotation(boolean isChanged, int keyId) {}
+
   /**
    * Returns the controller's status, or this node's cached one if the controller is unavailable.
    */
@@ -26,16 +29,16 @@ public interface ClusterService {
    * Makes {@code node} take its share of replicas. A new node joins by itself when it starts, so
    * this call activates a spare, cancels a drain, or lets a removed node join again.
    */
-  CompletableFuture<Void> addNode(int node);
+  CompletableFuture<Boolean> addNode(AdminCall call, int node);
 
   /** Moves every replica off {@code node}, which stays in the cluster and forwards requests. */
-  CompletableFuture<Void> drainNode(int node);
+  CompletableFuture<Boolean> drainNode(AdminCall call, int node);
 
   /** Moves every replica off {@code node}, running or not, and then removes it from the cluster. */
-  CompletableFuture<Void> removeNode(int node);
+  CompletableFuture<Boolean> removeNode(AdminCall call, int node);
 
   /** Activates {@code replacementNode}, which must have joined, and removes {@code node}. */
-  CompletableFuture<Void> replaceNode(int node, int replacementNode);
+  CompletableFuture<Boolean> replaceNode(AdminCall call, int node, int replacementNode);
 
   /**
    * States that the disk of {@code node} is not an old copy, so that its replicas stop waiting for
@@ -44,8 +47,8 @@ public interface ClusterService {
   CompletableFuture<Integer> confirmDisk(int node);
 
   /** Starts to sign cursors with a new key, and returns its ID. Earlier cursors stay valid. */
-  CompletableFuture<Integer> rotateCursorKey();
+  CompletableFuture<KeyRotation> rotateCursorKey(AdminCall call);
 
   /** Raises the feature level permanently. Every node must be up and support {@code level}. */
-  CompletableFuture<Void> commitFeatureLevel(int level);
+  CompletableFuture<Boolean> commitFeatureLevel(AdminCall call, int level);
 }

@@ -3,6 +3,7 @@ package io.epochsync.cluster.control;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ClusterService;
@@ -12,6 +13,7 @@ import io.epochsync.cluster.control.planning.NodePlanner;
 import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -71,27 +73,27 @@ record NodeClusterService(
   }
 
   @Override
-  public CompletableFuture<Void> addNode(int node) {
-    return changeModes(Map.of(node, NodeMode.ACTIVE));
+  public CompletableFuture<Boolean> addNode(AdminCall call, int node) {
+    return changeModes(call, Map.of(node, NodeMode.ACTIVE));
   }
 
   @Override
-  public CompletableFuture<Void> drainNode(int node) {
-    return changeModes(Map.of(node, NodeMode.DRAINING));
+  public CompletableFuture<Boolean> drainNode(AdminCall call, int node) {
+    return changeModes(call, Map.of(node, NodeMode.DRAINING));
   }
 
   @Override
-  public CompletableFuture<Void> removeNode(int node) {
-    return changeModes(Map.of(node, NodeMode.REMOVING));
+  public CompletableFuture<Boolean> removeNode(AdminCall call, int node) {
+    return changeModes(call, Map.of(node, NodeMode.REMOVING));
   }
 
   @Override
-  public CompletableFuture<Void> replaceNode(int node, int replacementNode) {
+  public CompletableFuture<Boolean> replaceNode(AdminCall call, int node, int replacementNode) {
     if (node == replacementNode) {
       return failedFuture(
           new ApiException(ErrorCode.INVALID_REQUEST, "node " + node + " cannot replace itself"));
     }
-    return changeModes(Map.of(node, NodeMode.REMOVING, replacementNode, NodeMode.ACTIVE));
+    return changeModes(call, Map.of(node, NodeMode.REMOVING, replacementNode, NodeMode.ACTIVE));
   }
 
   @Override
@@ -106,23 +108,31 @@ record NodeClusterService(
   }
 
   @Override
-  public CompletableFuture<Integer> rotateCursorKey() {
-    return ApiCalls.runOnLoop(loop, controller::rotateCursorKey);
+  public CompletableFuture<KeyRotation> rotateCursorKey(AdminCall call) {
+    return ApiCalls.runOnLoop(
+        loop,
+        () ->
+            controller
+                .rotateCursorKey(call)
+                .thenApply(result -> new KeyRotation(result.isChanged(), result.newestKeyId())));
   }
 
   @Override
-  public CompletableFuture<Void> commitFeatureLevel(int level) {
-    return ApiCalls.runOnLoop(loop, () -> controller.commitFeatureLevel(level));
+  public CompletableFuture<Boolean> commitFeatureLevel(AdminCall call, int level) {
+    return ApiCalls.runOnLoop(
+        loop,
+        () -> controller.commitFeatureLevel(call, level).thenApply(RecentCalls.Call::isChanged));
   }
 
-  private CompletableFuture<Void> changeModes(Map<Integer, NodeMode> modes) {
+  private CompletableFuture<Boolean> changeModes(AdminCall call, Map<Integer, NodeMode> modes) {
     int lowestNode = Collections.min(modes.keySet());
     if (lowestNode < 0) {
       return failedFuture(
           new ApiException(
               ErrorCode.INVALID_REQUEST, "node must not be negative, but is " + lowestNode));
     }
-    return ApiCalls.runOnLoop(loop, () -> controller.changeModes(modes));
+    return ApiCalls.runOnLoop(
+        loop, () -> controller.changeModes(call, modes).thenApply(RecentCalls.Call::isChanged));
   }
 
   private ClusterStatus buildLocalStatus() {

@@ -5,6 +5,7 @@ import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.NodeEraser;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.sync.SharedBuilds;
@@ -41,6 +42,7 @@ public final class DataContext {
   public final Hashes hashes;
   public final CursorCodec cursors;
   public final PartitionRouter router;
+  public final AdminRouter adminRouter;
   public final Directories directories;
   public final SharedBuilds builds;
   public final PageMemory pageMemory;
@@ -76,9 +78,15 @@ public final class DataContext {
     hashes = new Hashes(view.getClusterId());
     cursors = new CursorCodec(view.getClusterId(), view::getCursorKeys);
     router = new PartitionRouter(loop, rpc, view, config, replicas);
+    adminRouter = new AdminRouter(loop, router, config.requestTimeoutMillis());
     directories =
         new Directories(
-            loop, router, hashes, view.getPartitionCount(), config.requestTimeoutMillis());
+            loop,
+            router,
+            adminRouter,
+            hashes,
+            view.getPartitionCount(),
+            config.requestTimeoutMillis());
     builds = new SharedBuilds(config.cacheBytes());
     pageMemory = new PageMemory(config.pageBytes());
     windows = new WriteWindows(loop::getMonotonicMillis);

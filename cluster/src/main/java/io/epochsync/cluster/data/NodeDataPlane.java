@@ -7,6 +7,7 @@ import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.admin.AuditTrail;
+import io.epochsync.cluster.data.admin.DeviceLookup;
 import io.epochsync.cluster.data.admin.HeldWrites;
 import io.epochsync.cluster.data.admin.NodeAdminService;
 import io.epochsync.cluster.data.admin.NodeReportService;
@@ -25,6 +26,7 @@ import io.epochsync.cluster.data.replica.AccessDriver;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.StoreJobs;
+import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.sync.NodeSyncService;
@@ -41,7 +43,11 @@ public final class NodeDataPlane implements DataPlane {
   private static final List<PartitionCall<?, ?>> CALLS =
       List.of(
           PartitionLeader.EXECUTE,
+          PartitionLeader.EXECUTE_BEFORE,
           AccessDriver.RUN_OPERATION,
+          AccessDriver.RUN_CALL,
+          AdminRouter.READ_CLOCK,
+          DeviceLookup.FIND,
           LeaseGrantor.REQUEST_LEASE,
           LeaseGrantor.AWAIT_FENCE,
           Directories.READ_PATIENTS,

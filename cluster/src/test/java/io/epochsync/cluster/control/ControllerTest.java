@@ -2,6 +2,7 @@ package io.epochsync.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ClusterStatus;
@@ -78,7 +79,8 @@ class ControllerTest {
   void newCursorKeySignsOnlyWhenEveryNodeHasIt() {
     TestCluster cluster = TestCluster.createRunning(3, 1);
     cluster.stopNode(cluster.getNode(2));
-    assertThat(cluster.awaitResult(cluster.getService().rotateCursorKey())).isEqualTo(2);
+    assertThat(cluster.awaitResult(cluster.getService().rotateCursorKey(AdminCall.of("admin"))))
+        .isEqualTo(new ClusterService.KeyRotation(true, 2));
     cluster.runFor(8_000);
     assertThat(cluster.getNode(0).getView().getCursorKeys())
         .extracting(CursorKey::id)
@@ -128,11 +130,11 @@ class ControllerTest {
     TestCluster cluster = TestCluster.createRunning(3, 1);
     ClusterService service = cluster.getService();
     assertRefusal(
-        cluster.awaitFailure(service.drainNode(1)),
+        cluster.awaitFailure(service.drainNode(AdminCall.of("admin"), 1)),
         ErrorCode.CONFLICT,
         "2 active nodes would remain");
     assertRefusal(
-        cluster.awaitFailure(service.replaceNode(1, 9)),
+        cluster.awaitFailure(service.replaceNode(AdminCall.of("admin"), 1, 9)),
         ErrorCode.NOT_FOUND,
         "node 9 has never joined");
     assertRefusal(
@@ -140,16 +142,36 @@ class ControllerTest {
         ErrorCode.NOT_FOUND,
         "node 9 has never joined");
     assertRefusal(
-        cluster.awaitFailure(service.replaceNode(1, 1)),
+        cluster.awaitFailure(service.replaceNode(AdminCall.of("admin"), 1, 1)),
         ErrorCode.INVALID_REQUEST,
         "cannot replace itself");
     assertRefusal(
-        cluster.awaitFailure(service.removeNode(-1)),
+        cluster.awaitFailure(service.removeNode(AdminCall.of("admin"), -1)),
         ErrorCode.INVALID_REQUEST,
         "must not be negative");
     assertThat(cluster.getStatus().nodes())
         .extracting(ClusterStatus.Node::mode)
         .containsOnly(ClusterStatus.NodeMode.ACTIVE);
+  }
+
+  @Test
+  void repeatedOrExpiredCallDoesNotUndoALaterOne() {
+    TestCluster cluster = TestCluster.createRunning(4, 1);
+    ClusterService service = cluster.getService();
+    AdminCall drain = new AdminCall("admin", "key", 1, AdminCall.NO_EXPIRY, () -> false);
+    AdminCall otherRequest = new AdminCall("admin", "key", 2, AdminCall.NO_EXPIRY, () -> false);
+    AdminCall expired = new AdminCall("admin", null, 0, 0, () -> false);
+    assertThat(cluster.awaitResult(service.drainNode(drain, 3))).isTrue();
+    assertThat(cluster.awaitResult(service.addNode(AdminCall.of("admin"), 3))).isTrue();
+
+    assertThat(cluster.awaitResult(service.drainNode(drain, 3))).isTrue();
+    assertRefusal(
+        cluster.awaitFailure(service.removeNode(otherRequest, 3)), ErrorCode.KEY_REUSED, "key");
+    assertRefusal(
+        cluster.awaitFailure(service.drainNode(expired, 3)),
+        ErrorCode.UNAVAILABLE,
+        "Request-Expires");
+    assertThat(cluster.awaitResult(service.addNode(AdminCall.of("admin"), 3))).isFalse();
   }
 
   private static void assertRefusal(Throwable failure, ErrorCode code, String detail) {

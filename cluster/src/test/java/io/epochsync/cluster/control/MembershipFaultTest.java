@@ -1,5 +1,6 @@
 package io.epochsync.cluster.control;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterService;
 import java.util.List;
 import java.util.Optional;
@@ -47,9 +48,11 @@ class MembershipFaultTest {
     Optional<ClusterService> service =
         cluster.getNodes().stream().filter(TestNode::isReady).findFirst().map(TestNode::getService);
     switch (random.nextInt(12)) {
-      case 0, 1 -> service.ifPresent(target -> target.drainNode(node.getId()));
-      case 2 -> service.ifPresent(target -> target.removeNode(node.getId()));
-      case 3, 4, 5 -> service.ifPresent(target -> target.addNode(node.getId()));
+      case 0, 1 ->
+          service.ifPresent(target -> target.drainNode(AdminCall.of("admin"), node.getId()));
+      case 2 -> service.ifPresent(target -> target.removeNode(AdminCall.of("admin"), node.getId()));
+      case 3, 4, 5 ->
+          service.ifPresent(target -> target.addNode(AdminCall.of("admin"), node.getId()));
       case 6, 7 -> killIfRunning(node);
       case 8 -> cluster.getNetwork().isolateMachines(List.of(node.getMachine()));
       case 9 -> loseDisk(cluster.getNode(0), random.nextBoolean() ? oldDisk : null);

@@ -2,6 +2,7 @@ package io.epochsync.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.api.ClusterStatus.Node;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
@@ -46,7 +47,7 @@ class MembershipTest {
         .forEach(partition -> node.getReplica(partition).makeDurable());
     cluster.startNewNode(false);
     cluster.waitUntilSettled();
-    cluster.awaitResult(cluster.getService().drainNode(0));
+    cluster.awaitResult(cluster.getService().drainNode(AdminCall.of("admin"), 0));
 
     assertThat(cluster.assertFullyReplicated().controller().replicas())
         .extracting(ClusterStatus.Replica::node)
@@ -60,7 +61,10 @@ class MembershipTest {
     IntStream.range(0, 3).forEach(_ -> cluster.startNewNode(true));
     cluster.waitUntilSettled();
     IntStream.range(0, 3)
-        .forEach(node -> cluster.awaitResult(cluster.getService().replaceNode(node, node + 3)));
+        .forEach(
+            node ->
+                cluster.awaitResult(
+                    cluster.getService().replaceNode(AdminCall.of("admin"), node, node + 3)));
 
     ClusterStatus status = cluster.assertFullyReplicated();
     assertThat(status.nodes().subList(0, 3)).extracting(Node::mode).containsOnly(NodeMode.REMOVED);

@@ -2,6 +2,7 @@ package io.epochsync.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.consensus.runtime.EventLoop;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,9 +33,9 @@ class RecoveryTest {
     TestNode.DiskCopy oldDisk = node.copyDisk();
     cluster.startNewNode(false);
     cluster.waitUntilSettled();
-    cluster.awaitResult(cluster.getService().drainNode(1));
+    cluster.awaitResult(cluster.getService().drainNode(AdminCall.of("admin"), 1));
     cluster.waitUntilSettled();
-    cluster.awaitResult(cluster.getService().addNode(1));
+    cluster.awaitResult(cluster.getService().addNode(AdminCall.of("admin"), 1));
     cluster.waitUntilSettled();
 
     node.killProcess();

@@ -1,7 +1,11 @@
 package io.epochsync.server.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.core.directory.AccessOutcome;
+import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
@@ -12,7 +16,7 @@ import io.epochsync.server.http.Route;
 import io.epochsync.server.json.Documents;
 import io.epochsync.server.json.Parameters;
 import java.util.List;
-import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,30 +66,41 @@ final class AccessRoutes {
 
   private CompletableFuture<Response> createTeam(Request request) {
     request.parseBody();
-    return Response.acknowledgeCall(service.get().createTeam(request.getPathParameter("team")));
+    return service
+        .get()
+        .createTeam(request.getCall(), request.getPathParameter("team"))
+        .thenApply(
+            isNew -> Response.createDocument(Documents.describeChange(isNew, "already_exists")));
   }
 
   private CompletableFuture<Response> setMembership(Request request, boolean isMember) {
-    AdminService.Origin origin = createOrigin(request, request.parseBody("sourceVersion"));
-    return Response.acknowledgeCall(
-        service
-            .get()
-            .setMembership(
-                origin,
-                request.getPathParameter("team"),
-                request.getPathParameter("user"),
-                isMember));
+    Long sourceVersion = findSourceVersion(request.parseBody("sourceVersion"));
+    return service
+        .get()
+        .setMembership(
+            request.getCall(),
+            request.getPathParameter("team"),
+            request.getPathParameter("user"),
+            isMember,
+            sourceVersion)
+        .thenApply(
+            result ->
+                Response.createDocument(
+                    describeResult(result, isMember ? "already_member" : "not_a_member")
+                        .put("isMember", !result.teams().isEmpty())));
   }
 
   private CompletableFuture<Response> revokeDevice(Request request) {
     request.parseBody();
-    return Response.acknowledgeCall(
-        service
-            .get()
-            .revokeDevice(
-                request.getActor(),
-                request.getPathParameter("user"),
-                request.getPathParameter("device")));
+    return service
+        .get()
+        .revokeDevice(
+            request.getCall(), request.getPathParameter("user"), request.getPathParameter("device"))
+        .thenApply(
+            result ->
+                Response.createDocument(
+                    Documents.describeChange(result.isChanged(), "already_revoked")
+                        .put("wasSeen", result.wasSeen())));
   }
 
   private CompletableFuture<Response> assignPatient(Request request) {
@@ -93,21 +108,50 @@ final class AccessRoutes {
     return service
         .get()
         .assignPatient(
-            createOrigin(request, body),
+            request.getCall(),
             request.getPathParameter("patient"),
-            body.getIdentifiers("teams", Limits.MAX_TEAMS_PER_PATIENT))
-        .thenApply(epoch -> Response.createDocument(Map.of("assignmentEpoch", epoch)));
+            body.getIdentifiers("teams", Limits.MAX_TEAMS_PER_PATIENT),
+            findSourceVersion(body))
+        .thenApply(result -> Response.createDocument(describeAssignment(result)));
   }
 
   private CompletableFuture<Response> purgeData(Request request) {
     AdminService.PurgeRequest purge = parsePurge(request);
     return service
         .get()
-        .purge(request.getActor(), purge)
+        .purge(request.getCall(), purge)
         .thenApply(
-            id ->
+            result ->
                 Response.createDocument(
-                    Documents.createObject().put("purge", id).put("status", "fenced")));
+                    describeResult(result, "already_purged")
+                        .put("purge", result.outcome().purge())
+                        .put("status", "fenced")
+                        .putPOJO("missingRecords", result.missingRecords())));
+  }
+
+  private static ObjectNode describeAssignment(AccessResult result) {
+    long epoch = result.outcome().assignmentEpoch();
+    return describeResult(result, "already_assigned")
+        .put("created", epoch == 1 && result.outcome().status() == AccessOutcome.Status.CHANGED)
+        .put("assignmentEpoch", epoch)
+        .putPOJO(
+            "teams",
+            result.teams().stream()
+                .filter(team -> !team.isUnassigned())
+                .map(TeamRef::name)
+                .toList());
+  }
+
+  /** {@code unchangedReason} describes a target that already had the requested state. */
+  private static ObjectNode describeResult(AccessResult result, String unchangedReason) {
+    AccessOutcome.Status status = result.outcome().status();
+    return Documents.describeChange(
+        status == AccessOutcome.Status.CHANGED,
+        switch (status) {
+          case OUTDATED -> "outdated_source_version";
+          case NO_SUCH_RECORDS -> "no_such_records";
+          default -> unchangedReason;
+        });
   }
 
   private static AdminService.PurgeRequest parsePurge(Request request) {
@@ -134,8 +178,8 @@ final class AccessRoutes {
     return new AdminService.PurgeRequest(body.getIdentifier("patient"), records, reference);
   }
 
-  private static AdminService.Origin createOrigin(Request request, Parameters body) {
-    return new AdminService.Origin(
-        request.getActor(), body.findInteger("sourceVersion", 0, Long.MAX_VALUE));
+  private static @Nullable Long findSourceVersion(Parameters body) {
+    OptionalLong version = body.findInteger("sourceVersion", 0, Long.MAX_VALUE);
+    return version.isPresent() ? version.getAsLong() : null;
   }
 }

@@ -25,6 +25,24 @@ public final class ApiRoutes {
             FileRoutes.createRoutes(),
             new PublicRoutes(services.readiness(), registry).getRoutes())
         .flatMap(List::stream)
+        .map(route -> addKeyReservation(route, services, workers))
         .toList();
+  }
+
+  /** The controller stores the keys of cluster calls, which must work without the partitions. */
+  private static Route addKeyReservation(Route route, Services services, Executor workers) {
+    if (!route.isAdminChange() || route.segments().contains("cluster")) {
+      return route;
+    }
+    Route.Handler handler = (Route.Handler) route.action();
+    return route.withHandler(
+        request ->
+            request.getCall().key() == null
+                ? handler.handleRequest(request)
+                : services
+                    .admin()
+                    .get()
+                    .reserveKey(request.getCall())
+                    .thenComposeAsync(_ -> handler.handleRequest(request), workers));
   }
 }

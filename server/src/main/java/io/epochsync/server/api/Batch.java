@@ -77,7 +77,13 @@ final class Batch {
         match.route().authorize(requireNonNull(request.principal()));
         batch.addCall(
             new Call(
-                index, new Request(match, request.principal(), false, element.getJson("body"))));
+                index,
+                new Request(
+                    match,
+                    request.principal(),
+                    false,
+                    element.getJson("body"),
+                    request.getCall().createPart(index))));
       } catch (ApiException error) {
         batch.responses[index] =
             Response.createProblem(
@@ -139,9 +145,23 @@ final class Batch {
         .thenAcceptAsync(
             response -> {
               responses[call.index] = response;
+              if (response.status() == ErrorCode.UNAVAILABLE.getHttpStatus()) {
+                skipCalls(sequence);
+              }
               runNextCall(sequence, pendingSequences, runner);
             },
             workers);
+  }
+
+  /** Otherwise a repeat of the batch would run the failed call after those that follow it. */
+  private void skipCalls(Queue<Call> sequence) {
+    Response skipped =
+        Response.createProblem(
+            new ApiException(
+                ErrorCode.UNAVAILABLE,
+                "the call was not run, because an earlier call for its user or patient got status 503"));
+    sequence.forEach(call -> responses[call.index] = skipped);
+    sequence.clear();
   }
 
   private Response encodeResponses() {

@@ -2,6 +2,7 @@ package io.epochsync.server.api;
 
 import static io.epochsync.cluster.ClusterNodeConfig.MAX_NODE_ID;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -9,15 +10,19 @@ import io.epochsync.server.auth.Permission;
 import io.epochsync.server.http.Request;
 import io.epochsync.server.http.Response;
 import io.epochsync.server.http.Route;
+import io.epochsync.server.json.Documents;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** The calls of operators. */
 final class ClusterRoutes {
   private final Supplier<ClusterService> service;
+
+  private interface NodeCall {
+    CompletableFuture<Boolean> changeNode(ClusterService cluster, AdminCall call, int node);
+  }
 
   ClusterRoutes(Supplier<ClusterService> service) {
     this.service = service;
@@ -45,13 +50,13 @@ final class ClusterRoutes {
             "POST /v1/admin/cluster/feature-level", this::commitFeatureLevel, Permission.CLUSTER));
   }
 
-  private Route createNodeRoute(
-      String action, BiFunction<ClusterService, Integer, CompletableFuture<Void>> call) {
+  private Route createNodeRoute(String action, NodeCall call) {
     return Route.create(
         "POST /v1/admin/cluster/nodes/{node}/" + action,
         request -> {
           request.parseBody();
-          return Response.acknowledgeCall(call.apply(service.get(), getNode(request)));
+          return call.changeNode(service.get(), request.getCall(), getNode(request))
+              .thenApply(ClusterRoutes::describeModeChange);
         },
         Permission.CLUSTER);
   }
@@ -59,7 +64,10 @@ final class ClusterRoutes {
   private CompletableFuture<Response> replaceNode(Request request) {
     int replacement =
         (int) request.parseBody("replacement").getInteger("replacement", 0, MAX_NODE_ID);
-    return Response.acknowledgeCall(service.get().replaceNode(getNode(request), replacement));
+    return service
+        .get()
+        .replaceNode(request.getCall(), getNode(request), replacement)
+        .thenApply(ClusterRoutes::describeModeChange);
   }
 
   private CompletableFuture<Response> confirmDisk(Request request) {
@@ -74,13 +82,26 @@ final class ClusterRoutes {
     request.parseBody();
     return service
         .get()
-        .rotateCursorKey()
-        .thenApply(keyId -> Response.createDocument(Map.of("keyId", keyId)));
+        .rotateCursorKey(request.getCall())
+        .thenApply(
+            rotation ->
+                Response.createDocument(
+                    Documents.describeChange(rotation.isChanged(), "rotation_in_progress")
+                        .put("keyId", rotation.keyId())));
+  }
+
+  private static Response describeModeChange(boolean isChanged) {
+    return Response.createDocument(Documents.describeChange(isChanged, "already_in_mode"));
   }
 
   private CompletableFuture<Response> commitFeatureLevel(Request request) {
     int level = (int) request.parseBody("level").getInteger("level", 1, Integer.MAX_VALUE);
-    return Response.acknowledgeCall(service.get().commitFeatureLevel(level));
+    return service
+        .get()
+        .commitFeatureLevel(request.getCall(), level)
+        .thenApply(
+            isChanged ->
+                Response.createDocument(Documents.describeChange(isChanged, "already_committed")));
   }
 
   private static int getNode(Request request) {

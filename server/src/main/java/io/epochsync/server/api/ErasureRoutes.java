@@ -9,7 +9,6 @@ import io.epochsync.server.http.Response;
 import io.epochsync.server.http.Route;
 import io.epochsync.server.json.Documents;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls that start sweeps and show the progress of purges and revocations. */
@@ -65,8 +64,12 @@ final class ErasureRoutes {
     return services
         .admin()
         .get()
-        .startErasureSweep()
-        .thenApply(count -> Response.createDocument(Map.of("pendingPurges", count)));
+        .startErasureSweep(request.getCall())
+        .thenApply(
+            count ->
+                Response.createDocument(
+                    Documents.describeChange(count > 0, "no_pending_purges")
+                        .put("pendingPurges", count)));
   }
 
   private CompletableFuture<Response> listPendingDevices(Request request) {

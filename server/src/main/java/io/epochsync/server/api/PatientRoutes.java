@@ -21,6 +21,8 @@ import java.util.function.Supplier;
 final class PatientRoutes {
   private final Supplier<AdminService> service;
 
+  private record SkippedLine(int line, String patient, String reason) {}
+
   PatientRoutes(Supplier<AdminService> service) {
     this.service = service;
   }
@@ -38,26 +40,35 @@ final class PatientRoutes {
 
   private CompletableFuture<Response> truncateFeeds(Request request) {
     String before = request.parseBody("before").getString("before");
-    return Response.acknowledgeCall(
-        service.get().truncateFeeds(Parameters.parseTime("before", before)));
+    return service
+        .get()
+        .truncateFeeds(request.getCall(), Parameters.parseTime("before", before))
+        .thenApply(
+            isChanged ->
+                Response.createDocument(Documents.describeChange(isChanged, "no_older_changes")));
   }
 
   private CompletableFuture<Response> importPatients(Request request) {
     ImportParser.Import parsed = ImportParser.parse(request.body());
     return service
         .get()
-        .importPatients(request.getActor(), parsed.patients())
+        .importPatients(request.getCall(), parsed.patients())
         .thenApply(outcomes -> Response.createJson(() -> encodeImportResult(parsed, outcomes)));
   }
 
   private static byte[] encodeImportResult(
       ImportParser.Import parsed, List<AdminService.ImportOutcome> outcomes) {
     List<ImportParser.LineError> errors = new ArrayList<>(parsed.errors());
+    List<SkippedLine> skipped = new ArrayList<>();
     for (int index = 0; index < outcomes.size(); index++) {
       AdminService.ImportedPatient patient = parsed.patients().get(index);
+      if (outcomes.get(index) == AdminService.ImportOutcome.EXISTING) {
+        skipped.add(
+            new SkippedLine(parsed.lines().get(index), patient.patient(), "already_exists"));
+      }
       String detail =
           switch (outcomes.get(index)) {
-            case CREATED, EXISTING -> null;
+            case CREATED, FILLED, EXISTING -> null;
             case PURGED -> "patient " + patient.patient() + " was purged";
             case UNKNOWN_TEAM -> "teams names a team that does not exist: " + patient.teams();
             case TOO_LARGE -> "a record exceeds the limit of " + Limits.MAX_RECORD_BYTES + " bytes";
@@ -67,10 +78,14 @@ final class PatientRoutes {
       }
     }
     errors.sort(Comparator.comparingInt(ImportParser.LineError::line));
+    int createdCount = Collections.frequency(outcomes, AdminService.ImportOutcome.CREATED);
+    int filledCount = Collections.frequency(outcomes, AdminService.ImportOutcome.FILLED);
     return Documents.encode(
-        Documents.createObject()
-            .put("created", Collections.frequency(outcomes, AdminService.ImportOutcome.CREATED))
-            .put("existing", Collections.frequency(outcomes, AdminService.ImportOutcome.EXISTING))
+        Documents.describeChange(createdCount + filledCount > 0, "no_line_imported")
+            .put("created", createdCount)
+            .put("filled", filledCount)
+            .put("existing", skipped.size())
+            .putPOJO("skipped", skipped)
             .putPOJO("errors", errors));
   }
 }

@@ -37,7 +37,8 @@ final class ReportRoutes {
             "GET /v1/admin/audit?patient&user&since&after&limit",
             this::listEvents,
             Permission.READ),
-        Route.create("POST /v1/admin/explain-cursor", this::explainCursor, Permission.READ));
+        Route.create("POST /v1/admin/explain-cursor", this::explainCursor, Permission.READ)
+            .withOptions(Route.Option.IS_READ_ONLY));
   }
 
   /** A system that sets memberships and assignments can reconcile them without reading records. */

@@ -130,7 +130,8 @@ public final class Authenticator implements AutoCloseable {
             : requireIdentifier("device", claims.getStringClaim("device"));
     Set<Permission> permissions =
         device.isEmpty() ? EnumSet.noneOf(Permission.class) : EnumSet.of(Permission.DEVICE);
-    for (String scope : readScopes(claims)) {
+    // An identity provider can copy an administrator's scopes into the token of their tablet.
+    for (String scope : device.isEmpty() ? readScopes(claims) : List.<String>of()) {
       EnumSet.allOf(Permission.class).stream()
           .filter(permission -> permission.isGrantedByScope(scope))
           .forEach(permissions::add);

@@ -20,6 +20,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ final class Exchange {
   private @Nullable AdmittedRequest admitted;
 
   private @Nullable GatedChannel gatedChannel;
+  private UnaryOperator<Request> attachCall = UnaryOperator.identity();
   private String corsHeaders = "";
   private byte[] body = NO_BYTES;
   private long receivedBytes;
@@ -189,12 +192,22 @@ final class Exchange {
     int limitBytes = isGated ? Admission.SMALL_BODY_BYTES : Limits.MAX_REQUEST_BYTES;
     long declaredBytes = HttpUtil.getContentLength(head, (long) limitBytes);
     requireBodySize(declaredBytes, limitBytes);
+    if (route.isAdminChange()) {
+      prepareCall(CallHeaders.parse(head.headers()));
+    }
     return new AdmittedRequest(
         match,
         principal,
         server.admission().admitRequest(principal),
         isGated && HttpSyntax.acceptsFrames(head),
         (int) declaredBytes);
+  }
+
+  private void prepareCall(CallHeaders headers) {
+    long arrivalMillis = server.pauses().readClocks() - connection.getInputAgeMillis();
+    BooleanSupplier isAbandoned =
+        () -> !connection.isOpen() || server.pauses().mayHaveDelayed(arrivalMillis);
+    attachCall = request -> request.withCall(headers.createCall(request, isAbandoned));
   }
 
   private static void requireBodySize(long byteCount, int limitBytes) {
@@ -229,7 +242,8 @@ final class Exchange {
               admitted.match,
               admitted.principal,
               admitted.acceptsFrames,
-              receivedBytes == body.length ? body : Arrays.copyOf(body, (int) receivedBytes));
+              receivedBytes == body.length ? body : Arrays.copyOf(body, (int) receivedBytes),
+              null);
       body = NO_BYTES;
       dispatchRequest(request);
     }
@@ -250,7 +264,8 @@ final class Exchange {
         CompletableFuture<Response> result =
             completedFuture(request)
                 .thenComposeAsync(
-                    handler::handleRequest, isSlow ? server.workers() : Runnable::run);
+                    received -> handler.handleRequest(attachCall.apply(received)),
+                    isSlow ? server.workers() : Runnable::run);
         result.whenComplete(
             (response, failure) ->
                 connection.execute(

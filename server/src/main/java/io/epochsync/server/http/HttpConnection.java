@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
@@ -61,6 +62,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   boolean isOpen() {
     return channel.isOpen();
+  }
+
+  /** Returns how long ago the kernel last received data on the open socket, or 0 if unknown. */
+  long getInputAgeMillis() {
+    return channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataRecv() : 0;
   }
 
   /** Runs {@code task} on the I/O thread. If it throws, the connection is reset. */

@@ -30,6 +30,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -50,6 +52,11 @@ public final class HttpServer implements AutoCloseable {
   private final ServerContext context;
   private final @Nullable Supplier<SslContext> tlsContext;
   private final EventLoopGroup eventLoops;
+
+  /** Has its own thread, so that a busy I/O thread does not count as a pause. */
+  private final ScheduledExecutorService pauseTimer =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("pause-detector", true));
+
   private final long connectionLimit;
   private final Map<EventExecutor, IoThread> threads = new HashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
@@ -78,7 +85,12 @@ public final class HttpServer implements AutoCloseable {
             new Cors(config.cors().allowedOrigins()),
             new HttpMetrics(registry, routes),
             new EventCache(config.limits().getResponseBudgetBytes() / 2),
+            new PauseDetector(
+                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), System::currentTimeMillis),
             dependencies.workers());
+    var _ =
+        pauseTimer.scheduleWithFixedDelay(
+            context.pauses()::readClocks, 0, PauseDetector.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     tlsContext = dependencies.tlsContext();
     connectionLimit = config.limits().getConnectionLimit();
     int threadCount = config.threads().getHttpCount();
@@ -137,6 +149,7 @@ public final class HttpServer implements AutoCloseable {
   /** Resets every connection and stops the I/O threads. */
   @Override
   public void close() {
+    pauseTimer.shutdownNow();
     eventLoops
         .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .awaitUninterruptibly();

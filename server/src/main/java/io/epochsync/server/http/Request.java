@@ -2,6 +2,7 @@ package io.epochsync.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -15,14 +16,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param principal null exactly if the route needs no token
  * @param acceptsFrames whether the {@code Accept} header asks for the binary stream
+ * @param call null unless the route is an administrator's change
  */
 public record Request(
-    Router.Match match, @Nullable Principal principal, boolean acceptsFrames, byte[] body) {
+    Router.Match match,
+    @Nullable Principal principal,
+    boolean acceptsFrames,
+    byte[] body,
+    @Nullable AdminCall call) {
   private static final int DEFAULT_LIMIT = 1000;
   private static final int MAX_LIMIT = 10_000;
 
   public Caller getCaller() {
     return requireNonNull(principal).caller();
+  }
+
+  public AdminCall getCall() {
+    return requireNonNull(call);
+  }
+
+  Request withCall(AdminCall newCall) {
+    return new Request(match, principal, acceptsFrames, body, newCall);
   }
 
   /** Returns the subject of the token. */

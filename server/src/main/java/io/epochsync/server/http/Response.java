@@ -4,8 +4,6 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.server.json.Documents;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -37,11 +35,6 @@ public record Response(int status, String contentType, String headers, Supplier<
                 Documents.createObject()
                     .putPOJO(name, listing.items().stream().map(describeItem).toList())
                     .put("next", listing.next())));
-  }
-
-  /** Returns status 200 with an empty object when {@code call} completes. */
-  public static CompletableFuture<Response> acknowledgeCall(CompletableFuture<?> call) {
-    return call.thenApply(_ -> createDocument(Map.of()));
   }
 
   /** Returns the problem response for {@code failure}, and logs it unless it is a refusal. */

@@ -32,7 +32,9 @@ public record Route(
     /** The handler is too slow for an I/O thread, even without a body. */
     RUNS_ON_WORKER,
     /** A page of any origin may read the response. */
-    ALLOWS_ANY_ORIGIN
+    ALLOWS_ANY_ORIGIN,
+    /** The call changes nothing, although its method is not GET. */
+    IS_READ_ONLY
   }
 
   /** What answers a request. It must not block, and may throw {@link ApiException}. */
@@ -78,6 +80,17 @@ public record Route(
     return method + " " + String.join("/", segments);
   }
 
+  /** Returns whether this is an administrator's call that can change something. */
+  public boolean isAdminChange() {
+    return segments.contains("admin")
+        && !method.equals("GET")
+        && !options.contains(Option.IS_READ_ONLY);
+  }
+
+  public Route withHandler(Handler handler) {
+    return new Route(method, segments, queryParameters, permissions, options, handler);
+  }
+
   /** Throws {@link ApiException} unless {@code principal} may call this route. */
   public void authorize(Principal principal) {
     if (principal.isExpired() && !options.contains(Option.ACCEPTS_EXPIRED_TOKEN)) {
@@ -90,7 +103,10 @@ public record Route(
               + " needs a token with "
               + permissions.stream()
                   .map(Permission::getRequirement)
-                  .collect(Collectors.joining(" or ")));
+                  .collect(Collectors.joining(" or "))
+              + (principal.permissions().contains(Permission.DEVICE)
+                  ? ", and without a device claim"
+                  : ""));
     }
   }
 

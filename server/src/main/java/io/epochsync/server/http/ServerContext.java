@@ -20,6 +20,7 @@ record ServerContext(
     Cors cors,
     HttpMetrics metrics,
     EventCache eventCache,
+    PauseDetector pauses,
     Executor workers) {
   long getReadTimeoutNanos() {
     return TimeUnit.SECONDS.toNanos(limits.readTimeoutSeconds());

@@ -28,6 +28,12 @@ public final class Documents {
     return MAPPER.createObjectNode();
   }
 
+  /** Returns an object with {@code changed}, and with {@code reason} if nothing has changed. */
+  public static ObjectNode describeChange(boolean isChanged, String reason) {
+    ObjectNode document = createObject().put("changed", isChanged);
+    return isChanged ? document : document.put("reason", reason);
+  }
+
   /** Encodes a JSON tree, a record, a map or a list. */
   public static byte[] encode(Object document) {
     try {
@@ -48,6 +54,9 @@ public final class Documents {
             .put("status", error.getCode().getHttpStatus())
             .put("code", error.getCode().getWireName())
             .put("detail", error.getMessage());
+    if (error.getCode() == ErrorCode.REQUEST_EXPIRED) {
+      problem.put("serverTime", formatTime(System.currentTimeMillis()));
+    }
     return encode(
         error.getCode() == ErrorCode.WRONG_NODE
             ? problem.putPOJO("replicas", error.getReplicas())

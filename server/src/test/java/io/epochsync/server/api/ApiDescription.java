@@ -42,7 +42,9 @@ final class ApiDescription {
       return definition
           .path("parameters")
           .valueStream()
-          .map(parameter -> resolveReference(parameter).get("name").asText())
+          .map(ApiDescription::resolveReference)
+          .filter(parameter -> parameter.get("in").asText().equals("query"))
+          .map(parameter -> parameter.get("name").asText())
           .toList();
     }
 

@@ -116,7 +116,14 @@ class AuthorizationTest {
           .as(token.getKey())
           .isEqualTo(401);
     }
-    assertAccepted(endpoint, signClaims(createClaims()));
+    JWTClaimsSet.Builder claims = createClaims();
+    if (!endpoint.getScopes().contains("device")) {
+      assertThat(
+              node.sendRequest(target, endpoint.getExampleBody(), signClaims(claims)).statusCode())
+          .isEqualTo(403);
+      claims.claim("device", null);
+    }
+    assertAccepted(endpoint, signClaims(claims));
   }
 
   @ParameterizedTest
@@ -290,7 +297,7 @@ class AuthorizationTest {
         Map.entry("numeric device", signClaims(createClaims().claim("device", 7))));
   }
 
-  /** Returns claims that every endpoint accepts. */
+  /** Returns the valid claims of a tablet, whose scope has no effect. */
   private static JWTClaimsSet.Builder createClaims() {
     return new JWTClaimsSet.Builder()
         .audience("epochsync")

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +102,19 @@ final class TestNode implements AutoCloseable {
 
   HttpResponse<String> sendRequest(String methodAndPath, String body, @Nullable String token)
       throws Exception {
-    HttpRequest request = buildRequest(methodAndPath, body, token).build();
+    return sendRequest(methodAndPath, body, token, Map.of());
+  }
+
+  HttpResponse<String> sendRequest(
+      String methodAndPath, String body, @Nullable String token, Map<String, String> headers)
+      throws Exception {
+    // With both headers, a stall of the test's process does not cause a refusal.
+    HttpRequest.Builder builder =
+        buildRequest(methodAndPath, body, token)
+            .header("Idempotency-Key", UUID.randomUUID().toString())
+            .header("Request-Expires", Instant.now().plus(Conditions.TIMEOUT).toString());
+    headers.forEach(builder::setHeader);
+    HttpRequest request = builder.build();
     HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
     ApiDescription.findEndpoint(request.method(), request.uri().getRawPath())
         .ifPresent(endpoint -> endpoint.validateResponse(response));

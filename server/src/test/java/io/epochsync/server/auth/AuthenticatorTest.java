@@ -97,6 +97,22 @@ class AuthenticatorTest {
   }
 
   @Test
+  void tokenWithADeviceHasNoAdministratorRights() throws Exception {
+    SignedJWT token =
+        new SignedJWT(
+            createHeader(JWSAlgorithm.RS256, "rsa").build(),
+            new JWTClaimsSet.Builder(createClaims(ISSUER))
+                .claim("scope", "admin admin:write")
+                .build());
+    token.sign(new RSASSASigner(rsaKey));
+    try (Authenticator authenticator = createAuthenticator(300, rsaKey)) {
+      Principal principal = authenticator.authenticate("Bearer " + token.serialize());
+      assertThat(principal.permissions()).containsExactly(Permission.DEVICE);
+      assertThat(principal.caller().isAdministrator()).isFalse();
+    }
+  }
+
+  @Test
   void tokenCannotChooseItsAlgorithmKeyOrIssuer() throws Exception {
     ECKey foreignKey = new ECKeyGenerator(Curve.P_256).generate();
     Map<String, String> tokens =

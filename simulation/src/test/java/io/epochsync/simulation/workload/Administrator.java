@@ -1,6 +1,7 @@
 package io.epochsync.simulation.workload;
 
 import io.epochsync.cluster.ClusterNode;
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.model.Author;
@@ -13,7 +14,6 @@ import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,6 +34,7 @@ public final class Administrator {
   private final Choices choices;
   private int runningCallCount;
   private long lastSourceVersion;
+  private int importCount;
 
   /** Creates an administrator who sends calls to {@code nodes}. */
   public Administrator(SimulatedCluster cluster, List<SimulatedNode> nodes) {
@@ -49,40 +50,43 @@ public final class Administrator {
   }
 
   public CompletableFuture<?> createTeam(String team) {
-    return changeAccess("create " + team, service -> service.createTeam(team), () -> {});
+    return changeAccess(
+        "create " + team, service -> service.createTeam(AdminCall.of(ACTOR), team), () -> {});
   }
 
   public CompletableFuture<?> importPatient(
       String patient, List<String> teams, Operations records) {
     checkers.writes().recordImport(patient, records);
+    AdminCall call =
+        new AdminCall(ACTOR, "import-" + ++importCount, 0, AdminCall.NO_EXPIRY, () -> false);
     return changeAccess(
         "import " + patient + " into " + teams,
         service ->
             service.importPatients(
-                ACTOR, List.of(new AdminService.ImportedPatient(patient, teams, records))),
+                call, List.of(new AdminService.ImportedPatient(patient, teams, records))),
         checkers.access().startAssignment(patient, teams));
   }
 
   public CompletableFuture<?> assignPatient(String patient, List<String> teams) {
-    AdminService.Origin origin = createOrigin();
+    long sourceVersion = ++lastSourceVersion;
     return changeAccess(
         "assign " + patient + " to " + teams,
-        service -> service.assignPatient(origin, patient, teams),
+        service -> service.assignPatient(AdminCall.of(ACTOR), patient, teams, sourceVersion),
         checkers.access().startAssignment(patient, teams));
   }
 
   public CompletableFuture<?> setMembership(String team, String user, boolean isMember) {
-    AdminService.Origin origin = createOrigin();
+    long sourceVersion = ++lastSourceVersion;
     return changeAccess(
         (isMember ? "grant " : "revoke ") + user + " in " + team,
-        service -> service.setMembership(origin, team, user, isMember),
+        service -> service.setMembership(AdminCall.of(ACTOR), team, user, isMember, sourceVersion),
         checkers.access().startMembershipChange(team, user, isMember));
   }
 
   public CompletableFuture<?> revokeDevice(Author author) {
     return changeAccess(
         "revoke " + author,
-        service -> service.revokeDevice(ACTOR, author.user(), author.device()),
+        service -> service.revokeDevice(AdminCall.of(ACTOR), author.user(), author.device()),
         checkers.access().startDeviceRevoke(author));
   }
 
@@ -90,13 +94,17 @@ public final class Administrator {
   public CompletableFuture<String> purgePatient(String patient, List<String> records) {
     return changeAccess(
         "purge " + patient + " " + records,
-        service -> service.purge(ACTOR, new AdminService.PurgeRequest(patient, records, null)),
+        service ->
+            service
+                .purge(AdminCall.of(ACTOR), new AdminService.PurgeRequest(patient, records, null))
+                .thenApply(result -> result.outcome().purge()),
         checkers.access().startPurge(patient, records));
   }
 
   public CompletableFuture<?> truncateFeeds(long beforeMillis) {
     checkers.access().startTruncation();
-    return changeAccess("truncate", service -> service.truncateFeeds(beforeMillis), () -> {});
+    return changeAccess(
+        "truncate", service -> service.truncateFeeds(AdminCall.of(ACTOR), beforeMillis), () -> {});
   }
 
   public CompletableFuture<MutationResult> resolveHeldWrite(Mutation mutation, boolean release) {
@@ -155,9 +163,5 @@ public final class Administrator {
             answer.completeExceptionally(failure);
           }
         });
-  }
-
-  private AdminService.Origin createOrigin() {
-    return new AdminService.Origin(ACTOR, OptionalLong.of(++lastSourceVersion));
   }
 }

@@ -1,5 +1,6 @@
 package io.epochsync.simulation.workload;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.simulation.check.Checkers;
@@ -29,7 +30,7 @@ public final class ErasureAuditor {
   public void startSweep() {
     cluster.callNode(
         choices.selectElement(cluster.getNodes()),
-        process -> process.getAdminService().startErasureSweep());
+        process -> process.getAdminService().startErasureSweep(AdminCall.of("admin")));
   }
 
   /** Asks for the status of each pending purge, and scans the disks for those that are erased. */

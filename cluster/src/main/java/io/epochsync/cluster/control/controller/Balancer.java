@@ -16,6 +16,7 @@ import io.epochsync.cluster.control.state.FeatureLevelRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.Placement;
+import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.StateRecord;
 import io.epochsync.cluster.control.state.TeamRecord;
 import java.util.ArrayList;
@@ -181,7 +182,7 @@ final class Balancer {
               Objects.toString(placement.leaving(), "none"));
       case CursorKeyRing ring ->
           LOGGER.info("Cursor key {} signs new cursors", ring.getSigningKeyId());
-      case ClusterSettings _, TeamRecord _, FeatureLevelRecord _ -> {}
+      case ClusterSettings _, RecentCalls _, TeamRecord _, FeatureLevelRecord _ -> {}
     }
   }
 }

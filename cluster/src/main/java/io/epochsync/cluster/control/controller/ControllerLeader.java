@@ -12,19 +12,23 @@ import io.epochsync.cluster.control.rpc.ControllerRequest;
 import io.epochsync.cluster.control.rpc.ControllerResponse;
 import io.epochsync.cluster.control.rpc.HeartbeatResponse;
 import io.epochsync.cluster.control.rpc.LeaderTable;
+import io.epochsync.cluster.control.rpc.OperatorCall;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.StateRecord;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.core.model.Lists;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -101,9 +105,16 @@ final class ControllerLeader {
       case SYNCHRONIZE -> group.confirmLeadership().thenApply(_ -> EMPTY_BODY);
       case CREATE_TEAMS -> createTeams(body.readStrings());
       case REGISTER_NODE -> registerNode(NodeDescriptor.read(body));
-      case CHANGE_MODES -> changeModes(body);
-      case ROTATE_CURSOR_KEY -> rotateCursorKey();
-      case COMMIT_FEATURE_LEVEL -> commitFeatureLevel(body.readVarintAsInt());
+      case CHANGE_MODES -> changeModes(OperatorCall.CODEC.read(body), body);
+      case ROTATE_CURSOR_KEY -> commitCall(OperatorCall.CODEC.read(body), this::planKeyRotation);
+      case READ_CLOCK ->
+          completedFuture(
+              new ByteWriter()
+                  .writeVarint(group.getLeaderNode())
+                  .writeVarint(loop.getWallMillis())
+                  .toByteArray());
+      case COMMIT_FEATURE_LEVEL ->
+          commitFeatureLevel(OperatorCall.CODEC.read(body), body.readVarintAsInt());
       case GET_STATUS -> group.confirmLeadership().thenApply(_ -> encodeStatus());
     };
   }
@@ -129,28 +140,55 @@ final class ControllerLeader {
                 : List.of());
   }
 
-  private CompletableFuture<byte[]> changeModes(ByteReader body) {
+  private CompletableFuture<byte[]> changeModes(OperatorCall call, ByteReader body) {
     Map<Integer, NodeMode> modes = new TreeMap<>();
     for (int remaining = body.readCount(); remaining > 0; remaining--) {
       modes.put(body.readVarintAsInt(), body.readEnum(NodeMode.values()));
     }
-    return commitChange(() -> NodePlanner.changeModes(state, modes));
+    return commitCall(call, () -> NodePlanner.changeModes(state, modes));
   }
 
-  private CompletableFuture<byte[]> rotateCursorKey() {
-    return commitChange(
-            () -> {
-              CursorKeyRing ring = state.getCursorKeys();
-              boolean isRotating = ring.getSigningKeyId() != ring.getNewestKeyId();
-              return isRotating ? List.of() : List.of(ring.withNewKey(loop.getRandom()));
-            })
+  private List<StateRecord> planKeyRotation() {
+    CursorKeyRing ring = state.getCursorKeys();
+    boolean isRotating = ring.getSigningKeyId() != ring.getNewestKeyId();
+    return isRotating ? List.of() : List.of(ring.withNewKey(loop.getRandom()));
+  }
+
+  /** Commits the change of {@code call} unless it has run before, and returns its first result. */
+  private CompletableFuture<byte[]> commitCall(
+      OperatorCall call, Supplier<List<StateRecord>> planner) {
+    return changes
+        .commitChange(() -> planCall(call, planner))
         .thenApply(
             _ ->
-                new ByteWriter().writeVarint(state.getCursorKeys().getNewestKeyId()).toByteArray());
+                OperatorCall.RESULT_CODEC.encode(
+                    state.getRecentCalls().findCall(call.id()).orElseThrow()));
   }
 
-  private CompletableFuture<byte[]> commitFeatureLevel(int level) {
-    return commitChange(() -> FeatureLevelPlanner.raiseLevel(state, observeNodes(), level));
+  private List<StateRecord> planCall(OperatorCall call, Supplier<List<StateRecord>> planner) {
+    if (state.getRecentCalls().findCall(call.id()).isPresent()) {
+      return List.of();
+    }
+    if (call.deadline().hasPassed(group.getLeaderNode(), loop.getWallMillis())) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "the call did not reach the controller before its deadline");
+    }
+    List<StateRecord> records = planner.get();
+    CursorKeyRing ring =
+        !records.isEmpty() && records.getFirst() instanceof CursorKeyRing rotated
+            ? rotated
+            : state.getCursorKeys();
+    return Lists.append(
+        records,
+        state
+            .getRecentCalls()
+            .withCall(
+                new RecentCalls.Call(
+                    call.id(), call.fingerprint(), !records.isEmpty(), ring.getNewestKeyId())));
+  }
+
+  private CompletableFuture<byte[]> commitFeatureLevel(OperatorCall call, int level) {
+    return commitCall(call, () -> FeatureLevelPlanner.raiseLevel(state, observeNodes(), level));
   }
 
   private Observation observeNodes() {

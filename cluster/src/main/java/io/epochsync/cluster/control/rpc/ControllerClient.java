@@ -1,10 +1,12 @@
 package io.epochsync.cluster.control.rpc;
 
 import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
@@ -40,7 +42,7 @@ public final class ControllerClient {
   private static final long ATTEMPT_TIMEOUT_MILLIS = 1_500;
 
   /** Longer than an election, so that callers do not notice a change of leader. */
-  private static final long CALL_TIMEOUT_MILLIS = 5_000;
+  static final long CALL_TIMEOUT_MILLIS = 5_000;
 
   private static final long STATUS_TIMEOUT_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 50;
@@ -80,24 +82,27 @@ public final class ControllerClient {
     return runCommand(ControllerRequest.Type.REGISTER_NODE, body);
   }
 
-  public CompletableFuture<Void> changeModes(Map<Integer, ClusterStatus.NodeMode> modes) {
-    return runCommand(
-        ControllerRequest.Type.CHANGE_MODES,
-        new ByteWriter()
-            .writeList(
-                new TreeMap<>(modes).entrySet(),
-                (entry, writer) -> writer.writeVarint(entry.getKey()).writeEnum(entry.getValue())));
+  public CompletableFuture<RecentCalls.Call> changeModes(
+      AdminCall call, Map<Integer, ClusterStatus.NodeMode> modes) {
+    return new OperatorExchange(loop, this, call)
+        .sendRequest(
+            ControllerRequest.Type.CHANGE_MODES,
+            new ByteWriter()
+                .writeList(
+                    new TreeMap<>(modes).entrySet(),
+                    (entry, writer) ->
+                        writer.writeVarint(entry.getKey()).writeEnum(entry.getValue())));
   }
 
-  public CompletableFuture<Integer> rotateCursorKey() {
-    return startCall(
-            ControllerRequest.Type.ROTATE_CURSOR_KEY, new ByteWriter(), CALL_TIMEOUT_MILLIS)
-        .thenApply(ByteReader::readVarintAsInt);
+  public CompletableFuture<RecentCalls.Call> rotateCursorKey(AdminCall call) {
+    return new OperatorExchange(loop, this, call)
+        .sendRequest(ControllerRequest.Type.ROTATE_CURSOR_KEY, new ByteWriter());
   }
 
-  public CompletableFuture<Void> commitFeatureLevel(int level) {
-    return runCommand(
-        ControllerRequest.Type.COMMIT_FEATURE_LEVEL, new ByteWriter().writeVarint(level));
+  public CompletableFuture<RecentCalls.Call> commitFeatureLevel(AdminCall call, int level) {
+    return new OperatorExchange(loop, this, call)
+        .sendRequest(
+            ControllerRequest.Type.COMMIT_FEATURE_LEVEL, new ByteWriter().writeVarint(level));
   }
 
   public CompletableFuture<Status> getStatus() {
@@ -109,7 +114,7 @@ public final class ControllerClient {
     return startCall(type, body, CALL_TIMEOUT_MILLIS).thenAccept(_ -> {});
   }
 
-  private CompletableFuture<ByteReader> startCall(
+  CompletableFuture<ByteReader> startCall(
       ControllerRequest.Type type, ByteWriter body, long timeoutMillis) {
     Call call =
         new Call(

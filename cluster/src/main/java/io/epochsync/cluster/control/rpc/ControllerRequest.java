@@ -1,5 +1,9 @@
 package io.epochsync.cluster.control.rpc;
 
+import io.epochsync.cluster.control.state.NodeDescriptor;
+import io.epochsync.cluster.control.state.NodeReport;
+import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 
@@ -21,14 +25,16 @@ public record ControllerRequest(Type type, long knownVersion, byte[] body) {
     CREATE_TEAMS,
     /** The {@link NodeDescriptor} of a node that has no data yet. */
     REGISTER_NODE,
-    /** A list of node IDs with their new modes. */
+    /** An {@link OperatorCall}, and a list of node IDs with their new modes. */
     CHANGE_MODES,
-    /** Returns the ID of the new key. */
+    /** An {@link OperatorCall}. */
     ROTATE_CURSOR_KEY,
     /** Returns whether the cluster is settled, and an {@link Observation}. */
     GET_STATUS,
-    /** The feature level to commit. */
-    COMMIT_FEATURE_LEVEL
+    /** An {@link OperatorCall}, and the feature level to commit. */
+    COMMIT_FEATURE_LEVEL,
+    /** Returns the leader's node ID and wall-clock time. */
+    READ_CLOCK
   }
 
   public static ControllerRequest decode(byte[] bytes) {

@@ -37,6 +37,7 @@ public final class ClusterState {
   private final int[] teamCounts = new int[RaftHost.CONTROLLER_GROUP + 1];
   private @Nullable ClusterSettings settings;
   private @Nullable CursorKeyRing cursorKeys;
+  private RecentCalls recentCalls = RecentCalls.EMPTY;
   private long version;
   private long topologyVersion;
   private long digest;
@@ -91,6 +92,10 @@ public final class ClusterState {
 
   public CursorKeyRing getCursorKeys() {
     return requireNonNull(cursorKeys, "the cluster state is empty");
+  }
+
+  public RecentCalls getRecentCalls() {
+    return recentCalls;
   }
 
   /** Returns the nodes in ID order, removed ones included. */
@@ -191,6 +196,7 @@ public final class ClusterState {
     version = recordVersion;
     switch (record) {
       case ClusterSettings newSettings -> settings = newSettings;
+      case RecentCalls calls -> recentCalls = calls;
       case CursorKeyRing ring -> cursorKeys = ring;
       case FeatureLevelRecord(int level) -> featureLevel = level;
       case NodeRecord node -> {

@@ -8,7 +8,13 @@ import io.epochsync.protocol.ByteWriter;
  * {@link Type} and key, and is never deleted.
  */
 public sealed interface StateRecord
-    permits ClusterSettings, NodeRecord, Placement, TeamRecord, CursorKeyRing, FeatureLevelRecord {
+    permits ClusterSettings,
+        NodeRecord,
+        Placement,
+        TeamRecord,
+        CursorKeyRing,
+        FeatureLevelRecord,
+        RecentCalls {
   /** The ordinals are part of the format, so new types go last. */
   enum Type {
     SETTINGS,
@@ -16,7 +22,8 @@ public sealed interface StateRecord
     PLACEMENT,
     TEAM,
     CURSOR_KEYS,
-    FEATURE_LEVEL
+    FEATURE_LEVEL,
+    RECENT_CALLS
   }
 
   Type getType();
@@ -35,6 +42,7 @@ public sealed interface StateRecord
       case SETTINGS -> ClusterSettings.readContent(reader);
       case NODE -> NodeRecord.readContent(reader);
       case PLACEMENT -> Placement.readContent(reader);
+      case RECENT_CALLS -> RecentCalls.readContent(reader);
       case TEAM -> TeamRecord.readContent(reader);
       case CURSOR_KEYS -> CursorKeyRing.readContent(reader);
       case FEATURE_LEVEL -> FeatureLevelRecord.readContent(reader);

@@ -1,5 +1,8 @@
 package io.epochsync.cluster.data.admin;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
@@ -9,81 +12,96 @@ import io.epochsync.cluster.data.maintenance.Retention;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
+import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.model.Author;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the calls of administrators onto the event loop, and turns them into access operations. */
 public final class NodeAdminService implements AdminService {
   private final DataContext context;
   private final Purges purges;
+  private final CallKeys keys;
 
   public NodeAdminService(DataContext context) {
     this.context = context;
     purges = new Purges(context);
+    keys = new CallKeys(context);
   }
 
   @Override
-  public CompletableFuture<Void> createTeam(String team) {
-    return runOnLoop(() -> context.view.createTeam(team).thenAccept(_ -> {}));
+  public CompletableFuture<Void> reserveKey(AdminCall call) {
+    return runOnLoop(() -> keys.reserveKey(call));
   }
 
   @Override
-  public CompletableFuture<Void> setMembership(
-      Origin origin, String team, String user, boolean isMember) {
+  public CompletableFuture<Boolean> createTeam(AdminCall call, String team) {
+    return runOnLoop(() -> keys.decideOnce(call, () -> createUnknownTeam(call, team)));
+  }
+
+  @Override
+  public CompletableFuture<AccessResult> setMembership(
+      AdminCall call, String team, String user, boolean isMember, @Nullable Long sourceVersion) {
     return runOnLoop(
         () ->
             context
                 .requireTeam(team)
                 .thenCompose(
                     found ->
-                        context.directories.runOperation(
+                        context.directories.runCall(
+                            call,
                             Target.ofUser(user),
-                            origin.actor(),
-                            new AccessOperation.SetMembership(
-                                found, isMember, getSourceVersion(origin))))
-                .thenAccept(_ -> {}));
+                            new AccessOperation.SetMembership(found, isMember, sourceVersion))));
   }
 
   @Override
-  public CompletableFuture<Void> revokeDevice(String actor, String user, String device) {
+  public CompletableFuture<DeviceRevocation> revokeDevice(
+      AdminCall call, String user, String device) {
     return runOnLoop(
         () ->
             context
                 .directories
-                .runOperation(Target.ofUser(user), actor, new AccessOperation.RevokeDevice(device))
-                .thenAccept(_ -> {}));
+                .runCall(call, Target.ofUser(user), new AccessOperation.RevokeDevice(device))
+                .thenCombine(
+                    keys.decideOnce(
+                        call, () -> DeviceLookup.hasEverPulled(context, new Author(user, device))),
+                    (result, wasSeen) ->
+                        new DeviceRevocation(
+                            result.outcome().status() == AccessOutcome.Status.CHANGED, wasSeen)));
   }
 
   @Override
-  public CompletableFuture<Long> assignPatient(Origin origin, String patient, List<String> teams) {
+  public CompletableFuture<AccessResult> assignPatient(
+      AdminCall call, String patient, List<String> teams, @Nullable Long sourceVersion) {
     return runOnLoop(
         () ->
             Futures.callAll(teams, context::requireTeam)
                 .thenCompose(
                     found ->
-                        context.directories.runOperation(
+                        context.directories.runCall(
+                            call,
                             Target.ofPatient(patient),
-                            origin.actor(),
-                            new AccessOperation.AssignPatient(found, getSourceVersion(origin))))
+                            new AccessOperation.AssignPatient(found, sourceVersion)))
                 .thenApply(
-                    outcome -> {
-                      if (outcome.status() == AccessOutcome.Status.PATIENT_PURGED) {
+                    result -> {
+                      if (result.outcome().status() == AccessOutcome.Status.PATIENT_PURGED) {
                         throw new ApiException(
                             ErrorCode.PATIENT_PURGED, "patient " + patient + " was purged");
                       }
-                      return outcome.assignmentEpoch();
+                      return result;
                     }));
   }
 
   @Override
   public CompletableFuture<List<ImportOutcome>> importPatients(
-      String actor, List<ImportedPatient> patients) {
-    return runOnLoop(() -> new PatientImport(context, actor, patients).run());
+      AdminCall call, List<ImportedPatient> patients) {
+    return runOnLoop(() -> new PatientImport(context, call, patients).run());
   }
 
   @Override
@@ -103,8 +121,8 @@ public final class NodeAdminService implements AdminService {
   }
 
   @Override
-  public CompletableFuture<String> purge(String actor, PurgeRequest request) {
-    return runOnLoop(() -> purges.purge(actor, request));
+  public CompletableFuture<AccessResult> purge(AdminCall call, PurgeRequest request) {
+    return runOnLoop(() -> purges.purge(call, request));
   }
 
   @Override
@@ -113,19 +131,13 @@ public final class NodeAdminService implements AdminService {
   }
 
   @Override
-  public CompletableFuture<Long> startErasureSweep() {
-    return runOnLoop(purges::startSweep);
+  public CompletableFuture<Long> startErasureSweep(AdminCall call) {
+    return runOnLoop(() -> keys.runOnce(call, purges::startSweep));
   }
 
   @Override
-  public CompletableFuture<Void> truncateFeeds(long beforeMillis) {
-    return runOnLoop(
-        () ->
-            context
-                .router
-                .callAllLeaders(
-                    Retention.TRUNCATE, new Retention.Request(Math.max(0, beforeMillis)))
-                .thenAccept(_ -> {}));
+  public CompletableFuture<Boolean> truncateFeeds(AdminCall call, long beforeMillis) {
+    return runOnLoop(() -> keys.decideOnce(call, () -> truncatePartitions(call, beforeMillis)));
   }
 
   @Override
@@ -137,7 +149,30 @@ public final class NodeAdminService implements AdminService {
     return ApiCalls.runOnLoop(context.loop, call);
   }
 
-  private static @Nullable Long getSourceVersion(Origin origin) {
-    return origin.sourceVersion().isPresent() ? origin.sourceVersion().getAsLong() : null;
+  /** A team is never deleted, so a delayed copy of its creation cannot undo a later call. */
+  private CompletableFuture<Boolean> createUnknownTeam(AdminCall call, String team) {
+    return context
+        .view
+        .resolveTeam(team)
+        .thenCompose(
+            found -> {
+              if (found.isPresent()) {
+                return completedFuture(false);
+              }
+              call.requireRemainingMillis(context.loop.getWallMillis());
+              return context.view.createTeam(team).thenApply(_ -> true);
+            });
+  }
+
+  private CompletableFuture<Boolean> truncatePartitions(AdminCall call, long beforeMillis) {
+    return Futures.callAll(
+            IntStream.range(0, context.view.getPartitionCount()).boxed().toList(),
+            partition ->
+                context.adminRouter.callLeader(
+                    call,
+                    partition,
+                    Retention.TRUNCATE,
+                    deadline -> new Retention.Request(Math.max(0, beforeMillis), deadline)))
+        .thenApply(answers -> answers.stream().anyMatch(Retention.Answer::hasDroppedChanges));
   }
 }

@@ -2,17 +2,30 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.AdminService.ImportOutcome;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.command.Authority;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.RecordSet;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,30 +33,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Creates patients in bulk. Their images are encoded in the background. */
+/**
+ * Creates patients in bulk, and fills those that have never had a record. Their images are encoded
+ * in the background.
+ */
 final class PatientImport {
   /** A batch starts in one task of the event loop, and must finish within one request timeout. */
   private static final int MAX_BATCH_PATIENTS = 2_000;
 
   private final DataContext context;
-  private final String actor;
+  private final AdminCall call;
   private final List<AdminService.ImportedPatient> patients;
   private final Map<String, TeamRef> teams = new HashMap<>();
-  private final Map<String, CompletableFuture<AdminService.ImportOutcome>> submitted =
-      new HashMap<>();
+  private final Map<String, CompletableFuture<ImportOutcome>> submitted = new HashMap<>();
 
   /** {@code image} is null if the patient exceeds a size limit. */
   private record Encoded(AdminService.ImportedPatient source, byte @Nullable [] image) {}
 
-  PatientImport(DataContext context, String actor, List<AdminService.ImportedPatient> patients) {
+  PatientImport(DataContext context, AdminCall call, List<AdminService.ImportedPatient> patients) {
     this.context = context;
-    this.actor = actor;
+    this.call = call;
     this.patients = patients;
   }
 
-  CompletableFuture<List<AdminService.ImportOutcome>> run() {
+  CompletableFuture<List<ImportOutcome>> run() {
     CompletableFuture<List<Encoded>> encoding = new CompletableFuture<>();
     context.loop.runInBackground(
         EventLoop.Priority.BULK_READ,
@@ -62,15 +78,18 @@ final class PatientImport {
   }
 
   /** Creates the patients that have no element in {@code outcomes} yet, one batch at a time. */
-  private CompletableFuture<List<AdminService.ImportOutcome>> createRemainingPatients(
-      List<Encoded> encoded, List<AdminService.ImportOutcome> outcomes) {
+  private CompletableFuture<List<ImportOutcome>> createRemainingPatients(
+      List<Encoded> encoded, List<ImportOutcome> outcomes) {
     int start = outcomes.size();
     if (start == encoded.size()) {
       return completedFuture(outcomes);
     }
-    List<Encoded> batch =
-        encoded.subList(start, Math.min(encoded.size(), start + MAX_BATCH_PATIENTS));
-    return Futures.callAll(batch, this::createPatient)
+    List<Integer> indexes =
+        IntStream.range(start, Math.min(encoded.size(), start + MAX_BATCH_PATIENTS))
+            .boxed()
+            .toList();
+    return Futures.callAll(
+            indexes, index -> createPatient(call.createPart(index), encoded.get(index)))
         .thenAccept(outcomes::addAll)
         .thenCompose(_ -> createRemainingPatients(encoded, outcomes));
   }
@@ -83,38 +102,90 @@ final class PatientImport {
     return new Encoded(patient, isTooLarge ? null : PatientImage.encodeNewPatient(records));
   }
 
-  private CompletableFuture<AdminService.ImportOutcome> createPatient(Encoded patient) {
+  private CompletableFuture<ImportOutcome> createPatient(AdminCall part, Encoded patient) {
     if (!teams.keySet().containsAll(patient.source.teams())) {
-      return completedFuture(AdminService.ImportOutcome.UNKNOWN_TEAM);
+      return completedFuture(ImportOutcome.UNKNOWN_TEAM);
     }
     if (patient.image == null) {
-      return completedFuture(AdminService.ImportOutcome.TOO_LARGE);
+      return completedFuture(ImportOutcome.TOO_LARGE);
     }
-    CompletableFuture<AdminService.ImportOutcome> earlier = submitted.get(patient.source.patient());
+    CompletableFuture<ImportOutcome> earlier = submitted.get(patient.source.patient());
     if (earlier != null) {
       return earlier.thenApply(
           outcome ->
-              outcome == AdminService.ImportOutcome.CREATED
-                  ? AdminService.ImportOutcome.EXISTING
+              (outcome == ImportOutcome.CREATED || outcome == ImportOutcome.FILLED)
+                  ? ImportOutcome.EXISTING
                   : outcome);
     }
     AccessOperation creation =
         new AccessOperation.CreatePatient(
             patient.source.teams().stream().map(team -> requireNonNull(teams.get(team))).toList(),
             patient.image);
-    CompletableFuture<AdminService.ImportOutcome> result =
+    CompletableFuture<ImportOutcome> result =
         context
             .directories
-            .runOperation(Target.ofPatient(patient.source.patient()), actor, creation)
-            .thenApply(
-                outcome ->
-                    switch (outcome.status()) {
-                      case CHANGED -> AdminService.ImportOutcome.CREATED;
-                      case PATIENT_PURGED -> AdminService.ImportOutcome.PURGED;
-                      case UNCHANGED, ADMITTED, PATIENT_UNKNOWN ->
-                          AdminService.ImportOutcome.EXISTING;
+            .runCall(part, Target.ofPatient(patient.source.patient()), creation)
+            .thenCompose(
+                created ->
+                    switch (created.outcome().status()) {
+                      case CHANGED -> completedFuture(ImportOutcome.CREATED);
+                      case PATIENT_PURGED -> completedFuture(ImportOutcome.PURGED);
+                      case ADMITTED ->
+                          patient.source.records().isEmpty()
+                              ? completedFuture(ImportOutcome.CREATED)
+                              : fillPatient(part, patient.source);
+                      default -> fillPatient(part, patient.source);
                     });
-    submitted.put(patient.source.patient(), result);
+    if (!patient.source.records().isEmpty()) {
+      submitted.put(patient.source.patient(), result);
+    }
     return result;
+  }
+
+  /** The mutation's key is derived from the call, so a repeat is a duplicate. */
+  private CompletableFuture<ImportOutcome> fillPatient(
+      AdminCall part, AdminService.ImportedPatient patient) {
+    if (patient.records().isEmpty()) {
+      return completedFuture(ImportOutcome.EXISTING);
+    }
+    String key = "import-" + Long.toHexString(part.createId(context.hashes, context.loop));
+    Mutation mutation = Mutation.of(key, patient.patient(), patient.records());
+    return context
+        .directories
+        .callHome(patient.patient(), home -> pushRecords(part, home, mutation))
+        .exceptionallyCompose(
+            failure ->
+                Failures.unwrap(failure) instanceof ApiException refusal
+                        && refusal.getCode() == ErrorCode.NOT_FOUND
+                    ? completedFuture(ImportOutcome.PURGED)
+                    : failedFuture(failure));
+  }
+
+  /** Returns empty if {@code home} is no longer the patient's home. */
+  private CompletableFuture<Optional<ImportOutcome>> pushRecords(
+      AdminCall part, TeamRef home, Mutation mutation) {
+    Command push =
+        new Command.Push(
+            home.name(),
+            new Author(part.actor(), ""),
+            new Authority.AsImporter(),
+            List.of(mutation));
+    return context
+        .adminRouter
+        .executeCommand(part, home.partition(), push)
+        .thenApply(
+            result ->
+                ((CommandResult.Written) result).outcomes().getFirst()
+                        instanceof WriteOutcome.Decided decided
+                    ? Optional.of(classifyResult(decided.result()))
+                    : Optional.empty());
+  }
+
+  private static ImportOutcome classifyResult(MutationResult result) {
+    return switch (result.reason()) {
+      case null -> ImportOutcome.FILLED;
+      case TOO_LARGE -> ImportOutcome.TOO_LARGE;
+      default -> ImportOutcome.EXISTING;
+    };
   }
 }

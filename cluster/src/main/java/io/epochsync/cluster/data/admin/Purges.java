@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
@@ -10,6 +11,7 @@ import io.epochsync.cluster.data.erasure.SweepPreparation;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
 import io.epochsync.protocol.ApiException;
@@ -30,7 +32,7 @@ public final class Purges {
           Answer.class,
           (state, query) -> new Answer(state.getDirectory().getPurges().get(query.purge)));
 
-  /** The directory's partition, and a hash of what is purged so that a repeat has the same ID. */
+  /** The directory's partition, and a hash of the request so that a repeat has the same ID. */
   private static final Pattern ID = Pattern.compile("([0-9]{1,4})-[0-9a-f]{16}");
 
   private final DataContext context;
@@ -43,26 +45,29 @@ public final class Purges {
     this.context = context;
   }
 
-  CompletableFuture<String> purge(String actor, AdminService.PurgeRequest request) {
+  CompletableFuture<AccessResult> purge(AdminCall call, AdminService.PurgeRequest request) {
     List<String> records = request.records().stream().distinct().sorted().toList();
+    String description =
+        request.patient()
+            + " "
+            + String.join(" ", records)
+            + (request.reference() == null ? "" : "\n" + request.reference());
     String id =
         context.directories.getPartition(request.patient())
             + "-"
-            + HexFormat.of()
-                .toHexDigits(
-                    context.hashes.hashText(request.patient() + " " + String.join(" ", records)));
+            + HexFormat.of().toHexDigits(context.hashes.hashText(description));
     return context
         .directories
-        .runOperation(
+        .runCall(
+            call,
             Target.ofPatient(request.patient()),
-            actor,
             new AccessOperation.PurgePatient(id, records, request.reference()))
         .thenApply(
-            outcome -> {
-              if (outcome.purge() == null) {
+            result -> {
+              if (result.outcome().purge() == null) {
                 throw Directories.createUnknownPatientError(request.patient());
               }
-              return outcome.purge();
+              return result;
             });
   }
 

@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.maintenance;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.CommandQueue;
 import io.epochsync.cluster.data.replica.PartitionReplica;
@@ -10,7 +11,6 @@ import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.store.Store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,16 +18,18 @@ import java.util.function.ToLongFunction;
 
 /** Moves tombstone horizons, on request and as changes outlive the retention period. */
 public final class Retention {
-  public static final PartitionCall<Request, PartitionCall.Empty> TRUNCATE =
+  public static final PartitionCall<Request, Answer> TRUNCATE =
       PartitionCall.create(
           RpcTypes.TRUNCATE_FEEDS,
           Request.class,
-          PartitionCall.Empty.class,
-          (replica, request) -> truncateFeeds(replica, request.beforeMillis));
+          Answer.class,
+          (replica, request) -> truncateFeeds(replica, request.beforeMillis, request.deadline));
 
   private static final long INTERVAL_MILLIS = 600_000;
 
-  public record Request(long beforeMillis) {}
+  public record Request(long beforeMillis, CommandDeadline deadline) {}
+
+  public record Answer(boolean hasDroppedChanges) {}
 
   private Retention() {}
 
@@ -41,15 +43,16 @@ public final class Retention {
               context.replicas.values().stream().filter(PartitionReplica::isLeader).toList();
           Futures.onComplete(
               context.loop,
-              Futures.callAll(leaders, replica -> truncateFeeds(replica, beforeMillis)),
+              Futures.callAll(
+                  leaders, replica -> truncateFeeds(replica, beforeMillis, CommandDeadline.NONE)),
               _ -> schedule(context),
               _ -> schedule(context));
         });
   }
 
   /** The leader turns the time into offsets, so that applying the commands reads no block. */
-  private static CompletableFuture<PartitionCall.Empty> truncateFeeds(
-      PartitionReplica replica, long beforeMillis) {
+  private static CompletableFuture<Answer> truncateFeeds(
+      PartitionReplica replica, long beforeMillis, CommandDeadline deadline) {
     CommandQueue commands = replica.getLeadership().commands;
     return replica
         .getGroup()
@@ -67,10 +70,13 @@ public final class Retention {
                           .thenCompose(
                               offset ->
                                   offset > team.getFeed().getHorizon()
-                                      ? commands.commit(
-                                          new Command.Truncate(team.getName(), offset))
-                                      : completedFuture(new CommandResult.Done()));
+                                      ? commands
+                                          .commit(
+                                              new Command.Truncate(team.getName(), offset),
+                                              deadline)
+                                          .thenApply(_ -> true)
+                                      : completedFuture(false));
                     }))
-        .thenApply(_ -> PartitionCall.EMPTY);
+        .thenApply(truncated -> new Answer(truncated.contains(true)));
   }
 }

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.data.replica;
 
 import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.routing.PartitionCall;
@@ -10,12 +11,15 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
+import io.epochsync.core.directory.AccessResult;
+import io.epochsync.core.directory.CallLedger;
 import io.epochsync.core.directory.Directory;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A directory leader's part in access operations: it awaits their fences, commits their completion
@@ -27,7 +31,15 @@ public final class AccessDriver {
           RpcTypes.RUN_ACCESS_OPERATION,
           Command.Submit.class,
           AccessOutcome.class,
-          (replica, submit) -> replica.getLeadership().access.runOperation(submit));
+          (replica, submit) ->
+              replica.getLeadership().access.runOperation(submit, submit, CommandDeadline.NONE));
+
+  public static final PartitionCall<CallRequest, AccessResult> RUN_CALL =
+      PartitionCall.create(
+          RpcTypes.RUN_ADMIN_CALL,
+          CallRequest.class,
+          AccessResult.class,
+          (replica, request) -> replica.getLeadership().access.runCall(request));
 
   private static final long RETRY_DELAY_MILLIS = 50;
 
@@ -36,6 +48,9 @@ public final class AccessDriver {
   private final CommandQueue commands;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private boolean isClosed;
+
+  /** An administrator's operation, which must not enter the log after {@code deadline}. */
+  public record CallRequest(Command.SubmitCall command, CommandDeadline deadline) {}
 
   private record Waiter(CompletableFuture<AccessOutcome> outcome, EventLoop.Timer timeout) {}
 
@@ -58,7 +73,25 @@ public final class AccessDriver {
     List.copyOf(waiters.keySet()).forEach(requestId -> failRequest(requestId, failure));
   }
 
-  private CompletableFuture<AccessOutcome> runOperation(Command.Submit submit) {
+  private CompletableFuture<AccessResult> runCall(CallRequest request) {
+    Command.Submit submit = request.command.submit();
+    return runOperation(submit, request.command, request.deadline)
+        .thenApply(
+            _ -> {
+              CallLedger.Call call = directory.getCallLedger().findCall(submit.request().id());
+              if (call == null || call.result() == null) {
+                throw new UnavailableException(
+                    "the access change of "
+                        + submit.target().id()
+                        + " outlasted the retention of its result");
+              }
+              return call.result();
+            });
+  }
+
+  /** Commits {@code command}, which is or contains {@code submit}, and awaits the operation. */
+  private CompletableFuture<AccessOutcome> runOperation(
+      Command.Submit submit, Command command, CommandDeadline deadline) {
     long requestId = submit.request().id();
     Waiter waiter = waiters.get(requestId);
     if (waiter == null) {
@@ -77,7 +110,7 @@ public final class AccessDriver {
       CompletableFuture<AccessOutcome> outcome = waiter.outcome;
       Futures.onComplete(
           context.loop,
-          submitOperation(submit, outcome),
+          submitOperation(submit, () -> commands.commit(command, deadline), outcome),
           _ -> {},
           failure -> {
             // Otherwise requestId can belong to the waiter of a later attempt.
@@ -91,11 +124,13 @@ public final class AccessDriver {
 
   /** A purge is not submitted if its {@code outcome} has failed while it waited for admission. */
   private CompletableFuture<?> submitOperation(
-      Command.Submit submit, CompletableFuture<AccessOutcome> outcome) {
+      Command.Submit submit,
+      Supplier<CompletableFuture<?>> commit,
+      CompletableFuture<AccessOutcome> outcome) {
     return submit.request().operation() instanceof AccessOperation.PurgePatient
         ? context.purges.submit(
-            1, () -> outcome.isDone() ? outcome : commands.commit(submit).thenCompose(_ -> outcome))
-        : commands.commit(submit);
+            1, () -> outcome.isDone() ? outcome : commit.get().thenCompose(_ -> outcome))
+        : commit.get();
   }
 
   private void completeFence(Directory.PendingFence fence) {

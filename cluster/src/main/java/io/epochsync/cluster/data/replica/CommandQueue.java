@@ -2,6 +2,7 @@ package io.epochsync.cluster.data.replica;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.consensus.UnavailableException;
@@ -39,7 +40,8 @@ public final class CommandQueue {
   private boolean isFlushScheduled;
   private @Nullable UnavailableException closure;
 
-  private record Pending(byte[] command, CompletableFuture<CommandResult> result) {}
+  private record Pending(
+      byte[] command, CommandDeadline deadline, CompletableFuture<CommandResult> result) {}
 
   CommandQueue(DataContext context, PartitionReplica replica) {
     this.context = context;
@@ -51,11 +53,21 @@ public final class CommandQueue {
     return mutationCount > SyncService.MAX_LIVE_MUTATIONS;
   }
 
+  /** Returns a deadline that passes now. */
+  public CommandDeadline readClock() {
+    return new CommandDeadline(context.view.getLocalNode(), context.loop.getWallMillis());
+  }
+
   public CompletableFuture<CommandResult> commit(Command command) {
+    return commit(command, CommandDeadline.NONE);
+  }
+
+  /** Fails without effect unless {@code command} enters the log before {@code deadline}. */
+  public CompletableFuture<CommandResult> commit(Command command, CommandDeadline deadline) {
     int bulkBytes = estimateBulkBytes(command);
     return bulkBytes > 0
-        ? context.bulkWrites.submit(bulkBytes, () -> enqueue(command))
-        : enqueue(command);
+        ? context.bulkWrites.submit(bulkBytes, () -> enqueue(command, deadline))
+        : enqueue(command, deadline);
   }
 
   void close(UnavailableException failure) {
@@ -70,12 +82,14 @@ public final class CommandQueue {
     int byteCount = 0;
     // Forwarded and held writes have passed an admission queue on their first route.
     if (command instanceof Command.Push push
-        && isBulkPush(push.mutations().size())
+        && (isBulkPush(push.mutations().size()) || push.authority() instanceof Authority.AsImporter)
         && !(push.authority() instanceof Authority.ViaMirror
             || push.authority() instanceof Authority.Denied)) {
       for (Mutation mutation : push.mutations()) {
         byteCount += IDENTIFIER_BYTES + mutation.operations().getByteCount();
       }
+    } else if (command instanceof Command.SubmitCall call) {
+      byteCount = estimateBulkBytes(call.submit());
     } else if (command instanceof Command.Submit submit
         && submit.request().operation() instanceof AccessOperation.CreatePatient creation) {
       byteCount = IDENTIFIER_BYTES + creation.image().length;
@@ -84,14 +98,14 @@ public final class CommandQueue {
   }
 
   /** Redaction happens here, because a purge can overtake a command that awaits admission. */
-  private CompletableFuture<CommandResult> enqueue(Command command) {
+  private CompletableFuture<CommandResult> enqueue(Command command, CommandDeadline deadline) {
     if (closure != null) {
       return failedFuture(closure);
     }
     byte[] encoded =
         Command.CODEC.encode(CommandRedaction.redactCommand(replica.getState(), command));
     replica.addLoad(1 + encoded.length / 1024);
-    Pending pending = new Pending(encoded, new CompletableFuture<>());
+    Pending pending = new Pending(encoded, deadline, new CompletableFuture<>());
     queue.add(pending);
     scheduleFlush();
     return pending.result;
@@ -117,19 +131,26 @@ public final class CommandQueue {
   private void proposeEntry() {
     List<byte[]> commands = new ArrayList<>();
     List<CompletableFuture<CommandResult>> futures = new ArrayList<>();
+    long timeMillis = context.loop.getWallMillis();
     for (int byteCount = 0; byteCount < MAX_ENTRY_BYTES && !queue.isEmpty(); ) {
       Pending pending = queue.remove();
+      if (pending.deadline.hasPassed(context.view.getLocalNode(), timeMillis)) {
+        context.loop.execute(
+            () -> pending.result.completeExceptionally(CommandDeadline.createFailure()));
+        continue;
+      }
       commands.add(pending.command);
       futures.add(pending.result);
       byteCount += pending.command.length;
+    }
+    if (commands.isEmpty()) {
+      return;
     }
     uncommittedEntries++;
     long proposalMillis = context.loop.getMonotonicMillis();
     Futures.onComplete(
         context.loop,
-        replica
-            .getGroup()
-            .propose(LogEntry.encode(FeatureLevel.LATEST, context.loop.getWallMillis(), commands)),
+        replica.getGroup().propose(LogEntry.encode(FeatureLevel.LATEST, timeMillis, commands)),
         results -> {
           context.windows.recordCommit(proposalMillis);
           finishEntry();

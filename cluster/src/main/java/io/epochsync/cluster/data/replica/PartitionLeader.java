@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
@@ -22,7 +23,18 @@ public final class PartitionLeader {
           RpcTypes.EXECUTE_COMMAND,
           Command.class,
           CommandResult.class,
-          (target, command) -> target.getLeadership().execute(command));
+          (target, command) -> target.getLeadership().execute(command, CommandDeadline.NONE));
+
+  /** As {@link #EXECUTE}, with a deadline. */
+  public static final PartitionCall<ExpiringCommand, CommandResult> EXECUTE_BEFORE =
+      PartitionCall.create(
+          RpcTypes.EXECUTE_COMMAND_BEFORE,
+          ExpiringCommand.class,
+          CommandResult.class,
+          (target, request) -> target.getLeadership().execute(request.command, request.deadline));
+
+  /** A command that must not enter the log after {@code deadline}. */
+  public record ExpiringCommand(Command command, CommandDeadline deadline) {}
 
   public final CommandQueue commands;
   public final OutboxShipper shipper;
@@ -56,10 +68,10 @@ public final class PartitionLeader {
   }
 
   /** A mirror only checks the author's membership, for which a current state is enough. */
-  private CompletableFuture<CommandResult> execute(Command command) {
+  private CompletableFuture<CommandResult> execute(Command command, CommandDeadline deadline) {
     if (!(command instanceof Command.Push push)
         || replica.getState().previewForwards(push) == null) {
-      return commitCommand(command);
+      return commitCommand(command, deadline);
     }
     return replica
         .getGroup()
@@ -67,13 +79,14 @@ public final class PartitionLeader {
         .thenCompose(
             _ -> {
               CommandResult result = replica.getState().previewForwards(push);
-              return result == null ? commitCommand(push) : completedFuture(result);
+              return result == null ? commitCommand(push, deadline) : completedFuture(result);
             });
   }
 
-  private CompletableFuture<CommandResult> commitCommand(Command command) {
+  private CompletableFuture<CommandResult> commitCommand(
+      Command command, CommandDeadline deadline) {
     return commands
-        .commit(command)
+        .commit(command, deadline)
         .thenCompose(
             result ->
                 result instanceof CommandResult.Written written && !written.dependencies().isEmpty()

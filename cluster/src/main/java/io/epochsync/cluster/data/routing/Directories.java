@@ -1,6 +1,7 @@
 package io.epochsync.cluster.data.routing;
 
 import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.data.replica.AccessDriver;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -9,6 +10,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessRequest;
+import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.directory.UserEntry;
@@ -49,6 +51,7 @@ public final class Directories {
 
   private final EventLoop loop;
   private final PartitionRouter router;
+  private final AdminRouter adminRouter;
   private final Hashes hashes;
   private final int partitionCount;
   private final long timeoutMillis;
@@ -62,12 +65,14 @@ public final class Directories {
   public Directories(
       EventLoop loop,
       PartitionRouter router,
+      AdminRouter adminRouter,
       Hashes hashes,
       int partitionCount,
       long timeoutMillis) {
     this.timeoutMillis = timeoutMillis;
     this.loop = loop;
     this.router = router;
+    this.adminRouter = adminRouter;
     this.hashes = hashes;
     this.partitionCount = partitionCount;
   }
@@ -160,5 +165,37 @@ public final class Directories {
         new AccessRequest(loop.getRandom().nextLong(Long.MAX_VALUE), actor, operation);
     return router.callLeader(
         getPartition(target.id()), AccessDriver.RUN_OPERATION, new Command.Submit(target, request));
+  }
+
+  /**
+   * As {@link #runOperation}, for an administrator. A repeat of {@code call} gets the same result.
+   */
+  public CompletableFuture<AccessResult> runCall(
+      AdminCall call, Target target, AccessOperation operation) {
+    long id =
+        hashes.hashPair(
+            hashes.hashPair(call.createId(hashes, loop), call.fingerprint()),
+            hashes.hashText(target.id()));
+    var command =
+        new Command.SubmitCall(
+            new Command.Submit(target, new AccessRequest(id, call.actor(), operation)),
+            call.getRetentionMillis(loop.getWallMillis()));
+    return adminRouter
+        .callLeader(
+            call,
+            getPartition(target.id()),
+            AccessDriver.RUN_CALL,
+            deadline -> new AccessDriver.CallRequest(command, deadline))
+        .thenApply(
+            result -> {
+              if (result.outcome().status() == AccessOutcome.Status.RESULT_EXPIRED) {
+                throw new ApiException(
+                    call.key() == null ? ErrorCode.UNAVAILABLE : ErrorCode.KEY_REUSED,
+                    "this call on "
+                        + target.id()
+                        + " has run before, and its result is no longer stored");
+              }
+              return result;
+            });
   }
 }

@@ -18,6 +18,7 @@ import io.epochsync.protocol.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,16 @@ public final class PartitionRouter {
   /** Runs {@code onUnknownOutcome} after each failed attempt that may have taken effect. */
   public <Q, R> CompletableFuture<R> callLeader(
       int partition, PartitionCall<Q, R> call, Q request, Runnable onUnknownOutcome) {
-    Exchange<Q, R> exchange = new Exchange<>(partition, call, request, onUnknownOutcome);
+    return callLeaderWithFactory(partition, call, () -> completedFuture(request), onUnknownOutcome);
+  }
+
+  /** Takes each attempt's request from {@code requestFactory}, whose failure ends the call. */
+  <Q, R> CompletableFuture<R> callLeaderWithFactory(
+      int partition,
+      PartitionCall<Q, R> call,
+      Supplier<CompletableFuture<Q>> requestFactory,
+      Runnable onUnknownOutcome) {
+    Exchange<Q, R> exchange = new Exchange<>(partition, call, requestFactory, onUnknownOutcome);
     exchange.attempt();
     return exchange.result;
   }
@@ -134,20 +144,29 @@ public final class PartitionRouter {
   private final class Exchange<Q, R> {
     private final int partition;
     private final PartitionCall<Q, R> call;
-    private final Q request;
+    private final Supplier<CompletableFuture<Q>> requestFactory;
     private final Runnable onUnknownOutcome;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final long startMillis = loop.getMonotonicMillis();
     private int attemptCount;
 
-    Exchange(int partition, PartitionCall<Q, R> call, Q request, Runnable onUnknownOutcome) {
+    Exchange(
+        int partition,
+        PartitionCall<Q, R> call,
+        Supplier<CompletableFuture<Q>> requestFactory,
+        Runnable onUnknownOutcome) {
       this.partition = partition;
       this.call = call;
-      this.request = request;
+      this.requestFactory = requestFactory;
       this.onUnknownOutcome = onUnknownOutcome;
     }
 
     void attempt() {
+      Futures.onComplete(
+          loop, requestFactory.get(), this::sendRequest, result::completeExceptionally);
+    }
+
+    private void sendRequest(Q request) {
       PartitionReplica replica = findLocalLeader(partition);
       if (replica != null) {
         Futures.onComplete(
@@ -160,10 +179,10 @@ public final class PartitionRouter {
       int leader = guessLeader(partition);
       List<Integer> nodes =
           leader == RaftGroup.NO_LEADER ? view.getReplicaNodes(partition) : List.of(leader);
-      sendTo(nodes.get(attemptCount % nodes.size()));
+      sendTo(nodes.get(attemptCount % nodes.size()), request);
     }
 
-    private void sendTo(int node) {
+    private void sendTo(int node, Q request) {
       ByteWriter writer = new ByteWriter(256).writeVarint(partition);
       call.requestCodec().write(request, writer);
       long timeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS + loop.getMonotonicMillis() - startMillis;

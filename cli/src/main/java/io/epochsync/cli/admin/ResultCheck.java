@@ -1,0 +1,51 @@
+package io.epochsync.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds the responses with status 200 whose call did not do what its caller intended. */
+final class ResultCheck {
+  /** What the caller must be told. A failure makes the exit code 1, and a warning does not. */
+  record Finding(boolean isFailure, String detail) {}
+
+  private ResultCheck() {}
+
+  /** Checks the {@code response} to a member, device, assignment or purge call. */
+  static Optional<Finding> checkResult(String method, JsonNode body, JsonNode response) {
+    String reason = response.path("reason").asText();
+    if (method.equals("DELETE") && response.path("isMember").asBoolean()) {
+      return Optional.of(
+          new Finding(true, "the user is still a member: the source version is outdated"));
+    }
+    List<String> retainedTeams = new ArrayList<>(listTexts(response.path("teams")));
+    retainedTeams.removeAll(listTexts(body.path("teams")));
+    if (!retainedTeams.isEmpty()) {
+      return Optional.of(
+          new Finding(
+              true,
+              "the patient is still assigned to "
+                  + String.join(", ", retainedTeams)
+                  + ": the source version is outdated"));
+    }
+    if (reason.equals("outdated_source_version")) {
+      return Optional.of(new Finding(false, "nothing changed: the source version is outdated"));
+    }
+    if (!response.path("missingRecords").isEmpty()) {
+      return Optional.of(
+          new Finding(
+              reason.equals("no_such_records"),
+              "the patient has never had these records: "
+                  + String.join(", ", listTexts(response.path("missingRecords")))));
+    }
+    return response.path("wasSeen").asBoolean(true)
+        ? Optional.empty()
+        : Optional.of(
+            new Finding(false, "this device of the user has never pulled a team; check both IDs"));
+  }
+
+  static List<String> listTexts(JsonNode array) {
+    return array.valueStream().map(JsonNode::asText).toList();
+  }
+}

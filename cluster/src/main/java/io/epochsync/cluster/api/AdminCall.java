@@ -1,0 +1,95 @@
+package io.epochsync.cluster.api;
+
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The identity and lifetime of an administrator's call that changes something.
+ *
+ * @param key the idempotency key, which is scoped to {@code actor}, or null
+ * @param fingerprint a hash of the request
+ * @param expiresAtMillis the time on this node's wall clock from which the call must not start
+ * @param isAbandoned whether the caller may have stopped waiting. Any thread may call it.
+ */
+public record AdminCall(
+    String actor,
+    @Nullable String key,
+    long fingerprint,
+    long expiresAtMillis,
+    BooleanSupplier isAbandoned) {
+  public static final long NO_EXPIRY = Long.MAX_VALUE;
+
+  /** Covers the retries inside the cluster. */
+  private static final long KEYLESS_RETENTION_MILLIS = 30_000;
+
+  private static final long MIN_KEY_RETENTION_MILLIS = Duration.ofMinutes(15).toMillis();
+  private static final long MAX_KEY_RETENTION_MILLIS = Duration.ofDays(1).toMillis();
+
+  /** Returns a call without a key or an expiry time. */
+  public static AdminCall of(String actor) {
+    return new AdminCall(actor, null, 0, NO_EXPIRY, () -> false);
+  }
+
+  /** Returns the call for the element at {@code index} of a batch or an import. */
+  public AdminCall createPart(int index) {
+    // No caller's key contains a slash.
+    return key == null
+        ? this
+        : new AdminCall(actor, key + "/" + index, fingerprint, expiresAtMillis, isAbandoned);
+  }
+
+  /** Returns a hash of the actor and the key, or a random number if there is no key. */
+  public long createId(Hashes hashes, EventLoop loop) {
+    return key == null
+        ? loop.getRandom().nextLong()
+        : hashes.hashPair(hashes.hashText(actor), hashes.hashText(key));
+  }
+
+  /** Returns for how long a repeat must get the original result. */
+  public long getRetentionMillis(long nowMillis) {
+    if (key == null) {
+      return KEYLESS_RETENTION_MILLIS;
+    }
+    long remainingMillis = expiresAtMillis == NO_EXPIRY ? 0 : expiresAtMillis - nowMillis;
+    return Math.clamp(
+        remainingMillis + MIN_KEY_RETENTION_MILLIS,
+        MIN_KEY_RETENTION_MILLIS,
+        MAX_KEY_RETENTION_MILLIS);
+  }
+
+  /**
+   * Returns the time until the call expires.
+   *
+   * @throws ApiException if it has expired or is abandoned. Earlier steps may have taken effect.
+   */
+  public long requireRemainingMillis(long nowMillis) {
+    if (nowMillis >= expiresAtMillis) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "Request-Expires passed before the call finished");
+    }
+    requireNotAbandoned();
+    return expiresAtMillis - nowMillis;
+  }
+
+  public void requireNotAbandoned() {
+    if (isAbandoned.getAsBoolean()) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          "the node was paused, or the connection closed, since the request was sent; repeat it if it is still current");
+    }
+  }
+
+  /** Throws {@link ApiException} unless the first request with the key equals this one. */
+  public void requireFingerprint(long firstFingerprint) {
+    if (firstFingerprint != fingerprint) {
+      throw new ApiException(
+          ErrorCode.KEY_REUSED,
+          "Idempotency-Key " + key + " was used with another method, path or body");
+    }
+  }
+}
