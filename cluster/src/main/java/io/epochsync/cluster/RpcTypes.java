@@ -26,6 +26,7 @@ public final class RpcTypes {
   public static final int TRUNCATE_FEEDS = 40;
   public static final int READ_PURGE = 41;
   public static final int OFFER_READER = 42;
+  public static final int READ_WRITE_STATUSES = 48;
 
   // Erasure and reports.
   public static final int READ_PURGE_BACKLOG = 64;

@@ -36,6 +36,20 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/PushResults"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/writes/status:
+    post:
+      operationId: readWriteStatuses
+      summary: Read the outcomes of writes, and whether their data was purged
+      security: [{token: ["device"]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WriteQueries"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PushResults"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/teams/{team}/pull:
     parameters:
       - $ref: "#/components/parameters/team"
@@ -220,6 +234,42 @@ paths:
       summary: Apply a held mutation
       security: [{token: ["admin:write"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Release"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/MutationResult"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}/held/release:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+    post:
+      operationId: releaseHeldWrites
+      summary: Apply held mutations in order of arrival, all or none
+      security: [{token: ["admin:write"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JointRelease"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PushResults"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}/held/{key}/copy:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+      - $ref: "#/components/parameters/key"
+    post:
+      operationId: copyHeldWrite
+      summary: Apply a held mutation with an expired key as a new mutation, and discard it
+      security: [{token: ["admin:write"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Release"}}}
       responses:
         "200":
           description: Success
@@ -567,6 +617,8 @@ components:
         detail: {type: string}
         serverTime: {$ref: "#/components/schemas/Time"}
         replicas: {type: array, items: {type: string}}
+        version: {type: integer, format: int64, description: The patient version at which a release met conflicts.}
+        conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
     TeamRoutes:
       type: object
       required: [teams]
@@ -595,7 +647,7 @@ components:
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
         baseVersion: {type: integer, format: int64, minimum: 0}
         team: {$ref: "#/components/schemas/Id"}
-        onConflict: {enum: [overwrite, hold]}
+        onConflict: {enum: [hold, overwrite], default: hold}
         createPatient: {type: boolean}
     Operation:
       type: object
@@ -615,19 +667,35 @@ components:
       required: [key, status]
       properties:
         key: {type: string}
-        status: {enum: [applied, held, rejected, retry]}
+        status: {enum: [applied, held, rejected, retry, unknown], description: Only a status call returns unknown.}
         version: {type: integer, format: int64}
         duplicate: {type: boolean}
         conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
         reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict,
-          forbidden, purged, key_reused, invalid, too_large, discarded, unavailable]}
+          forbidden, purged, key_reused, invalid, too_large, discarded, unavailable, record_purged]}
         detail: {type: string}
+        purgedRecords: {type: array, items: {$ref: "#/components/schemas/Id"}}
     Conflict:
       type: object
-      required: [record, field]
+      required: [record]
       properties:
+        key: {type: string, description: The held write. Only a refused release has it.}
         record: {$ref: "#/components/schemas/Id"}
-        field: {type: string}
+        field: {type: string, description: Absent if the conflict concerns the whole record.}
+    WriteQueries:
+      type: object
+      required: [writes]
+      properties:
+        writes: {type: array, maxItems: 5000, items: {$ref: "#/components/schemas/WriteQuery"}}
+      examples:
+        - {writes: [{patient: p1, key: k2, records: [chart]}]}
+    WriteQuery:
+      type: object
+      required: [patient, key]
+      properties:
+        patient: {$ref: "#/components/schemas/Id"}
+        key: {$ref: "#/components/schemas/Id"}
+        records: {type: array, items: {$ref: "#/components/schemas/Id"}}
     Pull:
       type: object
       properties:
@@ -817,9 +885,36 @@ components:
         key: {$ref: "#/components/schemas/Id"}
         user: {$ref: "#/components/schemas/Id"}
         device: {type: string}
-        reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict]}
+        reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict, record_purged]}
         heldAt: {$ref: "#/components/schemas/Time"}
+        admissionTeam: {$ref: "#/components/schemas/Id"}
+        baseVersion: {type: integer, format: int64}
+        version: {type: integer, format: int64}
+        conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
+        current: {type: array, items: {$ref: "#/components/schemas/CurrentRecord"}}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
+    CurrentRecord:
+      type: object
+      required: [record, fields]
+      properties:
+        record: {$ref: "#/components/schemas/Id"}
+        fields: {type: [object, "null"], description: Null if the record does not exist.}
+    Release:
+      type: object
+      properties:
+        onConflict: {enum: [keep, overwrite]}
+        version: {type: integer, format: int64, minimum: 0, description: The reviewed patient version. Required for overwrite.}
+      examples:
+        - {onConflict: keep}
+    JointRelease:
+      type: object
+      required: [keys]
+      properties:
+        keys: {type: array, minItems: 1, maxItems: 5000, items: {$ref: "#/components/schemas/Id"}}
+        onConflict: {enum: [keep, overwrite]}
+        version: {type: integer, format: int64, minimum: 0, description: The reviewed patient version. Required for overwrite.}
+      examples:
+        - {keys: [k2, k3], onConflict: overwrite, version: 6}
     ImportLine:
       type: object
       required: [patient, teams]

@@ -70,6 +70,34 @@ final class ReportsIT {
   }
 
   @Test
+  void conflictingHeldWritesAreReleasedOnlyWithADecision() throws Exception {
+    for (String command :
+        List.of(
+            "team create reviewed",
+            "team grant reviewed doctor",
+            "team grant reviewed locum",
+            "patient assign dosed reviewed",
+            "team revoke reviewed locum")) {
+      admin.runSuccessfully(command);
+    }
+    for (int dose = 1; dose <= 4; dose++) {
+      var operation = Map.of("op", "create", "record", "order", "set", Map.of("dose", dose));
+      var mutation =
+          Map.of("key", "k" + dose, "patient", "dosed", "operations", List.of(operation));
+      sendAsTablet(
+          dose == 4 ? "doctor" : "locum", "/v1/push", Map.of("mutations", List.of(mutation)));
+    }
+    assertThat(admin.runSuccessfully("held show dosed k1"))
+        .containsPattern("FIELD +CONFLICT +CURRENT +HELD\\R +create +order +dose +true +4 +1");
+    assertThat(admin.runUnsuccessfully("held release dosed k1")).contains("record order");
+    assertThat(admin.runUnsuccessfully("held copy dosed k1 --keep")).contains("cannot be copied");
+    admin.runSuccessfully("held release dosed k1 --keep");
+    assertThat(admin.readJson("patient show dosed").findValuesAsText("dose")).containsExactly("4");
+    admin.runSuccessfully("held release dosed k3 k2 --overwrite 2");
+    assertThat(admin.readJson("patient show dosed").findValuesAsText("dose")).containsExactly("3");
+  }
+
+  @Test
   void auditTrailNamesEveryDecisionWithoutFieldValues() throws Exception {
     for (String command :
         List.of(

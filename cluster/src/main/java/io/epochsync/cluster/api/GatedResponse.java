@@ -1,5 +1,6 @@
 package io.epochsync.cluster.api;
 
+import io.epochsync.core.partition.HeldReview;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Operations;
 import java.util.List;
@@ -23,6 +24,6 @@ public sealed interface GatedResponse {
       implements GatedResponse {}
 
   /** A held mutation as an administrator reads it. */
-  record HeldWrite(HeldWriteService.HeldSummary summary, Operations operations)
+  record HeldWrite(HeldWriteService.HeldSummary summary, Operations operations, HeldReview review)
       implements GatedResponse {}
 }

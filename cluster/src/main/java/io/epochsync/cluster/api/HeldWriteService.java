@@ -1,8 +1,10 @@
 package io.epochsync.cluster.api;
 
 import io.epochsync.cluster.api.AdminService.Listing;
+import io.epochsync.core.command.Command;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.MutationResult;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -11,22 +13,50 @@ import org.jspecify.annotations.Nullable;
  * already validated. Futures complete on the event loop and fail only with {@link ApiException}.
  */
 public interface HeldWriteService {
-  /** A held mutation without its operations. */
+  /**
+   * A held mutation without its operations.
+   *
+   * @param admissionTeam the team to which a release admits the patient, or null if it does not
+   */
   record HeldSummary(
       String patient,
       String key,
       String user,
       String device,
       MutationResult.Reason reason,
-      long heldAtMillis) {}
+      long heldAtMillis,
+      @Nullable String admissionTeam) {}
 
+  /** What to release. {@link Command.ReleaseHeld} defines the components. */
+  record Release(
+      List<String> keys,
+      Command.ReleaseHeld.OnConflict onConflict,
+      @Nullable Long reviewedVersion,
+      boolean isCopy) {}
+
+  /** A conflict of the held write {@code key}. */
+  record KeyConflict(String key, MutationResult.Conflict conflict) {}
+
+  /** How a release ended. */
+  sealed interface ReleaseResult {
+    /** Every write is applied. {@code results} are in the order of the keys. */
+    record Released(List<MutationResult> results) implements ReleaseResult {}
+
+    /** Nothing changed, because of {@code conflicts} at the patient's {@code version}. */
+    record Conflicting(long version, List<KeyConflict> conflicts) implements ReleaseResult {}
+  }
+
+  /** Lists held writes by patient, and then in order of arrival. */
   CompletableFuture<Listing<HeldSummary>> listHeldWrites(
       @Nullable String team, @Nullable String patient, @Nullable String after, int limit);
 
   /** Sends a {@link GatedResponse.HeldWrite} to {@code channel}, or fails it. */
   void readHeldWrite(String patient, String key, ResponseChannel channel);
 
-  /** Releases or discards a held mutation, and returns the mutation's new outcome. */
-  CompletableFuture<MutationResult> resolveHeldWrite(
-      String actor, String patient, String key, boolean release);
+  /** Releases all of the writes or none, and admits a patient that awaits admission. */
+  CompletableFuture<ReleaseResult> releaseHeldWrites(
+      AdminCall call, String patient, Release release);
+
+  /** Returns the mutation's new outcome. */
+  CompletableFuture<MutationResult> discardHeldWrite(AdminCall call, String patient, String key);
 }

@@ -1,5 +1,6 @@
 package io.epochsync.cluster.api;
 
+import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -25,10 +26,16 @@ public interface SyncService {
     BINARY
   }
 
+  /** A write, and the records of which the tablet stores its text. */
+  record WriteQuery(String patient, String key, List<String> records) {}
+
   CompletableFuture<List<TeamRoute>> listTeams(Caller caller);
 
   /** Returns one result for each mutation, in order. */
   CompletableFuture<List<MutationResult>> push(Caller caller, List<Mutation> mutations);
+
+  /** Returns one status for each write, in order. */
+  CompletableFuture<List<WriteStatus>> readWriteStatuses(Caller caller, List<WriteQuery> writes);
 
   /**
    * Starts {@code parseAndPush}, which must not block, when the node has capacity for a bulk push

@@ -30,6 +30,7 @@ import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.sync.NodeSyncService;
+import io.epochsync.cluster.data.sync.StatusJob;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -53,6 +54,7 @@ public final class NodeDataPlane implements DataPlane {
           Directories.READ_PATIENTS,
           Directories.READ_USER,
           HeldWrites.LIST,
+          StatusJob.READ,
           Retention.TRUNCATE,
           Purges.READ,
           PurgeListing.LIST,

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.api.SyncService.WriteQuery;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Frame;
@@ -48,6 +49,7 @@ final class SyncRoutes {
   List<Route> getRoutes() {
     return List.of(
         Route.create("POST /v1/push", this::pushMutations, Permission.DEVICE, Permission.WRITE),
+        Route.create("POST /v1/writes/status", this::readWriteStatuses, Permission.DEVICE),
         Route.createGated("POST /v1/teams/{team}/pull", this::pullPages, Permission.DEVICE)
             .withOptions(Route.Option.ACCEPTS_EXPIRED_TOKEN),
         Route.create("GET /v1/teams", this::listTeams, Permission.DEVICE));
@@ -97,6 +99,31 @@ final class SyncRoutes {
       counts[result.status().ordinal()]++;
     }
     mutationCounters.forEach((status, counter) -> counter.increment(counts[status.ordinal()]));
+  }
+
+  private CompletableFuture<Response> readWriteStatuses(Request request) {
+    List<WriteQuery> writes =
+        request
+            .parseBody("writes")
+            .getObjects("writes", Limits.MAX_MUTATIONS_PER_PUSH, "patient", "key", "records")
+            .stream()
+            .map(SyncRoutes::parseWriteQuery)
+            .toList();
+    List<String> keys = writes.stream().map(WriteQuery::key).toList();
+    return service
+        .get()
+        .readWriteStatuses(request.getCaller(), writes)
+        .thenApply(statuses -> Response.createJson(() -> Push.encodeStatuses(keys, statuses)));
+  }
+
+  private static WriteQuery parseWriteQuery(Parameters write) {
+    // A mutation cannot name more records than it has bytes.
+    return new WriteQuery(
+        write.getIdentifier("patient"),
+        write.getIdentifier("key"),
+        write.hasMember("records")
+            ? write.getIdentifiers("records", Limits.MAX_MUTATION_BYTES)
+            : List.of());
   }
 
   private void pullPages(Request request, ResponseChannel channel) {

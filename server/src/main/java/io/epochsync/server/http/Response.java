@@ -15,6 +15,7 @@ import java.util.function.Supplier;
  */
 public record Response(int status, String contentType, String headers, Supplier<byte[]> body) {
   static final String JSON = "application/json";
+  public static final String PROBLEM_JSON = "application/problem+json";
 
   /** Returns status 200 with the JSON text that {@code encoder} supplies. */
   public static Response createJson(Supplier<byte[]> encoder) {
@@ -47,7 +48,6 @@ public record Response(int status, String contentType, String headers, Supplier<
           case 503 -> "retry-after: 1\r\n";
           default -> "";
         };
-    return new Response(
-        status, "application/problem+json", headers, () -> Documents.encodeProblem(error));
+    return new Response(status, PROBLEM_JSON, headers, () -> Documents.encodeProblem(error));
   }
 }

@@ -118,8 +118,12 @@ final class EventWriter {
 
   /** Writes create operations as an array of records with their fields. */
   static void writeRecords(JsonOutput output, Operations records) {
+    writeRecordElements(output.writeSymbol('['), records);
+    output.writeSymbol(']');
+  }
+
+  static void writeRecordElements(JsonOutput output, Operations records) {
     byte[] bytes = records.getBytes();
-    output.writeSymbol('[');
     for (OperationScanner scanner = records.scan(); scanner.nextOperation(); ) {
       output
           .writeSeparator()
@@ -131,7 +135,6 @@ final class EventWriter {
       }
       output.writeSymbol('}').writeSymbol('}');
     }
-    output.writeSymbol(']');
   }
 
   static void writeOperations(JsonOutput output, Operations operations) {

@@ -1,5 +1,6 @@
 package io.epochsync.server.json;
 
+import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import java.util.Iterator;
@@ -44,6 +45,24 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
     return output.writeSymbol(']').writeSymbol('}').toByteArray();
   }
 
+  /** Returns a response body with one status for each of {@code keys}. */
+  public static byte[] encodeStatuses(List<String> keys, List<WriteStatus> statuses) {
+    JsonOutput output =
+        new JsonOutput(START.length + keys.size() * TYPICAL_RESULT_BYTES).writeRaw(START);
+    for (int index = 0; index < keys.size(); index++) {
+      WriteStatus status = statuses.get(index);
+      output.writeSeparator();
+      if (status.result() == null) {
+        output.writeRaw(KEY).writeString(keys.get(index)).writeMember("status", "unknown");
+        closeResult(output, status.purgedRecords());
+      } else {
+        writeResult(
+            output, keys.get(index), status.result().withPurgedRecords(status.purgedRecords()));
+      }
+    }
+    return output.writeSymbol(']').writeSymbol('}').toByteArray();
+  }
+
   /** Returns one result as a JSON object. */
   public static byte[] encodeResult(String key, MutationResult result) {
     JsonOutput output = new JsonOutput(TYPICAL_RESULT_BYTES);
@@ -59,12 +78,11 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
           .writeNumber(result.version())
           .writeRaw(result.duplicate() ? DUPLICATE : NOT_DUPLICATE);
       for (MutationResult.Conflict conflict : result.conflicts()) {
-        output
-            .writeSeparator()
-            .writeSymbol('{')
-            .writeMember("record", conflict.record())
-            .writeMember("field", conflict.field())
-            .writeSymbol('}');
+        output.writeSeparator().writeSymbol('{').writeMember("record", conflict.record());
+        if (conflict.field() != null) {
+          output.writeMember("field", conflict.field());
+        }
+        output.writeSymbol('}');
       }
       output.writeSymbol(']');
     } else {
@@ -74,6 +92,15 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
     }
     if (result.detail() != null) {
       output.writeMember("detail", result.detail());
+    }
+    closeResult(output, result.purgedRecords());
+  }
+
+  private static void closeResult(JsonOutput output, List<String> purgedRecords) {
+    if (!purgedRecords.isEmpty()) {
+      output.writeName("purgedRecords").writeSymbol('[');
+      purgedRecords.forEach(record -> output.writeSeparator().writeString(record));
+      output.writeSymbol(']');
     }
     output.writeSymbol('}');
   }

@@ -230,11 +230,12 @@ class AuthorizationTest {
   private void assertAccepted(Endpoint endpoint, String token) throws Exception {
     HttpResponse<String> response =
         node.sendRequest(createTarget(endpoint), endpoint.getExampleBody(), token);
-    // The only node of a cluster cannot leave it.
+    // The only node of a cluster cannot leave it, and no held write has an expired key or the key
+    // of an example.
     assertThat(response.statusCode())
         .as(response.body())
         .isIn(
-            endpoint.path().matches(".*/(drain|remove|replace)")
+            endpoint.path().matches(".*/(copy|held/release|drain|remove|replace)")
                 ? List.of(404, 409)
                 : List.of(200));
   }

@@ -3,7 +3,9 @@ package io.epochsync.simulation.workload;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.core.command.Command;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -111,9 +113,23 @@ public final class Administrator {
     return repeatCall(
         (release ? "release " : "discard ") + mutation.key(),
         process ->
-            process
-                .getHeldWriteService()
-                .resolveHeldWrite(ACTOR, mutation.patient(), mutation.key(), release),
+            release
+                ? process
+                    .getHeldWriteService()
+                    .releaseHeldWrites(
+                        AdminCall.of(ACTOR),
+                        mutation.patient(),
+                        new HeldWriteService.Release(
+                            List.of(mutation.key()),
+                            Command.ReleaseHeld.OnConflict.OVERWRITE,
+                            null,
+                            false))
+                    .thenApply(
+                        result ->
+                            ((HeldWriteService.ReleaseResult.Released) result).results().getFirst())
+                : process
+                    .getHeldWriteService()
+                    .discardHeldWrite(AdminCall.of(ACTOR), mutation.patient(), mutation.key()),
         result -> checkers.writes().checkResponse(mutation.key(), result));
   }
 

@@ -1,18 +1,26 @@
 package io.epochsync.cluster.data.admin;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.partition.HeldReview;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.HomeLedger;
@@ -21,11 +29,15 @@ import io.epochsync.core.patient.PatientImage;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.MutationResult.Reason;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +48,15 @@ public final class HeldWrites implements HeldWriteService {
       PartitionCall.createQuery(
           RpcTypes.LIST_HELD_WRITES, Query.class, Answer.class, HeldWrites::listInPartition);
 
-  /** No identifier contains this character. */
-  private static final String POSITION_SEPARATOR = "~";
+  /** The patient, arrival time and key of a held write. No identifier contains a tilde. */
+  private static final Pattern POSITION = Pattern.compile("([^~]*)~([0-9]{1,18})~(.*)");
 
-  private static final Pattern POSITION = Pattern.compile("(.*?)" + POSITION_SEPARATOR + "(.*)");
+  private static final String START_POSITION = "~0~";
+
+  private static final Comparator<HeldSummary> LISTING_ORDER =
+      Comparator.comparing(HeldSummary::patient)
+          .thenComparingLong(HeldSummary::heldAtMillis)
+          .thenComparing(HeldSummary::key);
 
   private final DataContext context;
 
@@ -47,6 +64,7 @@ public final class HeldWrites implements HeldWriteService {
       @Nullable String team,
       @Nullable String patient,
       String afterPatient,
+      long afterMillis,
       String afterKey,
       int limit) {}
 
@@ -68,104 +86,206 @@ public final class HeldWrites implements HeldWriteService {
 
   @Override
   public void readHeldWrite(String patient, String key, ResponseChannel channel) {
-    new PatientRead(context, patient, channel, (_, image) -> extractWrite(image, patient, key))
-        .start();
+    context.loop.execute(
+        () ->
+            Futures.onComplete(
+                context.loop,
+                readAdmissionTeam(patient),
+                team ->
+                    new PatientRead(
+                            context,
+                            patient,
+                            channel,
+                            (_, image) -> reviewWrite(image, patient, key, team.orElse(null)))
+                        .start(),
+                failure -> channel.fail(ApiCalls.toApiException(failure))));
   }
 
   @Override
-  public CompletableFuture<MutationResult> resolveHeldWrite(
-      String actor, String patient, String key, boolean release) {
-    return ApiCalls.runOnLoop(context.loop, () -> resolveWrite(actor, patient, key, release));
+  public CompletableFuture<ReleaseResult> releaseHeldWrites(
+      AdminCall call, String patient, Release release) {
+    Function<String, Command> createCommand =
+        home ->
+            new Command.ReleaseHeld(
+                home,
+                patient,
+                release.keys(),
+                release.onConflict(),
+                release.reviewedVersion(),
+                release.isCopy(),
+                call.actor());
+    return ApiCalls.runOnLoop(
+        context.loop,
+        () ->
+            executeAtHome(call, patient, createCommand)
+                .thenApply(outcomes -> toReleaseResult(patient, release, outcomes))
+                .thenCompose(
+                    result ->
+                        result instanceof ReleaseResult.Released
+                            ? admitPatient(call, patient).thenApply(_ -> result)
+                            : completedFuture(result)));
   }
 
-  /** Returns held writes in order of patient and key. */
+  @Override
+  public CompletableFuture<MutationResult> discardHeldWrite(
+      AdminCall call, String patient, String key) {
+    return ApiCalls.runOnLoop(
+        context.loop,
+        () ->
+            executeAtHome(
+                    call,
+                    patient,
+                    home -> new Command.ResolveHeld(home, patient, key, false, call.actor()))
+                .thenApply(
+                    outcomes ->
+                        requireResult(
+                            outcomes.getFirst(), Reason.DISCARDED, patient, key, "discarded")));
+  }
+
+  private CompletableFuture<List<WriteOutcome>> executeAtHome(
+      AdminCall call, String patient, Function<String, Command> createCommand) {
+    return context.directories.callHome(
+        patient,
+        home ->
+            context
+                .adminRouter
+                .executeCommand(call, home.partition(), createCommand.apply(home.name()))
+                .thenApply(
+                    result ->
+                        Optional.of(((CommandResult.Written) result).outcomes())
+                            .filter(
+                                outcomes ->
+                                    !(outcomes.getFirst() instanceof WriteOutcome.Reroute))));
+  }
+
+  /** It follows the release, so that a refusal admits nobody. A repeated release completes it. */
+  private CompletableFuture<?> admitPatient(AdminCall call, String patient) {
+    return readAdmissionTeam(patient)
+        .thenCompose(
+            found ->
+                Futures.callAll(
+                    found.stream().toList(),
+                    team ->
+                        context.directories.runCall(
+                            call,
+                            Target.ofPatient(patient),
+                            AccessOperation.CreatePatient.createEmpty(team))));
+  }
+
+  private CompletableFuture<Optional<TeamRef>> readAdmissionTeam(String patient) {
+    return context
+        .directories
+        .readPatients(List.of(patient))
+        .thenApply(
+            entries ->
+                Optional.ofNullable(entries.get(patient)).map(PatientEntry::findAdmissionTeam));
+  }
+
+  private GatedResponse reviewWrite(
+      PatientImage image, String patient, String key, @Nullable TeamRef admissionTeam) {
+    HomeLedger.HeldMutation held = image.getLedger().findHeldMutation(key);
+    if (held == null) {
+      throw createNotFound(patient, key);
+    }
+    return new GatedResponse.HeldWrite(
+        summarizeWrite(patient, held.write(), admissionTeam),
+        held.operations(),
+        HeldReview.create(image, held, context.hashes));
+  }
+
+  private static ReleaseResult toReleaseResult(
+      String patient, Release release, List<WriteOutcome> outcomes) {
+    List<MutationResult> results = new ArrayList<>();
+    List<KeyConflict> conflicts = new ArrayList<>();
+    long version = 0;
+    for (int index = 0; index < outcomes.size(); index++) {
+      String key = release.keys().get(index);
+      if (outcomes.get(index) instanceof WriteOutcome.Conflicting conflicting) {
+        version = conflicting.version();
+        conflicting.conflicts().forEach(conflict -> conflicts.add(new KeyConflict(key, conflict)));
+      } else {
+        results.add(
+            requireResult(
+                outcomes.get(index), null, patient, key, release.isCopy() ? "copied" : "released"));
+      }
+    }
+    return results.size() == outcomes.size()
+        ? new ReleaseResult.Released(results)
+        : new ReleaseResult.Conflicting(version, conflicts);
+  }
+
+  private static MutationResult requireResult(
+      WriteOutcome outcome,
+      @Nullable Reason expectedReason,
+      String patient,
+      String key,
+      String action) {
+    if (!(outcome instanceof WriteOutcome.Decided(MutationResult result))) {
+      throw createNotFound(patient, key);
+    }
+    Reason reason = result.reason();
+    if (reason != expectedReason) {
+      throw new ApiException(
+          ErrorCode.CONFLICT,
+          "held write %s cannot be %s: its outcome is %s%s"
+              .formatted(
+                  key,
+                  action,
+                  reason == null ? "applied" : reason.getWireName(),
+                  result.detail() == null ? "" : " (" + result.detail() + ")"));
+    }
+    return result;
+  }
+
   private CompletableFuture<AdminService.Listing<HeldSummary>> listWrites(
       @Nullable String team, @Nullable String patient, @Nullable String after, int limit) {
     MatchResult position =
-        MergedListing.parsePosition(POSITION, after == null ? POSITION_SEPARATOR : after);
-    Query query = new Query(team, patient, position.group(1), position.group(2), limit + 1);
+        MergedListing.parsePosition(POSITION, after == null ? START_POSITION : after);
+    Query query =
+        new Query(
+            team,
+            patient,
+            position.group(1),
+            Long.parseLong(position.group(2)),
+            position.group(3),
+            limit + 1);
     return context
         .router
         .callAllLeaders(LIST, query)
         .thenApply(
             answers -> {
               // A patient that changes its home between two answers can appear in both.
-              List<HeldSummary> writes =
-                  answers.stream()
-                      .flatMap(answer -> answer.writes.stream())
-                      .distinct()
-                      .sorted(
-                          Comparator.comparing(HeldSummary::patient)
-                              .thenComparing(HeldSummary::key))
-                      .toList();
+              Set<HeldSummary> writes = new TreeSet<>(LISTING_ORDER);
+              answers.forEach(answer -> writes.addAll(answer.writes));
               return AdminService.Listing.cut(
-                  writes, limit, last -> last.patient() + POSITION_SEPARATOR + last.key());
+                  List.copyOf(writes),
+                  limit,
+                  last -> last.patient() + "~" + last.heldAtMillis() + "~" + last.key());
             });
   }
 
-  private CompletableFuture<MutationResult> resolveWrite(
-      String actor, String patient, String key, boolean release) {
-    return context.directories.callHome(
-        patient,
-        home ->
-            context
-                .router
-                .callLeader(
-                    home.partition(),
-                    PartitionLeader.EXECUTE,
-                    new Command.ResolveHeld(home.name(), patient, key, release, actor))
-                .thenApply(
-                    result ->
-                        switch (((CommandResult.Written) result).outcomes().getFirst()) {
-                          case WriteOutcome.Decided decided ->
-                              Optional.of(requireOutcome(decided.result(), key, release));
-                          case WriteOutcome.NotHeld _ -> throw createNotFound(patient, key);
-                          case WriteOutcome.Forward _,
-                              WriteOutcome.Conflicting _,
-                              WriteOutcome.Reroute _ ->
-                              Optional.<MutationResult>empty();
-                        }));
-  }
-
-  private static GatedResponse extractWrite(PatientImage image, String patient, String key) {
-    HomeLedger.HeldMutation held = image.getLedger().findHeldMutation(key);
-    if (held == null) {
-      throw createNotFound(patient, key);
-    }
-    return new GatedResponse.HeldWrite(summarize(patient, held.write()), held.operations());
-  }
-
-  private static MutationResult requireOutcome(MutationResult result, String key, boolean release) {
-    MutationResult.Reason reason = result.reason();
-    if (release ? reason != null : reason != MutationResult.Reason.DISCARDED) {
-      throw new ApiException(
-          ErrorCode.CONFLICT,
-          "held write "
-              + key
-              + " cannot be "
-              + (release ? "released" : "discarded")
-              + ": its outcome is "
-              + (reason == null ? "applied" : reason.getWireName()));
-    }
-    return result;
-  }
-
   private static Answer listInPartition(Partition state, Query query) {
+    // Only the time and the key take part in the order.
+    HeldWrite afterWrite =
+        new HeldWrite(query.afterKey, new Author("", ""), Reason.CONFLICT, query.afterMillis, 0);
     List<HeldSummary> writes = new ArrayList<>();
     for (PatientCopy copy :
         state.getHomesWithHeldWrites().tailMap(query.afterPatient, true).values()) {
       String patient = copy.getPatient();
-      if ((query.patient == null || query.patient.equals(patient))
-          && (query.team == null || copy.getAssignment().includesTeam(query.team))) {
+      if (query.patient != null && !query.patient.equals(patient)) {
+        continue;
+      }
+      // The home of a patient without a team is in the partition of its directory entry.
+      PatientEntry entry = state.getDirectory().findPatient(patient);
+      TeamRef admissionTeam = entry == null ? null : entry.findAdmissionTeam();
+      if (query.team == null
+          || copy.getAssignment().includesTeam(query.team)
+          || (admissionTeam != null && admissionTeam.name().equals(query.team))) {
         for (HeldWrite write :
-            copy.getHeldWrites().stream()
-                .filter(
-                    held ->
-                        !patient.equals(query.afterPatient)
-                            || held.key().compareTo(query.afterKey) > 0)
-                .sorted(Comparator.comparing(HeldWrite::key))
-                .toList()) {
-          writes.add(summarize(patient, write));
+            patient.equals(query.afterPatient)
+                ? copy.getHeldWrites().tailSet(afterWrite, false)
+                : copy.getHeldWrites()) {
+          writes.add(summarizeWrite(patient, write, admissionTeam));
           if (writes.size() == query.limit) {
             return new Answer(writes);
           }
@@ -175,14 +295,16 @@ public final class HeldWrites implements HeldWriteService {
     return new Answer(writes);
   }
 
-  private static HeldSummary summarize(String patient, HeldWrite write) {
+  private static HeldSummary summarizeWrite(
+      String patient, HeldWrite write, @Nullable TeamRef admissionTeam) {
     return new HeldSummary(
         patient,
         write.key(),
         write.author().user(),
         write.author().device(),
         write.reason(),
-        write.heldAtMillis());
+        write.heldAtMillis(),
+        admissionTeam == null ? null : admissionTeam.name());
   }
 
   private static ApiException createNotFound(String patient, String key) {

@@ -17,7 +17,9 @@ import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.store.Store;
 import io.epochsync.core.team.Team;
+import io.epochsync.protocol.ApiException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -31,7 +33,7 @@ final class PatientRead implements GatedTransmission.Sender {
   private final ResponseChannel channel;
   private final BiFunction<Assignment, PatientImage, GatedResponse> extractor;
 
-  /** {@code extractor} can throw {@link ApiException}. */
+  /** {@code extractor} runs on a worker, and can throw {@link ApiException}. */
   PatientRead(
       DataContext context,
       String patient,
@@ -86,17 +88,26 @@ final class PatientRead implements GatedTransmission.Sender {
                   .store
                   .runJob(
                       EventLoop.Priority.READ,
-                      store ->
-                          Optional.ofNullable(
-                              snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER)))
+                      store -> extractResponse(assignment, snapshot, store))
+                  .thenCompose(extraction -> extraction)
                   .thenApply(
-                      image ->
-                          image
-                              .map(loaded -> extractor.apply(assignment, loaded))
-                              .filter(
-                                  response ->
-                                      replica.isServing(state)
-                                          && replica.gate.trySend(response, scope, channel, this)));
+                      extracted ->
+                          extracted.filter(
+                              response ->
+                                  replica.isServing(state)
+                                      && replica.gate.trySend(response, scope, channel, this)));
             });
+  }
+
+  /** Returns a completed future, because an exception on a worker would stop the node. */
+  private CompletableFuture<Optional<GatedResponse>> extractResponse(
+      Assignment assignment, ContentSnapshot snapshot, Store store) {
+    PatientImage image = snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER);
+    try {
+      return completedFuture(
+          Optional.ofNullable(image).map(loaded -> extractor.apply(assignment, loaded)));
+    } catch (ApiException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
   }
 }

@@ -50,7 +50,9 @@ public final class PageMemory {
       case GatedResponse.Frames page ->
           page.frames().forEach(frame -> payloads.add(frame.payload()));
       case GatedResponse.Patient patient -> payloads.add(patient.records().getBytes());
-      case GatedResponse.HeldWrite held -> payloads.add(held.operations().getBytes());
+      case GatedResponse.HeldWrite held ->
+          payloads.addAll(
+              List.of(held.operations().getBytes(), held.review().current().getBytes()));
     }
     payloads.removeIf(payload -> payload.length < MIN_COUNTED_BYTES);
     if (payloads.isEmpty()) {

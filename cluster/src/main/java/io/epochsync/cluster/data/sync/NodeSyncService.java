@@ -10,6 +10,7 @@ import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.CommandQueue;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Mutation;
@@ -80,6 +81,12 @@ public final class NodeSyncService implements SyncService {
               .run()
               .whenComplete((_, _) -> pendingPushBytes -= byteCount);
         });
+  }
+
+  @Override
+  public CompletableFuture<List<WriteStatus>> readWriteStatuses(
+      Caller caller, List<WriteQuery> writes) {
+    return ApiCalls.runOnLoop(context.loop, () -> new StatusJob(context, caller, writes).run());
   }
 
   @Override

@@ -1,0 +1,187 @@
+package io.epochsync.cluster.data.sync;
+
+import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.api.SyncService.WriteQuery;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.message.OutboxPosition;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.partition.WriteStatus;
+import io.epochsync.core.patient.ContentSnapshot;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.team.Team;
+import io.epochsync.protocol.MutationResult;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Reads the outcomes of a tablet's writes from their patients' homes. Each read loads a patient, so
+ * a job has only one in flight for each partition. Owned by the event loop.
+ */
+public final class StatusJob {
+  public static final PartitionCall<Query, Answer> READ =
+      PartitionCall.create(
+          RpcTypes.READ_WRITE_STATUSES,
+          Query.class,
+          Answer.class,
+          (replica, query) ->
+              replica.getGroup().confirmLeadership().thenCompose(_ -> readAtHome(replica, query)));
+
+  private static final WriteStatus UNKNOWN = new WriteStatus(null, List.of());
+  private static final WriteStatus PATIENT_PURGED =
+      new WriteStatus(MutationResult.refused(MutationResult.Reason.PURGED), List.of());
+  private static final WriteStatus RETRY =
+      new WriteStatus(MutationResult.refused(MutationResult.Reason.UNAVAILABLE), List.of());
+  private static final Answer MOVING = new Answer(List.of());
+
+  private final DataContext context;
+  private final Caller caller;
+  private final List<WriteQuery> writes;
+  private final Map<String, List<Integer>> indexesByPatient = new LinkedHashMap<>();
+  private final List<WriteStatus> statuses;
+  private final long deadlineMillis;
+
+  record Query(String home, String patient, List<WriteQuery> writes) {}
+
+  /** {@code statuses} is empty if the home is moving. */
+  record Answer(List<WriteStatus> statuses) {}
+
+  StatusJob(DataContext context, Caller caller, List<WriteQuery> writes) {
+    this.context = context;
+    this.caller = caller;
+    this.writes = writes;
+    statuses = new ArrayList<>(Collections.nCopies(writes.size(), RETRY));
+    deadlineMillis = context.loop.getMonotonicMillis() + context.config.requestTimeoutMillis();
+    for (int index = 0; index < writes.size(); index++) {
+      indexesByPatient
+          .computeIfAbsent(writes.get(index).patient(), _ -> new ArrayList<>())
+          .add(index);
+    }
+  }
+
+  CompletableFuture<List<WriteStatus>> run() {
+    return context
+        .directories
+        .readPatients(List.copyOf(indexesByPatient.keySet()))
+        .thenCombine(context.directories.readUser(caller.user()), this::answerOrGroupPatients)
+        .thenCompose(groups -> Futures.callAll(groups, this::readSequentially))
+        .thenApply(_ -> statuses);
+  }
+
+  /** Sets the statuses that the directories decide, and groups the other patients by partition. */
+  private Collection<List<String>> answerOrGroupPatients(
+      Map<String, PatientEntry> entries, UserEntry user) {
+    Map<Integer, List<String>> groups = new LinkedHashMap<>();
+    indexesByPatient.forEach(
+        (patient, indexes) -> {
+          PatientEntry entry = entries.get(patient);
+          if (entry == null || !WriteRoute.hasEverHadAccess(caller, entry, user)) {
+            indexes.forEach(index -> statuses.set(index, UNKNOWN));
+          } else if (entry.isPurged()) {
+            indexes.forEach(index -> statuses.set(index, PATIENT_PURGED));
+          } else {
+            groups
+                .computeIfAbsent(entry.assignment().home().partition(), _ -> new ArrayList<>())
+                .add(patient);
+          }
+        });
+    return groups.values();
+  }
+
+  private CompletableFuture<Void> readSequentially(List<String> patients) {
+    CompletableFuture<Void> reads = readPatient(patients.getFirst());
+    for (String patient : patients.subList(1, patients.size())) {
+      reads = reads.thenCompose(_ -> readPatient(patient));
+    }
+    return reads;
+  }
+
+  /** After a failure or the deadline, the patient's statuses remain {@link #RETRY}. */
+  private CompletableFuture<Void> readPatient(String patient) {
+    if (context.loop.getMonotonicMillis() >= deadlineMillis) {
+      return CompletableFuture.allOf();
+    }
+    List<Integer> indexes = Objects.requireNonNull(indexesByPatient.get(patient));
+    List<WriteQuery> queried = indexes.stream().map(writes::get).toList();
+    return context
+        .directories
+        .callHome(
+            patient,
+            home ->
+                context
+                    .router
+                    .callLeader(home.partition(), READ, new Query(home.name(), patient, queried))
+                    .thenApply(
+                        answer -> Optional.of(answer.statuses).filter(found -> !found.isEmpty())))
+        .exceptionally(_ -> List.of())
+        .thenAccept(
+            found -> {
+              for (int index = 0; index < found.size(); index++) {
+                statuses.set(indexes.get(index), found.get(index));
+              }
+            });
+  }
+
+  private static CompletableFuture<Answer> readAtHome(PartitionReplica replica, Query query) {
+    Team team = replica.getState().findTeam(query.home);
+    PatientCopy copy = team == null ? null : team.findCopy(query.patient);
+    if (copy == null || copy.getRole() != PatientCopy.Role.HOME || !replica.isLeader()) {
+      return CompletableFuture.completedFuture(MOVING);
+    }
+    ContentSnapshot snapshot = copy.createSnapshot();
+    Function<PatientImage, Answer> reader = createReader(copy, query.writes);
+    return awaitMirrors(replica, copy)
+        .thenCompose(
+            _ ->
+                replica.store.runJob(
+                    EventLoop.Priority.READ,
+                    store ->
+                        Optional.ofNullable(
+                                snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER))
+                            .map(reader)
+                            .orElse(MOVING)));
+  }
+
+  /** The status {@code applied} acknowledges a write, so the feed of each mirror must hold it. */
+  private static CompletableFuture<?> awaitMirrors(PartitionReplica replica, PatientCopy copy) {
+    List<Integer> partitions = copy.getMirrors().stream().map(TeamRef::partition).toList();
+    return Futures.callAll(
+        replica.getState().getOutboxes().stream()
+            .filter(outbox -> partitions.contains(outbox.getDestination()))
+            .map(outbox -> new OutboxPosition(outbox.getDestination(), outbox.getLastSequence()))
+            .toList(),
+        replica.getLeadership().shipper::awaitDelivery);
+  }
+
+  /** Returns a function that a worker can run, because it no longer uses {@code copy}. */
+  private static Function<PatientImage, Answer> createReader(
+      PatientCopy copy, List<WriteQuery> writes) {
+    long keyHorizonMillis = copy.getKeyHorizonMillis();
+    // A held write that record purges have emptied must not read as a purge of the patient.
+    WriteStatus emptied =
+        new WriteStatus(PATIENT_PURGED.result(), List.copyOf(copy.getPurgedRecords()));
+    return image ->
+        new Answer(
+            writes.stream()
+                .map(
+                    write ->
+                        WriteStatus.read(image, keyHorizonMillis, write.key(), write.records()))
+                .map(status -> status.equals(PATIENT_PURGED) ? emptied : status)
+                .toList());
+  }
+}
