@@ -70,7 +70,8 @@ public final class ClusterNode {
 
   public CompletableFuture<NodeStatistics> collectStatistics() {
     return CompletableFuture.supplyAsync(
-        () -> joinedNode == null ? new NodeStatistics(0, 0, 0) : joinedNode.collectStatistics(),
+        () ->
+            joinedNode == null ? new NodeStatistics(0, 0, 0, 0, 0) : joinedNode.collectStatistics(),
         loop::execute);
   }
 

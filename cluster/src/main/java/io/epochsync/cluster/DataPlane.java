@@ -8,8 +8,10 @@ import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.core.store.Store;
+import io.epochsync.protocol.MalformedDataException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything on a node that serves teams and patients. The node's control plane tells it which
@@ -31,18 +33,25 @@ public interface DataPlane {
     /** Returns a count of served work that never decreases, for load balancing. */
     long getLoadCounter();
 
+    /** Describes a difference from a peer that no majority has decided yet, or returns null. */
+    default @Nullable String findDigestMismatch() {
+      return null;
+    }
+
     /** Aborts the replica's pages. Completes when nothing uses its store any more. */
     CompletableFuture<Void> close();
   }
 
   /**
    * Loads a partition from {@code store} in the background. The future fails with {@link
-   * CorruptStoreException} if the store is damaged.
+   * CorruptStoreException} if the store is damaged, and with {@link MalformedDataException} if its
+   * format is unknown.
    *
-   * @param corruptionHandler called at most once, if the replica later finds its store damaged
+   * @param failureHandler called at most once, if the replica cannot continue. Only a {@link
+   *     CorruptStoreException} permits deleting its data.
    */
   CompletableFuture<Replica> openReplica(
-      int partition, Store store, Consumer<RuntimeException> corruptionHandler);
+      int partition, Store store, Consumer<RuntimeException> failureHandler);
 
   /** Any thread may call this method. */
   SyncService getSyncService();

@@ -5,8 +5,15 @@ package io.epochsync.cluster;
  *
  * @param voterCount the node's voting replicas, including that of the controller
  * @param waitingVoterCount those that do not serve or have no leader
+ * @param stoppedReplicaCount the replicas that have stopped and are not rebuilt automatically
+ * @param digestMismatchCount the replicas that do not serve because their digest differs from a
+ *     peer's
  * @param oldestUnerasedPurgeAgeMillis among the purges in the node's directories; 0 if all are
  *     erased
  */
 public record NodeStatistics(
-    int voterCount, int waitingVoterCount, long oldestUnerasedPurgeAgeMillis) {}
+    int voterCount,
+    int waitingVoterCount,
+    int stoppedReplicaCount,
+    int digestMismatchCount,
+    long oldestUnerasedPurgeAgeMillis) {}

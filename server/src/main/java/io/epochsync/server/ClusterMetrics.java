@@ -20,7 +20,7 @@ final class ClusterMetrics implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("metrics").daemon().factory());
   private final ClusterNode node;
-  private volatile NodeStatistics statistics = new NodeStatistics(0, 0, 0);
+  private volatile NodeStatistics statistics = new NodeStatistics(0, 0, 0, 0, 0);
 
   /** Returns how long the latest sample waited for the state thread, or has waited so far. */
   private volatile LongSupplier delayNanos = () -> 0;
@@ -31,6 +31,10 @@ final class ClusterMetrics implements AutoCloseable {
         .register(registry);
     Gauge.builder("epochsync.replicas", () -> statistics.voterCount()).register(registry);
     Gauge.builder("epochsync.waiting.replicas", () -> statistics.waitingVoterCount())
+        .register(registry);
+    Gauge.builder("epochsync.stopped.replicas", () -> statistics.stoppedReplicaCount())
+        .register(registry);
+    Gauge.builder("epochsync.diverged.replicas", () -> statistics.digestMismatchCount())
         .register(registry);
     Gauge.builder(
             "epochsync.unerased.purge.age.seconds",

@@ -3,15 +3,28 @@ package io.epochsync.cli.upgrade;
 import static io.epochsync.cli.upgrade.ApiCall.ADMINISTRATOR;
 import static io.epochsync.cli.upgrade.ReleaseFixture.NODE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.cli.LocalCluster;
 import io.epochsync.cli.LocalClusterOptions;
+import io.epochsync.cli.admin.AdminRunner;
 import io.epochsync.cli.upgrade.ReleaseFixture.Exchange;
+import io.epochsync.consensus.LevelRange;
+import io.epochsync.consensus.netty.NettyEventLoop;
+import io.epochsync.consensus.netty.NettyNetwork;
+import io.epochsync.core.testing.Conditions;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +51,47 @@ final class ReleasedDataIT {
     try (LocalCluster cluster = LocalCluster.start(options)) {
       assertRetriesAreDuplicates(cluster, fixture.writes());
       assertResponsesOnEveryNode(cluster, charts);
+      AdminRunner admin = new AdminRunner("--data-dir", directory.toString());
+      assertThat(admin.runUnsuccessfully("commit-feature-level 99")).contains("cannot commit");
+      Conditions.waitUntil(
+          "no replica waits or has diverged",
+          () -> admin.readJson("status").get("isSettled").asBoolean());
+      assertThat(admin.runSuccessfully("status")).contains("feature level: 2");
     }
+  }
+
+  @Test
+  void nodeThatFindsAPeerOfTheFirstReleaseChangesNoFile() throws Exception {
+    ReleaseFixture.extractArchive("0.1.0", directory);
+    Map<Path, Integer> checksums = hashDataFiles();
+    try (NettyEventLoop loop = new NettyEventLoop(1, _ -> {})) {
+      NettyNetwork peer =
+          NettyNetwork.bind(
+              loop, new InetSocketAddress("127.0.0.1", 0), null, new LevelRange(1, 1));
+      // The peer refuses every handshake, so it needs no receiver.
+      loop.execute(() -> peer.start(1, 9, null));
+      String address = "127.0.0.1:" + peer.getLocalAddress().getPort();
+      LocalClusterOptions options =
+          ReleaseFixture.createOptions(directory, "")
+              .withConfigOverrides(Map.of("cluster", Map.of("seeds", List.of(address))));
+
+      assertThatThrownBy(() -> LocalCluster.start(options).close())
+          .hasMessageContaining("exited with code 1")
+          .hasMessageContaining(address + " runs a release that supports feature level 1");
+    }
+    assertThat(hashDataFiles()).isNotEmpty().isEqualTo(checksums);
+  }
+
+  private Map<Path, Integer> hashDataFiles() throws IOException {
+    Map<Path, Integer> checksums = new TreeMap<>();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.toList()) {
+        if (file.getParent().endsWith("log") || file.getParent().endsWith("store")) {
+          checksums.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+        }
+      }
+    }
+    return checksums;
   }
 
   /** The reads include pulls from old cursors, whose events would differ after a resync. */
@@ -59,10 +112,6 @@ final class ReleasedDataIT {
     int heldCount = 0;
     for (Exchange write : writes) {
       JsonNode result = write.call().send(cluster, 0).at("/results/0");
-      if (result.get("key").asText().equals("misfiled")
-          && result.path("reason").asText().equals("purged")) {
-        continue; // The mutation names a purged record.
-      }
       for (String member : List.of("status", "reason", "version")) {
         assertThat(result.get(member))
             .as("%s got %s", write.call(), result)

@@ -88,6 +88,8 @@ public final class JoinedNode {
     return new NodeStatistics(
         voters.voterCount(),
         voters.waitReasons().size(),
+        replicas.countStoppedReplicas(),
+        replicas.countDigestMismatches(),
         dataPlane.getOldestUnerasedPurgeAgeMillis());
   }
 

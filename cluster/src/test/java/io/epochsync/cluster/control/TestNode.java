@@ -13,6 +13,10 @@ import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.NodeDataPlane;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.simulated.SimulatedDisk;
 import io.epochsync.consensus.simulated.SimulatedMachine;
 import io.epochsync.core.store.InMemoryStoreProvider;
@@ -23,7 +27,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A simulated machine that runs the production control plane over {@link CounterReplica}s. */
+/**
+ * A simulated machine that runs the production control plane over {@link CounterReplica}s, or over
+ * the production data plane.
+ */
 final class TestNode implements DataPlane {
   /** A copy of everything that a node stores. */
   record DiskCopy(SimulatedDisk disk, InMemoryStoreProvider stores) {}
@@ -31,9 +38,13 @@ final class TestNode implements DataPlane {
   private final ClusterNodeConfig config;
   private final SimulatedMachine machine;
   private final Map<Integer, CounterReplica> replicas = new TreeMap<>();
+  private final Map<Integer, PartitionReplica> partitions = new TreeMap<>();
   private InMemoryStoreProvider stores = new InMemoryStoreProvider();
   private @Nullable ClusterNode node;
   private @Nullable ClusterView view;
+  private LevelRange supportedLevels = NodeRuntime.RELEASE_LEVELS;
+  private boolean usesProductionDataPlane;
+  private @Nullable DataPlane productionDataPlane;
 
   TestNode(ClusterNodeConfig config, SimulatedMachine machine) {
     this.config = config;
@@ -46,10 +57,20 @@ final class TestNode implements DataPlane {
         ClusterNode.start(
             config,
             new NodeRuntime(
-                machine.getLoop(), machine.getDisk(), machine.getNetwork(), stores, 1L << 30),
+                machine.getLoop(),
+                machine.getDisk(),
+                machine.getNetwork(),
+                stores,
+                1L << 30,
+                supportedLevels),
             createCluster,
-            (_, clusterView) -> {
+            (host, clusterView) -> {
               view = clusterView;
+              if (usesProductionDataPlane) {
+                productionDataPlane =
+                    new NodeDataPlane(
+                        machine.getLoop(), host, view, DataPlaneConfig.createDefault(1L << 30));
+              }
               return this;
             });
   }
@@ -57,6 +78,28 @@ final class TestNode implements DataPlane {
   void killProcess() {
     machine.killProcess();
     replicas.clear();
+    partitions.clear();
+  }
+
+  /** Takes effect at the next start. */
+  void setSupportedLevels(int minimum, int maximum) {
+    supportedLevels = new LevelRange(minimum, maximum);
+  }
+
+  void useProductionDataPlane() {
+    usesProductionDataPlane = true;
+  }
+
+  DataPlane getProductionDataPlane() {
+    return requireNonNull(productionDataPlane);
+  }
+
+  @Nullable PartitionReplica findPartition(int partition) {
+    return partitions.get(partition);
+  }
+
+  Store openStore(int partition) {
+    return stores.openStore(partition);
   }
 
   void wipeDisk() {
@@ -116,6 +159,15 @@ final class TestNode implements DataPlane {
   @Override
   public CompletableFuture<Replica> openReplica(
       int partition, Store store, Consumer<RuntimeException> corruptionHandler) {
+    if (productionDataPlane != null) {
+      return productionDataPlane
+          .openReplica(partition, store, corruptionHandler)
+          .thenApply(
+              opened -> {
+                partitions.put(partition, (PartitionReplica) opened);
+                return opened;
+              });
+    }
     CounterReplica replica = new CounterReplica(store, corruptionHandler);
     replicas.put(partition, replica);
     return completedFuture(replica);

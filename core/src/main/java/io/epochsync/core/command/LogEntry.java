@@ -3,7 +3,6 @@ package io.epochsync.core.command;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
-import io.epochsync.protocol.MalformedDataException;
 import java.util.List;
 
 /** The payload of a Raft entry. Its time is the only clock that the state machine sees. */
@@ -24,14 +23,7 @@ public record LogEntry(int featureLevel, long timeMillis, List<Command> commands
 
   public static LogEntry decode(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
-    int featureLevel = reader.readByte();
-    if (featureLevel < FeatureLevel.INITIAL || featureLevel > FeatureLevel.LATEST) {
-      throw new MalformedDataException(
-          "log entry has feature level "
-              + featureLevel
-              + ", expected at most "
-              + FeatureLevel.LATEST);
-    }
+    int featureLevel = FeatureLevel.readLevel(reader, "log entry");
     return new LogEntry(featureLevel, reader.readVarint(), reader.readList(Command.CODEC::read));
   }
 }

@@ -88,6 +88,7 @@ public final class Outbox extends Persistent {
               .writeRaw(bytes, start, length)
               .getArray());
     }
+    changes.getDigest().add(destination, getLastSequence());
     changes.markDirty(this);
   }
 

@@ -1,5 +1,8 @@
 package io.epochsync.core.model;
 
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.MalformedDataException;
+
 /**
  * The versions of the state machine's rules. Each log entry names its level, and is applied by the
  * rules of that level on every replica and in every later release.
@@ -15,4 +18,14 @@ public final class FeatureLevel {
   public static final int LATEST = CHECKED_WRITES;
 
   private FeatureLevel() {}
+
+  /** Reads the level of a {@code formatName}, or throws if this release does not know it. */
+  public static int readLevel(ByteReader reader, String formatName) {
+    int level = reader.readByte();
+    if (level < INITIAL || level > LATEST) {
+      throw new MalformedDataException(
+          formatName + " has feature level " + level + ", expected at most " + LATEST);
+    }
+    return level;
+  }
 }

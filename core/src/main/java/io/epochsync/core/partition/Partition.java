@@ -17,11 +17,8 @@ import io.epochsync.core.patient.PatientStorage;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Store;
-import io.epochsync.core.store.Table;
 import io.epochsync.core.team.BuildCache;
 import io.epochsync.core.team.Team;
-import io.epochsync.protocol.ByteReader;
-import io.epochsync.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -38,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * to the store. It is loaded on any thread and then owned by the state thread.
  */
 public final class Partition {
-  private static final int FORMAT_VERSION = 1;
+
   private static final CommandResult DONE = new CommandResult.Done();
 
   final PartitionConfig config;
@@ -58,6 +55,7 @@ public final class Partition {
   private long appliedIndex;
   private long lastContentId;
   private int featureLevel = FeatureLevel.INITIAL;
+  private int highestFeatureLevel = FeatureLevel.INITIAL;
 
   private Partition(
       PartitionConfig config, Store store, BuildCache cache, PartitionListener listener) {
@@ -81,13 +79,11 @@ public final class Partition {
   public static Partition load(
       PartitionConfig config, Store store, BuildCache cache, PartitionListener listener) {
     Partition partition = new Partition(config, store, cache, listener);
-    byte[] row = store.get(Table.PARTITION.getPrefix());
-    if (row != null) {
-      ByteReader reader = new ByteReader(row);
-      reader.readFormatVersion("partition store", FORMAT_VERSION);
-      partition.appliedIndex = reader.readVarint();
-      partition.lastContentId = reader.readVarint();
-    }
+    PartitionHeader header = PartitionHeader.load(store);
+    partition.highestFeatureLevel = header.featureLevel();
+    partition.appliedIndex = header.appliedIndex();
+    partition.lastContentId = header.lastContentId();
+    partition.changes.getDigest().restoreValue(header.appliedIndex(), header.digest());
     partition.timeline.load(store);
     partition.directory.load(store);
     partition.auditLog.load(store);
@@ -103,6 +99,18 @@ public final class Partition {
 
   public long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  /** Returns the highest feature level of the applied entries. */
+  public int getHighestFeatureLevel() {
+    return highestFeatureLevel;
+  }
+
+  /** Returns the {@link OutcomeDigest} after entry {@code index}, or null unless it is recent. */
+  public @Nullable Long findDigest(long index) {
+    return highestFeatureLevel == FeatureLevel.INITIAL
+        ? null
+        : changes.getDigest().findValue(index);
   }
 
   public Timeline.Position getTimelinePosition() {
@@ -150,11 +158,18 @@ public final class Partition {
   public List<CommandResult> applyEntry(long index, byte[] payload) {
     Invariants.checkEqual(appliedIndex + 1, index, "entry index", config);
     appliedIndex = index;
-    if (payload.length == 0) {
-      return List.of();
-    }
-    LogEntry entry = LogEntry.decode(payload);
+    List<CommandResult> results =
+        payload.length == 0 ? List.of() : applyCommands(LogEntry.decode(payload));
+    changes.getDigest().finishEntry(index);
+    return results;
+  }
+
+  private List<CommandResult> applyCommands(LogEntry entry) {
     featureLevel = entry.featureLevel();
+    if (highestFeatureLevel == FeatureLevel.INITIAL && featureLevel > FeatureLevel.INITIAL) {
+      OutcomeDigest.startDigest(changes.getDigest(), appliedIndex - 1, teams.values());
+    }
+    highestFeatureLevel = Math.max(highestFeatureLevel, featureLevel);
     directory.getCallLedger().advanceClock(entry.timeMillis());
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
     List<Command.Push> adjacentPushes = new ArrayList<>();
@@ -167,6 +182,7 @@ public final class Partition {
       }
     }
     drainPushes(adjacentPushes, entry.timeMillis(), results);
+    OutcomeDigest.addEntry(changes.getDigest(), entry, results);
     return results;
   }
 
@@ -182,13 +198,10 @@ public final class Partition {
   public Checkpoint captureCheckpoint() {
     Checkpoint checkpoint = changes.captureCheckpoint();
     storage.replaceJournalBuffer();
-    byte[] row =
-        new ByteWriter()
-            .writeByte(FORMAT_VERSION)
-            .writeVarint(appliedIndex)
-            .writeVarint(lastContentId)
-            .toByteArray();
-    checkpoint.addStep((store, batch) -> batch.put(Table.PARTITION.getPrefix(), row));
+    PartitionHeader header =
+        new PartitionHeader(
+            highestFeatureLevel, appliedIndex, lastContentId, changes.getDigest().getValue());
+    checkpoint.addStep((store, batch) -> header.write(batch));
     return checkpoint;
   }
 

@@ -1,10 +1,12 @@
 package io.epochsync.core.store;
 
+import io.epochsync.core.model.RunningDigest;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Collects what the next checkpoint of a partition must write. Owned by the state thread. */
 public final class ChangeTracker {
+  private final RunningDigest digest = new RunningDigest();
   private List<Persistent> dirtyObjects = new ArrayList<>();
   private Checkpoint next = new Checkpoint();
   private long bufferedBytes;
@@ -19,6 +21,11 @@ public final class ChangeTracker {
   /** Returns the next checkpoint, for rows that are written as they change. */
   public Checkpoint getNextCheckpoint() {
     return next;
+  }
+
+  /** Returns the digest of the applied outcomes, which must be equal on all replicas. */
+  public RunningDigest getDigest() {
+    return digest;
   }
 
   /** Accounts for memory that the next checkpoint releases. */

@@ -194,6 +194,7 @@ public final class Team extends Persistent {
             contentId,
             transfer);
     addCopy(copy);
+    changes.getDigest().add(accessEpoch, copy.getVersion());
     changes.markDirty(this);
     return copy;
   }
@@ -222,6 +223,7 @@ public final class Team extends Persistent {
   public void appendChange(
       PatientCopy copy, JournalEntry entry, String user, long committedAtMillis) {
     long offset = feed.getHeadOffset();
+    changes.getDigest().add(offset, entry.version());
     copy.appendChange(entry, offset);
     feed.append(
         new Event.Change(
@@ -258,6 +260,7 @@ public final class Team extends Persistent {
             copy.getAdmission().offset(),
             copy.getChangeEndOffset());
     accessLog.add(removal);
+    changes.getDigest().add(accessEpoch, feed.getHeadOffset());
     changes
         .getNextCheckpoint()
         .putRow(Table.REMOVAL.createKey(name, accessEpoch), REMOVAL_CODEC, removal);
@@ -266,6 +269,7 @@ public final class Team extends Persistent {
   }
 
   private void putMember(Member member) {
+    changes.getDigest().add(member.epoch(), member.revokedDevices().size());
     members.put(member.user(), member);
     changes.getNextCheckpoint().putRow(createMemberKey(member.user()), MEMBER_CODEC, member);
   }

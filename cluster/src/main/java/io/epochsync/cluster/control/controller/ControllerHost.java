@@ -48,17 +48,17 @@ public final class ControllerHost implements ReplicaStorage {
 
   @Override
   public CompletableFuture<DataPlane.Replica> openReplica(
-      Consumer<RuntimeException> corruptionHandler) {
-    CompletableFuture<DataPlane.Replica> result = new CompletableFuture<>();
+      Consumer<RuntimeException> failureHandler) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
     file.readContent(
         content -> {
           if (content.damage() == null) {
-            result.complete(new ControllerReplica(content.bytes()));
+            result.complete(content.bytes());
           } else {
             result.completeExceptionally(new CorruptStoreException(content.damage(), null));
           }
         });
-    return result;
+    return result.thenApply(bytes -> new ControllerReplica(bytes, failureHandler));
   }
 
   @Override
@@ -92,10 +92,14 @@ public final class ControllerHost implements ReplicaStorage {
   private final class ControllerReplica implements DataPlane.Replica {
     private final ControllerStateMachine stateMachine;
 
-    ControllerReplica(byte[] fileContent) {
+    ControllerReplica(byte[] fileContent, Consumer<RuntimeException> failureHandler) {
       stateMachine =
           new ControllerStateMachine(
-              file, fileContent, cache.getState()::getRecords, this::handleLeadershipChange);
+              file,
+              fileContent,
+              cache.getState()::getRecords,
+              this::handleLeadershipChange,
+              failureHandler);
     }
 
     private void handleLeadershipChange(boolean isLeader) {

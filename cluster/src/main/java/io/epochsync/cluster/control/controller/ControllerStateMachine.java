@@ -8,6 +8,7 @@ import io.epochsync.cluster.control.state.StateRecord;
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.MalformedDataException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ final class ControllerStateMachine implements ReplicatedStateMachine {
   private final StateFile file;
   private final Supplier<List<StateRecord>> initialRecords;
   private final Consumer<Boolean> leadershipListener;
+  private final Consumer<RuntimeException> failureHandler;
   private final ClusterState state = new ClusterState();
   private long appliedIndex;
   private long durableIndex;
@@ -36,12 +38,15 @@ final class ControllerStateMachine implements ReplicatedStateMachine {
    *
    * @param initialRecords returns the cached state. While the replicated state is empty, that is
    *     the state with which the cluster was created, and the first leader commits it.
+   * @param failureHandler called for an entry or a snapshot of an unknown format
    */
   ControllerStateMachine(
       StateFile file,
       byte[] fileContent,
       Supplier<List<StateRecord>> initialRecords,
-      Consumer<Boolean> leadershipListener) {
+      Consumer<Boolean> leadershipListener,
+      Consumer<RuntimeException> failureHandler) {
+    this.failureHandler = failureHandler;
     this.file = file;
     this.initialRecords = initialRecords;
     this.leadershipListener = leadershipListener;
@@ -75,10 +80,17 @@ final class ControllerStateMachine implements ReplicatedStateMachine {
 
   @Override
   public Boolean applyEntry(long index, byte[] payload) {
-    appliedIndex = index;
-    if (payload.length == 0) {
-      return false;
+    try {
+      boolean isApplied = payload.length > 0 && applyRecords(payload);
+      appliedIndex = index;
+      return isApplied;
+    } catch (MalformedDataException unknownFormat) {
+      failureHandler.accept(unknownFormat);
+      throw unknownFormat;
     }
+  }
+
+  private boolean applyRecords(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
     reader.readFormatVersion("the controller entry", FORMAT_VERSION);
     boolean isCurrent = reader.readVarint() == state.getVersion();
@@ -135,8 +147,9 @@ final class ControllerStateMachine implements ReplicatedStateMachine {
   private void mergeSnapshot(byte[] snapshot) {
     ByteReader reader = new ByteReader(snapshot);
     reader.readFormatVersion("the controller snapshot", FORMAT_VERSION);
-    appliedIndex = reader.readVarint();
+    long index = reader.readVarint();
     state.applyChanges(reader.readBytes());
+    appliedIndex = index;
   }
 
   private record Source(long index, ByteReader reader) implements SnapshotSource {
@@ -165,7 +178,12 @@ final class ControllerStateMachine implements ReplicatedStateMachine {
 
     @Override
     public CompletableFuture<Void> install() {
-      mergeSnapshot(snapshot.toByteArray());
+      try {
+        mergeSnapshot(snapshot.toByteArray());
+      } catch (MalformedDataException unknownFormat) {
+        failureHandler.accept(unknownFormat);
+        return CompletableFuture.failedFuture(unknownFormat);
+      }
       return makeDurable();
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.DivergenceException;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
@@ -17,6 +18,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.store.CorruptStoreException;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.MalformedDataException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,11 +30,13 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * OPENING --&gt; RUNNING --&gt; CLOSING --&gt; CLOSED      the placement drops the member, or the node stops
  * OPENING, RUNNING --&gt; DAMAGED --&gt; CLOSING        the other replicas have a leader
+ * OPENING, RUNNING --&gt; STOPPED --&gt; CLOSING        as from RUNNING
  * </pre>
  *
  * <p>Damaged data is deleted only after a leader has confirmed a majority without this replica, so
  * a fault that stops every replica never deletes the last copy. The {@link ReplicaManager} then
- * opens the member again, empty.
+ * opens the member again, empty. Any other failure, such as an unknown format or a divergence,
+ * stops the replica and deletes nothing.
  */
 final class HostedReplica implements ReplicaListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedReplica.class);
@@ -45,6 +49,7 @@ final class HostedReplica implements ReplicaListener {
     OPENING,
     RUNNING,
     DAMAGED,
+    STOPPED,
     CLOSING,
     CLOSED
   }
@@ -57,6 +62,7 @@ final class HostedReplica implements ReplicaListener {
   private final ReplicaStorage storage;
   private Phase phase = Phase.OPENING;
   private @Nullable RunningReplica running;
+  private boolean hasDiverged;
   private String waitReason = "loading its data";
 
   /** Completes when no earlier step uses the storage any more. */
@@ -83,6 +89,17 @@ final class HostedReplica implements ReplicaListener {
     return phase == Phase.CLOSED;
   }
 
+  boolean isStopped() {
+    return phase == Phase.STOPPED;
+  }
+
+  /**
+   * Returns whether the replica's digest differs from a peer's, and no majority has confirmed it.
+   */
+  boolean hasDigestMismatch() {
+    return hasDiverged || (running != null && running.hasDigestMismatch());
+  }
+
   @Nullable RunningReplica findRunning() {
     return running;
   }
@@ -106,11 +123,13 @@ final class HostedReplica implements ReplicaListener {
     storageRelease = opening.thenCompose(release -> release);
     Futures.continueOnLoop(
         loop,
-        storage.openReplica(this::handleCorruption),
+        storage.openReplica(this::handleFailure),
         data -> opening.complete(startReplica(data)),
         failure -> {
-          if (failure instanceof CorruptStoreException corruption) {
-            handleCorruption(corruption);
+          if (failure instanceof CorruptStoreException
+              || failure instanceof MalformedDataException
+              || failure instanceof DivergenceException) {
+            handleFailure((RuntimeException) failure);
             opening.complete(completedFuture(null));
           } else {
             loop.halt(failure);
@@ -163,8 +182,38 @@ final class HostedReplica implements ReplicaListener {
     loop.execute(this::stopRunning);
   }
 
-  private void handleCorruption(RuntimeException corruption) {
-    onRebuildRequired(String.valueOf(corruption.getMessage()));
+  private void handleFailure(RuntimeException failure) {
+    if (failure instanceof CorruptStoreException) {
+      onRebuildRequired(String.valueOf(failure.getMessage()));
+    } else {
+      loop.execute(() -> stopAndKeepData(failure));
+    }
+  }
+
+  private void stopAndKeepData(RuntimeException failure) {
+    if (phase != Phase.OPENING && phase != Phase.RUNNING) {
+      return;
+    }
+    phase = Phase.STOPPED;
+    waitReason =
+        "stopped with its data kept, because "
+            + switch (failure) {
+              case DivergenceException _ -> failure.getMessage();
+              case MalformedDataException _ ->
+                  "this release cannot read a format: " + failure.getMessage();
+              default -> "an entry failed: " + failure;
+            };
+    LOGGER.error(
+        "The replica of {} on node {} has {}",
+        Placement.describeGroup(group),
+        member.node(),
+        waitReason);
+    stopRunning();
+    if (failure instanceof DivergenceException divergence) {
+      hasDiverged = true;
+      storageRelease = storageRelease.thenCompose(_ -> storage.recordDivergence(divergence));
+      Futures.continueOnLoop(loop, storageRelease, _ -> {}, loop::halt);
+    }
   }
 
   /** Starts the Raft replica, or closes {@code data} if it must not run. */

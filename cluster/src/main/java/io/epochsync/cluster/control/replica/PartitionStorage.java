@@ -1,8 +1,14 @@
 package io.epochsync.cluster.control.replica;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.DivergenceException;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.store.RowBatch;
+import io.epochsync.core.store.Store;
 import io.epochsync.core.store.StoreProvider;
+import io.epochsync.core.store.Table;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -11,11 +17,13 @@ import java.util.function.Supplier;
 public record PartitionStorage(
     EventLoop loop, StoreProvider stores, DataPlane dataPlane, int partition)
     implements ReplicaStorage {
+  private static final byte[] DIVERGENCE_KEY = Table.PARTITION.createKey("divergence");
+
   @Override
   public CompletableFuture<DataPlane.Replica> openReplica(
-      Consumer<RuntimeException> corruptionHandler) {
-    return runBlockingJob(() -> stores.openStore(partition))
-        .thenCompose(store -> dataPlane.openReplica(partition, store, corruptionHandler));
+      Consumer<RuntimeException> failureHandler) {
+    return runBlockingJob(this::openStore)
+        .thenCompose(store -> dataPlane.openReplica(partition, store, failureHandler));
   }
 
   @Override
@@ -26,6 +34,29 @@ public record PartitionStorage(
               return partition;
             })
         .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> recordDivergence(DivergenceException divergence) {
+    RowBatch batch = new RowBatch();
+    batch.put(DIVERGENCE_KEY, String.valueOf(divergence.getMessage()).getBytes(UTF_8));
+    return runBlockingJob(
+            () -> {
+              Store store = stores.openStore(partition);
+              store.write(batch);
+              store.sync();
+              return partition;
+            })
+        .thenAccept(_ -> {});
+  }
+
+  private Store openStore() {
+    Store store = stores.openStore(partition);
+    byte[] divergence = store.get(DIVERGENCE_KEY);
+    if (divergence != null) {
+      throw new DivergenceException(new String(divergence, UTF_8));
+    }
+    return store;
   }
 
   /** Returns the result or the exception of {@code job} on the event loop. */

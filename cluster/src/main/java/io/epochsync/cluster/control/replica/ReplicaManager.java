@@ -155,6 +155,14 @@ public final class ReplicaManager {
     return new VoterSummary(voterCount, waitReasons);
   }
 
+  public int countStoppedReplicas() {
+    return (int) replicas.values().stream().filter(HostedReplica::isStopped).count();
+  }
+
+  public int countDigestMismatches() {
+    return (int) replicas.values().stream().filter(HostedReplica::hasDigestMismatch).count();
+  }
+
   /** Shortens the log replay of the next start. Completes within {@code timeoutMillis}. */
   public CompletableFuture<Void> saveCheckpoints(long timeoutMillis) {
     CompletableFuture<Void> completion = new CompletableFuture<>();

@@ -52,8 +52,15 @@ final class RunningReplica {
     }
   }
 
+  boolean hasDigestMismatch() {
+    return data.findDigestMismatch() != null;
+  }
+
   /** Returns what the replica waits for before it serves, or null. */
   @Nullable String findWaitReason() {
+    if (hasDigestMismatch()) {
+      return data.findDigestMismatch();
+    }
     if (!raft.isServing()) {
       return raft.getStatus().waitReason();
     }

@@ -11,11 +11,11 @@ import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.LogEntry;
-import io.epochsync.core.model.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 
 /**
  * A leader's side of the fence. It grants serving leases and remembers who may hold one.
@@ -49,6 +49,7 @@ public final class LeaseGrantor {
   private final EventLoop loop;
   private final int partition;
   private final RaftGroup group;
+  private final IntSupplier writeLevel;
   private final long holdMillis;
   private final Map<Integer, Long> expiries = new TreeMap<>();
 
@@ -69,6 +70,7 @@ public final class LeaseGrantor {
     loop = context.loop;
     partition = replica.partition;
     group = replica.getGroup();
+    writeLevel = replica::getWriteLevel;
     holdMillis = context.config.leaseMillis() * (100 + DRIFT_MARGIN_PERCENT) / 100;
     committedMembers = group.getMemberNodes();
     committedConfigurationMillis = group.getConfigurationChangeMillis();
@@ -96,7 +98,7 @@ public final class LeaseGrantor {
     }
     List<Integer> members = group.getMemberNodes();
     return group
-        .propose(LogEntry.encode(FeatureLevel.LATEST, loop.getWallMillis(), List.of()))
+        .propose(LogEntry.encode(writeLevel.getAsInt(), loop.getWallMillis(), List.of()))
         .thenRun(
             () -> {
               committedMembers = members;

@@ -12,7 +12,6 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.partition.CommandRedaction;
 import io.epochsync.protocol.Mutation;
 import java.util.ArrayDeque;
@@ -150,7 +149,7 @@ public final class CommandQueue {
     long proposalMillis = context.loop.getMonotonicMillis();
     Futures.onComplete(
         context.loop,
-        replica.getGroup().propose(LogEntry.encode(FeatureLevel.LATEST, timeMillis, commands)),
+        replica.getGroup().propose(LogEntry.encode(replica.getWriteLevel(), timeMillis, commands)),
         results -> {
           context.windows.recordCommit(proposalMillis);
           finishEntry();

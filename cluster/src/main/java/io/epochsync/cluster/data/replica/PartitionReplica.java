@@ -35,6 +35,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   private final PartitionStateMachine stateMachine;
   private @Nullable RaftGroup group;
   private @Nullable PartitionLeader leadership;
+  private @Nullable String digestMismatch;
   private long loadCounter;
   private boolean isClosed;
 
@@ -65,6 +66,11 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   @Override
   public long getLoadCounter() {
     return loadCounter;
+  }
+
+  @Override
+  public @Nullable String findDigestMismatch() {
+    return digestMismatch;
   }
 
   @Override
@@ -132,12 +138,25 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     return leadership != null;
   }
 
+  /** Returns whether this replica leads and may handle requests. */
+  public boolean isServingLeader() {
+    return isLeader() && digestMismatch == null;
+  }
+
+  /** Returns the level for new entries. An earlier leader can have had a newer cluster view. */
+  public int getWriteLevel() {
+    return Math.max(context.view.getFeatureLevel(), getState().getHighestFeatureLevel());
+  }
+
   public int getLeaderNode() {
     return isClosed ? RaftGroup.NO_LEADER : getGroup().getLeaderNode();
   }
 
   public boolean isServing() {
-    return !isClosed && !stateMachine.isInstalling() && getGroup().isServing();
+    return !isClosed
+        && digestMismatch == null
+        && !stateMachine.isInstalling()
+        && getGroup().isServing();
   }
 
   /** Returns whether what was read from {@code state} can still be built and sent. */
@@ -147,6 +166,11 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
 
   public void addLoad(long units) {
     loadCounter += units;
+  }
+
+  void setDigestMismatch(@Nullable String description) {
+    digestMismatch = description;
+    watchers.wakeAll();
   }
 
   void setLeader(boolean isLeader) {

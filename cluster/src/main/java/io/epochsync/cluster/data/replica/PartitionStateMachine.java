@@ -12,9 +12,9 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
-import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionConfig;
+import io.epochsync.core.partition.PartitionHeader;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.team.BuildCache;
@@ -132,7 +132,14 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
   @Override
   public Object applyEntry(long index, byte[] payload) {
-    List<CommandResult> results = getState().applyEntry(index, payload);
+    List<CommandResult> results;
+    try {
+      results = getState().applyEntry(index, payload);
+    } catch (RuntimeException failure) {
+      // The state holds a part of the entry, so no checkpoint may follow.
+      store.stopReplica(failure);
+      throw failure;
+    }
     replica.appliedIndex.advance(index);
     return results;
   }
@@ -152,7 +159,9 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   public byte[] createLeaderEntry() {
     Command start = new Command.StartTerm(context.loop.getRandom().nextLong(Long.MAX_VALUE));
     return LogEntry.encode(
-        FeatureLevel.LATEST, context.loop.getWallMillis(), List.of(Command.CODEC.encode(start)));
+        replica.getWriteLevel(),
+        context.loop.getWallMillis(),
+        List.of(Command.CODEC.encode(start)));
   }
 
   @Override
@@ -274,9 +283,19 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   private final class Sink implements SnapshotSink {
     private CompletableFuture<Store.Import> rows =
         store.runJob(EventLoop.Priority.MAINTENANCE, Store::beginImport);
+    private boolean hasChunk;
 
     @Override
     public CompletableFuture<Void> writeChunk(byte[] chunk) {
+      if (!hasChunk) {
+        hasChunk = true;
+        rows =
+            rows.thenCompose(
+                target ->
+                    store
+                        .runTask(_ -> PartitionHeader.checkSnapshotChunk(chunk))
+                        .thenApply(_ -> target));
+      }
       rows =
           rows.thenCompose(
               target -> store.runTask(_ -> target.writeChunk(chunk)).thenApply(_ -> target));

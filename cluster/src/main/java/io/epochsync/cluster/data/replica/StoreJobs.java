@@ -6,6 +6,7 @@ import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.store.CorruptStoreException;
 import io.epochsync.core.store.Store;
+import io.epochsync.protocol.MalformedDataException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,17 +18,17 @@ public final class StoreJobs {
   public final int partition;
   private final EventLoop loop;
   private final Store store;
-  private final Consumer<RuntimeException> corruptionHandler;
+  private final Consumer<RuntimeException> failureHandler;
   private final Map<Long, CompletableFuture<Void>> running = new HashMap<>();
   private long lastJobId;
   private boolean isClosed;
 
   public StoreJobs(
-      EventLoop loop, int partition, Store store, Consumer<RuntimeException> corruptionHandler) {
+      EventLoop loop, int partition, Store store, Consumer<RuntimeException> failureHandler) {
     this.loop = loop;
     this.partition = partition;
     this.store = store;
-    this.corruptionHandler = corruptionHandler;
+    this.failureHandler = failureHandler;
   }
 
   /** Returns the result of {@code job}. Fails with {@link UnavailableException} once closed. */
@@ -45,8 +46,12 @@ public final class StoreJobs {
           try {
             T value = job.apply(store);
             return () -> result.complete(value);
-          } catch (CorruptStoreException e) {
-            return () -> reportCorruption(e, result);
+          } catch (CorruptStoreException | MalformedDataException e) {
+            return () -> {
+              stopReplica(e);
+              result.completeExceptionally(
+                  new UnavailableException("the replica cannot read its store"));
+            };
           }
         },
         completion -> {
@@ -79,11 +84,14 @@ public final class StoreJobs {
     return awaitRunningJobs();
   }
 
-  private void reportCorruption(CorruptStoreException corruption, CompletableFuture<?> result) {
+  /**
+   * Refuses further jobs, and reports {@code failure} to the control plane, which closes the
+   * replica.
+   */
+  void stopReplica(RuntimeException failure) {
     if (!isClosed) {
       isClosed = true;
-      corruptionHandler.accept(corruption);
+      failureHandler.accept(failure);
     }
-    result.completeExceptionally(new UnavailableException("the replica's store is damaged"));
   }
 }

@@ -66,7 +66,7 @@ public final class PartitionRouter {
         (_, bytes) -> {
           ByteReader reader = new ByteReader(bytes);
           PartitionReplica replica = replicas.get(reader.readVarintAsInt());
-          if (replica == null || !replica.isLeader()) {
+          if (replica == null || !replica.isServingLeader()) {
             int leader = replica == null ? RaftGroup.NO_LEADER : replica.getLeaderNode();
             return completedFuture(
                 new ByteWriter(8)
@@ -131,7 +131,7 @@ public final class PartitionRouter {
 
   private @Nullable PartitionReplica findLocalLeader(int partition) {
     PartitionReplica replica = replicas.get(partition);
-    return replica != null && replica.isLeader() ? replica : null;
+    return replica != null && replica.isServingLeader() ? replica : null;
   }
 
   private int guessLeader(int partition) {

@@ -1,0 +1,61 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.store.RowBatch;
+import io.epochsync.core.store.RowChunk;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.MalformedDataException;
+import java.util.Arrays;
+
+/**
+ * The first row of a partition's store.
+ *
+ * @param featureLevel the highest level of the applied entries, which is the format version of the
+ *     store
+ * @param digest see {@link OutcomeDigest}; a row of release 0.1.0 has none
+ */
+public record PartitionHeader(
+    int featureLevel, long appliedIndex, long lastContentId, long digest) {
+  private static final byte[] KEY = Table.PARTITION.getPrefix();
+
+  /**
+   * Throws {@link MalformedDataException} if {@code chunk} starts a snapshot of an unknown level.
+   */
+  public static void checkSnapshotChunk(byte[] chunk) {
+    RowChunk.visitRows(
+        chunk,
+        (key, value) -> {
+          if (Arrays.equals(key, KEY)) {
+            decode(value);
+          }
+        });
+  }
+
+  static PartitionHeader load(Store store) {
+    byte[] row = store.get(KEY);
+    return row == null ? new PartitionHeader(FeatureLevel.INITIAL, 0, 0, 0) : decode(row);
+  }
+
+  void write(RowBatch batch) {
+    batch.put(
+        KEY,
+        new ByteWriter()
+            .writeByte(featureLevel)
+            .writeVarint(appliedIndex)
+            .writeVarint(lastContentId)
+            .writeLong(digest)
+            .toByteArray());
+  }
+
+  private static PartitionHeader decode(byte[] row) {
+    ByteReader reader = new ByteReader(row);
+    return new PartitionHeader(
+        FeatureLevel.readLevel(reader, "partition store"),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.hasRemaining() ? reader.readLong() : 0);
+  }
+}

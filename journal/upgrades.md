@@ -1,0 +1,54 @@
+# Upgrades, unknown formats and divergence
+
+## Problem
+
+0.1.0 compared 14 version constants for equality. A follower that met an unknown entry version called it damage and
+deleted its replica. An intact log record of an unknown type cut the log. Replicas that differed kept serving, with the
+status `settled`.
+
+## The test with released data
+
+`FixtureGenerator` runs on 0.1.0's jars, and records that release's responses beside the three directories (119 KB).
+`ReleasedDataIT` repeats each request on each node.
+
+- A small cluster writes checkpoints only when it stops cleanly. Two restarts therefore give three different
+  checkpoints: none, before the rule-dependent entries, and in their middle.
+- The stored peer addresses name a host that only the generator resolves, so the test can use any ports.
+- The applied UUIDv7 key has a timestamp in 2109. A current one would have expired 14 days after the generation.
+
+## Feature level
+
+| Option | Result |
+| --- | --- |
+| The controller raises the level when the last node supports it | Rejected: the restart of the last node would end the way back, before anyone has watched the new release. |
+| An operator's command | Chosen, as in Kafka. |
+
+Nodes learn a new level at different times, so a leader writes at the higher of its cached level and the highest level that
+its partition has applied. That level is also the format version of the partition's store.
+
+0.1.0 closes a connection without a reply if the handshake has another version, which looks like a stopped node. It does
+reply to a version 1 handshake before it checks the cluster ID. The startup check therefore sends one with cluster ID 0.
+A discovery request would also get a reply, but would register an unknown node in the old cluster.
+
+## Failures while applying
+
+Every failure used to lead to a rebuild. Now only a checksum failure does. All stored bytes are checksummed, so a decoding
+error means another release, and a failed invariant on one replica means that it differs. Both need the data kept.
+
+Reading this path showed a second defect. The applied index advanced before the entry was decoded, and a clean stop wrote a
+checkpoint of the failed replica. A restart would then have skipped the entry. The store now closes before the failure returns.
+
+## Digest
+
+| Option | Result |
+| --- | --- |
+| The leader puts its digest in the log | Rejected: a follower learns that it differs, but not who is right. A diverged leader would stop both followers. |
+| The controller compares heartbeats | Rejected: replicas report at different indexes, and detection would need the controller. |
+| Each replica asks the voters for their digest at its own index | Chosen. Each keeps its last 2,048 values (16 KiB). One request per pair of nodes covers all partitions, and an idle partition needs none. |
+
+- The digest takes two hash mixes per applied mutation: its result, and its offset and version.
+- It has no hash of a value, because a purge could not erase that. It has each entry's time and each term's random timeline ID, which
+  tell two logs apart that have equal terms and indexes. Replicas with equal numbers and different values are not detected.
+- Replicas of 0.1.0 have no digest and different checkpoints, so it starts at the first level-2 entry, from every team's counters.
+- With one voter down, two that differ cannot tell which is right. Stopping either would lose the majority that the third needs to catch up,
+  so both keep replicating and refuse requests. If the third catches up by a snapshot, it has the leader's digest, whether that is right or not.
