@@ -23,6 +23,7 @@ import io.epochsync.cluster.data.maintenance.CheckpointScheduler;
 import io.epochsync.cluster.data.maintenance.PatientIndexLoader;
 import io.epochsync.cluster.data.maintenance.Retention;
 import io.epochsync.cluster.data.replica.AccessDriver;
+import io.epochsync.cluster.data.replica.DigestChecker;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.StoreJobs;
@@ -83,12 +84,13 @@ public final class NodeDataPlane implements DataPlane {
     new CheckpointScheduler(context).schedule();
     new PatientIndexLoader(context).schedule();
     new CacheWarmer(context).schedule();
+    new DigestChecker(context).schedule();
     Retention.schedule(context);
   }
 
   @Override
   public CompletableFuture<Replica> openReplica(
-      int partition, Store store, Consumer<RuntimeException> corruptionHandler) {
+      int partition, Store store, Consumer<RuntimeException> failureHandler) {
     CompletableFuture<Replica> opened = new CompletableFuture<>();
     PartitionReplica replica =
         new PartitionReplica(
@@ -98,9 +100,9 @@ public final class NodeDataPlane implements DataPlane {
                 context.loop,
                 partition,
                 store,
-                corruption -> {
-                  if (!opened.completeExceptionally(corruption)) {
-                    corruptionHandler.accept(corruption);
+                failure -> {
+                  if (!opened.completeExceptionally(failure)) {
+                    failureHandler.accept(failure);
                   }
                 }));
     Futures.forwardResult(

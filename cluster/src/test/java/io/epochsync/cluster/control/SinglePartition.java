@@ -80,7 +80,9 @@ final class SinglePartition {
 
   /** Stops {@code node}, replaces the row at {@code key}, or deletes it for null, and starts it. */
   void replaceRow(TestNode node, byte[] key, byte @Nullable [] value) {
+    cluster.runFor(1_000); // A follower applies entries lazily.
     cluster.stopNode(node);
+    assertThat(node.openStore(0).get(key)).isNotNull();
     RowBatch batch = new RowBatch();
     if (value == null) {
       batch.delete(key);

@@ -1,0 +1,110 @@
+package io.epochsync.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.core.store.Table;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that support only level 1 are replaced, one at a time, with nodes that also support 2. */
+class RollingUpgradeTest {
+  private final SinglePartition partition = new SinglePartition(1);
+  private final TestCluster cluster = partition.cluster;
+
+  @Test
+  void entriesKeepTheOldLevelUntilEveryNodeSupportsTheNewOneAndItIsCommitted() {
+    for (TestNode node : cluster.getNodes()) {
+      assertRefused(2, "node " + node.getId() + " supports feature level 1");
+      restartWithLevels(node, 2);
+      assertWriteLevel(1);
+      assertThat(cluster.getStatus().nodes())
+          .allSatisfy(
+              entry ->
+                  assertThat(entry.maxFeatureLevel())
+                      .isEqualTo(entry.id() <= node.getId() ? 2 : 1));
+    }
+
+    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 2));
+    assertWriteLevel(2);
+    assertRefused(1, "cannot be lowered");
+
+    cluster.getNodes().forEach(TestNode::killProcess);
+    cluster.getNodes().forEach(partition::startNode);
+    assertWriteLevel(2);
+  }
+
+  @Test
+  void nodeCanReturnToItsOldReleaseOnlyBeforeTheCommit() {
+    TestNode node = cluster.getNode(2);
+    cluster.getNodes().forEach(upgraded -> restartWithLevels(upgraded, 2));
+    restartWithLevels(node, 1);
+    assertWriteLevel(1);
+    TestNode.DiskCopy oldDisk = node.copyDisk();
+
+    restartWithLevels(node, 2);
+    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 2));
+    assertWriteLevel(2);
+    cluster.stopNode(node);
+    assertOldReleaseHalts(node);
+    node.restoreDisk(oldDisk);
+    assertOldReleaseHalts(node);
+    assertOldReleaseHalts(cluster.addNode(3, "zone-0", false));
+    assertThat(cluster.getStatus().nodes()).hasSize(3);
+  }
+
+  @Test
+  void stoppedNodePreventsTheCommit() {
+    cluster.getNodes().forEach(node -> restartWithLevels(node, 2));
+    cluster.stopNode(cluster.getNode(2));
+    cluster.runFor(5_000);
+
+    assertRefused(2, "node 2 is not up");
+  }
+
+  @Test
+  void firstEntryWithADigestExposesAnEarlierDivergence() {
+    cluster.getNodes().forEach(node -> restartWithLevels(node, 2));
+    partition.replaceRow(cluster.getNode(2), Table.FEED_TAIL.createKey(SinglePartition.TEAM), null);
+    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 2));
+    cluster.runFor(3_000);
+    cluster.getNodes().forEach(TestNode::killProcess);
+    cluster.getNodes().forEach(partition::startNode);
+
+    assertThat(partition.getWaitReason(cluster.getNode(2))).contains("it has diverged");
+  }
+
+  private void restartWithLevels(TestNode node, int maximum) {
+    cluster.stopNode(node);
+    cluster.runFor(3_000);
+    partition.assertWritable();
+    node.setSupportedLevels(1, maximum);
+    partition.startNode(node);
+  }
+
+  private void assertWriteLevel(int level) {
+    cluster.runFor(1_000);
+    partition.assertWritable();
+    cluster.runFor(3_000);
+    assertThat(cluster.waitUntilSettled().featureLevel()).isEqualTo(level);
+    for (TestNode node : cluster.getNodes()) {
+      assertThat(node.findPartition(0).getState().getHighestFeatureLevel()).isEqualTo(level);
+    }
+  }
+
+  private void assertRefused(int level, String expectedReason) {
+    assertThat(
+            cluster.awaitFailure(
+                cluster.getService().commitFeatureLevel(AdminCall.of("admin"), level)))
+        .hasMessageContaining(expectedReason);
+  }
+
+  private void assertOldReleaseHalts(TestNode node) {
+    CompletableFuture<Throwable> halt = new CompletableFuture<>();
+    node.getMachine().setHaltHandler(halt::complete);
+    node.setSupportedLevels(1, 1);
+    node.startProcess(false);
+    assertThat(cluster.awaitResult(halt)).hasMessageContaining("has committed feature level 2");
+    node.killProcess();
+  }
+}
