@@ -15,6 +15,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader or have not recovered."
+      - alert: EpochsyncReplicasDiverged
+        expr: epochsync_diverged_replicas > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} differ from their peers. See docs/upgrading.md."
+      - alert: EpochsyncReplicasStopped
+        expr: epochsync_stopped_replicas > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have stopped. epochsync admin status gives the reason."
       - alert: EpochsyncWritesRefused
         expr: sum(rate(epochsync_mutations_total{status="retry"}[5m])) / sum(rate(epochsync_mutations_total[5m])) > 0.01
         for: 5m
