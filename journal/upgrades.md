@@ -15,6 +15,8 @@ status `settled`.
   checkpoints: none, before the rule-dependent entries, and in their middle.
 - The stored peer addresses name a host that only the generator resolves, so the test can use any ports.
 - The applied UUIDv7 key has a timestamp in 2109. A current one would have expired 14 days after the generation.
+- The first version expected the purges to stay `fenced`, and failed once the fixture was 15 minutes old, when a sweep is due. It now
+  requires them to become `erased`.
 
 ## Feature level
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cli.LocalCluster;
 import io.epochsync.cli.LocalClusterOptions;
 import io.epochsync.cli.admin.AdminRunner;
@@ -13,6 +14,7 @@ import io.epochsync.cli.upgrade.ReleaseFixture.Exchange;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.netty.NettyEventLoop;
 import io.epochsync.consensus.netty.NettyNetwork;
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.testing.Conditions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -38,11 +40,18 @@ final class ReleasedDataIT {
   void everythingThatTheFirstReleaseAcknowledgedIsOnEveryReplica() throws Exception {
     ReleaseFixture fixture = ReleaseFixture.extractArchive("0.1.0", directory);
     LocalClusterOptions options = ReleaseFixture.createOptions(directory, "");
+    Exchange purges =
+        fixture.reads().stream()
+            .filter(read -> read.call().path().endsWith("/purges"))
+            .findFirst()
+            .orElseThrow();
+    List<Exchange> reads = Lists.subtract(fixture.reads(), List.of(purges));
     List<Exchange> charts;
     try (LocalCluster cluster = LocalCluster.start(options)) {
-      assertResponsesOnEveryNode(cluster, fixture.reads());
+      assertResponsesOnEveryNode(cluster, reads);
       assertRetriesAreDuplicates(cluster, fixture.writes());
-      assertResponsesOnEveryNode(cluster, fixture.reads());
+      assertPurgesAreErased(cluster, purges);
+      assertResponsesOnEveryNode(cluster, reads);
       assertReassignmentsFinish(cluster, fixture.movingPatients());
       charts = writeToEveryPatient(cluster);
       cluster.killNode(0);
@@ -124,6 +133,19 @@ final class ReleasedDataIT {
       heldCount += status.equals("held") ? 1 : 0;
     }
     assertThat(ApiCall.ofAdminRead("held").send(cluster, 0).get("held")).hasSize(heldCount);
+  }
+
+  /** The purges were fenced at the kill, and their sweep is overdue when the nodes start. */
+  private static void assertPurgesAreErased(LocalCluster cluster, Exchange listing)
+      throws Exception {
+    Conditions.waitUntil(
+        "the purges are erased",
+        () -> !listing.call().send(cluster, 0).findValuesAsText("status").contains("fenced"));
+    listing
+        .response()
+        .get("purges")
+        .forEach(purge -> ((ObjectNode) purge).put("status", "erased").remove("erasedAt"));
+    assertResponsesOnEveryNode(cluster, List.of(listing));
   }
 
   private static void assertReassignmentsFinish(LocalCluster cluster, List<String> patients)
