@@ -47,7 +47,7 @@ final class ReportsIT {
     for (String id : List.of("e", "a", "d", "b", "c")) {
       admin.runSuccessfully("team grant listed", id);
       admin.runSuccessfully("patient assign", id, "listed");
-      admin.runSuccessfully("purge records", id, "visit");
+      assertThat(admin.runUnsuccessfully("purge records", id, "visit")).contains("never had");
     }
     admin.runSuccessfully("team revoke listed d");
     admin.runSuccessfully("patient unassign b");
