@@ -1,5 +1,6 @@
 import { DEFAULT_PAGE_BYTES, MAX_PAGE_BYTES, MIN_PAGE_BYTES } from './protocol/limits.js';
 import { checkNoMembers } from './protocol/mutation.js';
+import { STORE_TIMEOUT_MILLIS } from './store/store.js';
 import type { Store } from './store/store.js';
 
 /** The largest delay that `setTimeout` supports. */
@@ -8,10 +9,14 @@ const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 const DEFAULTS = {
   /** A team that has not synced for this long is not shown until it syncs. Queued writes stay. */
   maxOfflineDurationMillis: 7 * 24 * 3600 * 1000,
-  /** The target size of a page, which is what a lost connection can cost. */
+  /** The target size of a page, which is what a lost connection can cost. Failures lower it. */
   maxPageBytes: DEFAULT_PAGE_BYTES,
   /** A request fails if nothing arrives for this long. */
-  requestTimeoutMillis: 30_000,
+  requestTimeoutMillis: 20_000,
+  /** How long the client waits for `getToken`. */
+  tokenTimeoutMillis: 10_000,
+  /** How long the client waits for a call of the store, plus a time for each row. */
+  storeTimeoutMillis: STORE_TIMEOUT_MILLIS,
   /** `sync` fails if one of its request sequences has failed for this long. */
   retryTimeoutMillis: 60_000,
   /** The upper bound of the first delay between attempts. */
@@ -20,6 +25,8 @@ const DEFAULTS = {
   maxDelayMillis: 10_000,
   /** How often a following client asks for its teams and for the outcomes of held writes. */
   teamRefreshIntervalMillis: 30_000,
+  /** The minimum time between a following client's pulls of a team that has no stream. */
+  pollIntervalMillis: 5000,
 };
 
 /** Everything that a client is configured with. */

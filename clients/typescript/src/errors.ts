@@ -1,3 +1,5 @@
+import type { Identity } from './protocol/identity.js';
+
 /** A response or a stored row does not have the expected format. */
 export class MalformedDataError extends Error {
   override readonly name = 'MalformedDataError';
@@ -25,6 +27,13 @@ export class ApiError extends Error {
 /** A request got no complete answer, so its outcome is unknown and it can be repeated. */
 export class NetworkError extends Error {
   override readonly name = 'NetworkError';
+  /** Whether the response had begun, so that a shorter one might have arrived. */
+  readonly isResponseTruncated: boolean;
+
+  constructor(message: string, options: ErrorOptions & { isResponseTruncated?: boolean } = {}) {
+    super(message, options);
+    this.isResponseTruncated = options.isResponseTruncated ?? false;
+  }
 }
 
 /** An event does not follow the stored copy of its patient. The client resyncs the team. */
@@ -47,4 +56,75 @@ export class ClientClosedError extends Error {
   constructor() {
     super('the client is closed');
   }
+}
+
+/** A call of the store failed. After `closed`, the store's next `readMetadata` reopens its handle. */
+export class StoreError extends Error {
+  override readonly name = 'StoreError';
+
+  constructor(
+    readonly reason: 'failed' | 'timeout' | 'closed',
+    message: string,
+    options?: ErrorOptions,
+  ) {
+    super(message, options);
+  }
+}
+
+/** `getToken` threw, timed out or did not return a string. */
+export class TokenError extends Error {
+  override readonly name = 'TokenError';
+}
+
+/** The token is not that of the store's user and device. No request was sent with it. */
+export class IdentityError extends Error {
+  override readonly name = 'IdentityError';
+
+  constructor(
+    readonly owner: Identity,
+    tokenIdentity: Identity | undefined,
+  ) {
+    super(
+      `the store belongs to ${formatIdentity(owner)}, but the token names ${formatIdentity(tokenIdentity)}`,
+    );
+  }
+}
+
+/** `wipe` was called without `force` while the store had writes that the server has not answered. */
+export class UnsentWritesError extends Error {
+  override readonly name = 'UnsentWritesError';
+
+  constructor(readonly writeCount: number) {
+    super(`the store has ${writeCount} unsent writes; sync first, or pass force to delete them`);
+  }
+}
+
+/** Returns the error for a response in which some results have the status `retry`. */
+export function createRetryError(retryCount: number, resultCount: number): ApiError {
+  return new ApiError(
+    503,
+    'unavailable',
+    `${retryCount} of ${resultCount} results have the status retry`,
+  );
+}
+
+/** Returns whether the server refused a whole request for its size or syntax, headers included. */
+export function isRequestRefused(error: unknown): boolean {
+  return error instanceof ApiError && (error.status === 400 || error.status === 413);
+}
+
+/** Returns whether repeating the request can succeed. */
+export function isTransient(error: unknown): boolean {
+  if (error instanceof ApiError) {
+    return error.status === 421 || error.status === 429 || error.status >= 500;
+  }
+  return (
+    error instanceof NetworkError ||
+    error instanceof MalformedDataError ||
+    error instanceof GapError
+  );
+}
+
+function formatIdentity(identity: Identity | undefined): string {
+  return identity ? `user ${identity.user} on device ${identity.device ?? '(none)'}` : 'no user';
 }

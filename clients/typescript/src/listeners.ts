@@ -13,7 +13,7 @@ export interface SyncProgress {
 
 /** The argument of each kind of listener. Listeners run after the change is on disk. */
 export interface ClientEvents {
-  /** `getPatient` may return something else for these patients. */
+  /** `getPatient` or `listHeldWrites` may return something else for these patients. */
   change: { readonly patients: readonly string[] };
   /** A page was applied. */
   progress: SyncProgress;
@@ -21,7 +21,7 @@ export interface ClientEvents {
   notice: { readonly team: string; readonly notice: Notice };
   /** A mutation was applied, held or rejected. */
   result: { readonly mutation: Mutation; readonly result: MutationResult };
-  /** A request failed and will be repeated, a gap is being repaired, or a listener threw. */
+  /** A request, the store or `getToken` failed, a gap is being repaired, or a listener threw. */
   error: unknown;
 }
 

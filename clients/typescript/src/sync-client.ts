@@ -6,12 +6,13 @@ import type { ClientEvents } from './listeners.js';
 import { LocalDatabase } from './local/local-database.js';
 import type { PatientView } from './local/local-state.js';
 import type { QueuedMutation } from './local/upload-queue.js';
-import { Mutex } from './mutex.js';
-import { createMutation } from './protocol/mutation.js';
+import { validateEdit } from './protocol/mutation.js';
 import type { Edit } from './protocol/mutation.js';
+import { Semaphore } from './semaphore.js';
+import { SyncContext } from './sync/sync-context.js';
 import { SyncSession } from './sync/sync-session.js';
 
-const MAX_EXPIRY_CHECK_INTERVAL_MILLIS = 60_000;
+const MAX_FLUSH_INTERVAL_MILLIS = 10_000;
 
 /**
  * The client of one user on one device. Reads and writes are local and work offline. The network is
@@ -21,9 +22,10 @@ const MAX_EXPIRY_CHECK_INTERVAL_MILLIS = 60_000;
  */
 export class SyncClient {
   private readonly listeners = new Listeners();
-  private readonly syncMutex = new Mutex();
+  private readonly syncMutex = new Semaphore(1);
   private readonly database: LocalDatabase;
-  private readonly expiryTimer: ReturnType<typeof setInterval>;
+  private readonly flushTimer: ReturnType<typeof setInterval>;
+  private context: SyncContext;
   private followingSession: SyncSession | undefined;
   private syncSession: SyncSession | undefined;
   private shouldFollow = false;
@@ -31,15 +33,15 @@ export class SyncClient {
 
   private constructor(private readonly config: ClientConfig) {
     this.database = new LocalDatabase(config.store, config, this.listeners);
-    // Every transaction reports the teams that have exceeded maxOfflineDurationMillis.
-    this.expiryTimer = setInterval(
+    this.context = new SyncContext(config, this.database, this.listeners);
+    this.flushTimer = setInterval(
       () => {
-        this.database
-          .transact(() => undefined)
-          .catch((error: unknown) => this.listeners.emit('error', error));
+        this.database.flush().catch((error: unknown) => this.listeners.emit('error', error));
       },
-      Math.min(MAX_EXPIRY_CHECK_INTERVAL_MILLIS, config.maxOfflineDurationMillis / 2),
+      Math.min(MAX_FLUSH_INTERVAL_MILLIS, config.maxOfflineDurationMillis / 2),
     );
+    // In Node.js, an idle client does not keep the process alive.
+    (this.flushTimer as { unref?: () => void }).unref?.();
   }
 
   /** Opens a client without using the network. It owns `options.store`. */
@@ -75,15 +77,10 @@ export class SyncClient {
    * writes are answered and the client has everything that was acknowledged before this call.
    */
   sync({ signal }: { readonly signal?: AbortSignal } = {}): Promise<void> {
-    return this.syncMutex.runExclusive(async () => {
+    return this.syncMutex.runWithPermit(async () => {
       this.checkOpen();
       signal?.throwIfAborted();
-      const session = (this.syncSession = new SyncSession(
-        this.config,
-        this.database,
-        this.listeners,
-        false,
-      ));
+      const session = (this.syncSession = new SyncSession(this.context, false));
       const abortSession = (): void => void session.stop(signal?.reason);
       signal?.addEventListener('abort', abortSession);
       try {
@@ -98,7 +95,7 @@ export class SyncClient {
     });
   }
 
-  /** Syncs continuously: pushes each write at once and keeps a stream open for each team. */
+  /** Syncs continuously: pushes each write at once and streams or polls each team. */
   startFollowing(): void {
     this.checkOpen();
     this.shouldFollow = true;
@@ -116,15 +113,22 @@ export class SyncClient {
    * that this device has lost is queued too, and the server holds it for review.
    */
   async write(edit: Edit): Promise<string> {
-    const mutation = createMutation(edit, this.config.getNowMillis());
-    await this.database.transact((state) => state.enqueue(mutation));
+    const content = validateEdit(edit);
+    const { hasOwner, key } = await this.database.transact((state) => {
+      const key = state.device.createNextKey(this.config.getNowMillis());
+      state.enqueue({ key, ...content });
+      return { hasOwner: state.device.owner !== undefined, key };
+    });
     this.followingSession?.notifyWrite();
-    return mutation.key;
+    if (!hasOwner) {
+      await this.context.tokens.bindStore();
+    }
+    return key;
   }
 
   /** Returns the teams that have synced within `maxOfflineDurationMillis`, in ascending order. */
   listTeams(): Promise<string[]> {
-    return this.database.transact((state) =>
+    return this.database.read((state) =>
       state
         .listVisibleTeams()
         .map(({ id }) => id)
@@ -134,7 +138,7 @@ export class SyncClient {
 
   /** Returns the patient IDs of `team`, or of all visible teams, in ascending order. */
   listPatients(team?: string): Promise<string[]> {
-    return this.database.transact((state) =>
+    return this.database.read((state) =>
       state.listPatients(
         state.listVisibleTeams().filter(({ id }) => team === undefined || id === team),
       ),
@@ -143,23 +147,47 @@ export class SyncClient {
 
   /** Returns the patient, with this device's edits, if one of the visible teams has it. */
   getPatient(patient: string): Promise<PatientView | undefined> {
-    return this.database.transact((state) => state.readPatient(patient));
+    return this.database.read((state) => state.readPatient(patient));
   }
 
   /** Returns the queued, held and rejected writes in the order in which they were made. */
   listWrites(): Promise<QueuedMutation[]> {
-    return this.database.transact(({ queue }) => queue.listUnapplied());
+    return this.database.read(({ queue }) => queue.listUnapplied());
+  }
+
+  /** Returns the held writes of `patient`, which its chart does not show, oldest first. */
+  listHeldWrites(patient: string): Promise<QueuedMutation[]> {
+    return this.database.read(({ queue }) => queue.listHeld(patient));
   }
 
   /** Deletes a held or rejected write from this device, and returns whether there was one. */
   dismissWrite(key: string): Promise<boolean> {
-    return this.database.transact((state) => state.dismissMutation(key));
+    return this.database.transact((state) => state.writes.dismissMutation(key));
+  }
+
+  /**
+   * Stops all requests and erases the store, which then accepts any user and device. A running `sync`
+   * fails. Without `force`, throws `UnsentWritesError` and erases nothing if a write is queued.
+   */
+  async wipe({ force = false }: { readonly force?: boolean } = {}): Promise<void> {
+    if (typeof force !== 'boolean') {
+      throw new TypeError(`force is ${String(force)}, expected true or false`);
+    }
+    await this.database.read((state) => state.checkCanWipe(force));
+    void this.syncSession?.stop(new DOMException('the store is being wiped', 'AbortError'));
+    await this.syncMutex.runWithPermit(async () => {
+      await this.stopFollowing();
+      this.context.tokens.close();
+      this.context = new SyncContext(this.config, this.database, this.listeners);
+      await this.database.wipe(force);
+    });
   }
 
   /** Stops all requests and closes the store. A running `sync` fails. */
   async close(): Promise<void> {
     this.isClosed = true;
-    clearInterval(this.expiryTimer);
+    clearInterval(this.flushTimer);
+    this.context.tokens.close();
     await Promise.all([this.stopFollowing(), this.syncSession?.stop(new ClientClosedError())]);
     await this.database.close();
   }
@@ -170,8 +198,8 @@ export class SyncClient {
       this.followingSession = undefined;
       await session?.stop();
     } else if (!session) {
-      this.followingSession = new SyncSession(this.config, this.database, this.listeners, true);
-      this.followingSession.startFollowing();
+      this.followingSession = new SyncSession(this.context, true);
+      this.followingSession.start();
     }
   }
 

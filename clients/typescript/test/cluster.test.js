@@ -97,13 +97,16 @@ it('keeps an offline write across a restart and delivers its exact values', asyn
   assert.deepEqual(await readRecords(reader, patient), expected);
 });
 
-it('merges different fields and reports a conflict on the same field', async (context) => {
+it('holds a conflict by default, and reports one that it overwrites', async (context) => {
   const { patient, openDevice } = await createScenario(context);
   const [first, second] = [await openDevice('first'), await openDevice('second')];
   await Promise.all([first.sync(), second.sync()]);
   await first.write(createEdit(patient, 'chart', { pulse: 70, weight: 80 }));
-  await second.write(createEdit(patient, 'chart', { pulse: 71, height: 170 }));
-  await second.write({ ...createEdit(patient, 'chart', { weight: 81 }), holdOnConflict: true });
+  await second.write({
+    ...createEdit(patient, 'chart', { pulse: 71, height: 170 }),
+    holdOnConflict: false,
+  });
+  await second.write(createEdit(patient, 'chart', { weight: 81 }));
   const results = collectEvents(second, 'result', ({ result }) => result);
 
   await first.sync();
@@ -111,28 +114,30 @@ it('merges different fields and reports a conflict on the same field', async (co
 
   assert.deepEqual(results[0].conflicts, [{ record: 'chart', field: 'pulse' }]);
   assert.deepEqual(await listOutcomes(second), ['held conflict']);
+  assert.deepEqual(await second.listHeldWrites(patient), await second.listWrites());
   assert.deepEqual(await readRecords(second, patient), {
     chart: { pulse: '71', weight: '80', height: '170' },
   });
 });
 
-it('holds a write after a reassignment and learns of its release', async (context) => {
-  const { team, patient, openDevice } = await createScenario(context);
+it('holds a write after a reassignment, erases its text and learns of its release', async (context) => {
+  const { team, patient, openDevice, isOnDisk } = await createScenario(context);
   const client = await openDevice();
   await client.sync();
   const notices = collectNotices(client);
-  const key = await client.write(createEdit(patient, 'visit', { note: 'late' }));
+  const key = await client.write(createEdit(patient, 'visit', { note: 'late-marker' }));
 
   await cluster.assignPatient(patient, []);
   await client.sync();
   assert.deepEqual(await client.listPatients(), []);
   assert.deepEqual(await listOutcomes(client), ['held access_revoked']);
+  assert.ok(!isOnDisk('late-marker'));
 
   await cluster.sendRequest('POST', `/v1/admin/patients/${patient}/held/${key}/release`);
   await cluster.assignPatient(patient, [team]);
   await client.sync();
   assert.deepEqual(await listOutcomes(client), []);
-  assert.deepEqual((await readRecords(client, patient)).visit, { note: '"late"' });
+  assert.deepEqual((await readRecords(client, patient)).visit, { note: '"late-marker"' });
   assert.deepEqual(notices, ['remove patient access_revoked', 'resync patient access_gained']);
 });
 
@@ -166,6 +171,58 @@ for (const [scope, records, expectedRecords] of [
     await waitForPendingDevices(0);
   });
 }
+
+for (const [description, isReassigned] of [
+  ['its own', false],
+  ['a reassigned', true],
+]) {
+  it(`keeps the visit of a write that also amends a purged record of ${description} patient`, async (context) => {
+    const { patient, openDevice, isOnDisk } = await createScenario(context);
+    const client = await openDevice();
+    await client.sync();
+    const operations = [
+      { op: 'update', record: 'chart', set: { note: 'purged-marker' } },
+      { op: 'create', record: 'visit', set: { note: 'kept' } },
+    ];
+    const key = await client.write({ patient, operations });
+    if (isReassigned) {
+      await cluster.assignPatient(patient, []);
+    }
+    await cluster.purgeData(patient, ['chart']);
+    await client.close();
+    // The client learns of the purge before its push gets through.
+    const blockedClient = await openDevice('tablet', {
+      fetch: (url, request) =>
+        url.endsWith('/push')
+          ? Response.json({ code: 'too_large' }, { status: 413 })
+          : fetch(url, request),
+    });
+    await assert.rejects(blockedClient.sync(), { status: 413 });
+    assert.ok(!isOnDisk('purged-marker'));
+    await blockedClient.close();
+
+    await (await openDevice()).sync();
+
+    const heldWrite = await cluster.sendRequest('GET', `/v1/admin/patients/${patient}/held/${key}`);
+    assert.deepEqual(heldWrite.operations, operations.slice(1));
+  });
+}
+
+it('keeps the queue under a token that exceeds the header limit, and wipes the files', async (context) => {
+  const { user, patient, openDevice, isOnDisk } = await createScenario(context);
+  const claims = { sub: user, device: 'tablet', groups: 'x'.repeat(8300) };
+  const client = await openDevice('tablet', { getToken: () => cluster.createToken(claims) });
+  await client.write(createEdit(patient, 'visit', { note: 'wiped-marker' }));
+
+  await assert.rejects(client.sync(), { status: 413 });
+  assert.deepEqual(await listOutcomes(client), ['queued']);
+
+  delete claims.groups;
+  await client.sync();
+  assert.deepEqual((await readRecords(client, patient)).visit, { note: '"wiped-marker"' });
+  await client.wipe();
+  assert.deepEqual(['wiped-marker', patient, user].filter(isOnDisk), []);
+});
 
 it('applies a write once when the response to its push is lost', async (context) => {
   const { patient, openDevice } = await createScenario(context);

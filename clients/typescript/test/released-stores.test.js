@@ -1,5 +1,5 @@
 // The client of release 0.1.0 (commit 94f8136) wrote stores-0.1.0/ through its public calls, from the
-// pages of write-to-purged-data.json and scripted push results. indexeddb.json is Chromium's content.
+// pages of its fixture write-to-purged-data and scripted push results. indexeddb.json is Chromium's content.
 import assert from 'node:assert/strict';
 import { copyFileSync, readFileSync } from 'node:fs';
 import { join } from 'node:path';
@@ -11,7 +11,7 @@ import { inspectStore } from './support/released-store.js';
 
 const STORE_DIRECTORY_URL = new URL('stores-0.1.0/', import.meta.url);
 
-function assertContent({ patients, writes, cursor, mutations }) {
+function assertContent({ patients, writes, cursor, mutations, newKey }) {
   assert.deepEqual(patients, {
     p1: { chart: { pulse: '60', dose: '1.00' }, acknowledged: { note: '"acknowledged text"' } },
     p3: { admission: { note: '"admission text"' } },
@@ -28,7 +28,7 @@ function assertContent({ patients, writes, cursor, mutations }) {
     ],
   );
   assert.equal(cursor, 'n3');
-  mutations = mutations.filter(({ key }) => key !== writes[0].key && key !== writes[2].key);
+  assert.ok(newKey > writes.at(-1).key, 'the new key is not above those of the store');
   // The new write is not among them, because the store remembers that its patient was purged.
   assert.deepEqual(
     mutations.map(({ key, patient, team, createPatient, operations }) => [
@@ -56,6 +56,7 @@ function assertContent({ patients, writes, cursor, mutations }) {
     ],
   );
   assert.equal(mutations[0].baseVersion, 4);
+  assert.equal(mutations[0].onConflict, 'hold');
 }
 
 it('opens a SQLite store of release 0.1.0', async () => {

@@ -2,34 +2,19 @@
 import assert from 'node:assert/strict';
 import { join } from 'node:path';
 import { it } from 'node:test';
-import { ApiError, JsonText, SyncClient } from '@epochsync/client';
+import { JsonText } from '@epochsync/client';
 import { openSqliteStore } from '@epochsync/client/sqlite';
-import { Route } from '../dist/sync/route.js';
 import { createEdit, waitUntil } from './support/cluster.js';
-import { createTemporaryDirectory, readFixture } from './support/files.js';
-import { createPageResponse } from './support/responses.js';
-
-const FIRST_PAGE = readFixture('operations.json').steps[0].page;
-const PATIENT = FIRST_PAGE.events.find(({ patient }) => patient).patient;
-
-/** Opens a client whose requests go to the member of `handlers` that the URL's last segment names. */
-async function openClient(context, handlers = {}, options = {}) {
-  const defaultHandlers = {
-    teams: () => Response.json({ teams: [{ team: FIRST_PAGE.team, replicas: [] }] }),
-    pull: () => createPageResponse(Buffer.from(FIRST_PAGE.binary, 'base64')),
-  };
-  const client = await SyncClient.open({
-    baseUrls: ['http://127.0.0.1'],
-    getToken: () => 'token',
-    fetch: async (url, request) =>
-      ({ ...defaultHandlers, ...handlers })[url.split('/').at(-1)](request),
-    initialDelayMillis: 1,
-    ...options,
-    store: options.store ?? (await openSqliteStore(':memory:')),
-  });
-  context.after(() => client.close());
-  return client;
-}
+import { createTemporaryDirectory } from './support/files.js';
+import { createPageResponse, createUnsignedToken, encodePage } from './support/responses.js';
+import {
+  blockForever,
+  createRemovalResponse,
+  DEFAULT_HANDLERS,
+  FIRST_PAGE,
+  openClient,
+  PATIENT,
+} from './support/scripted-client.js';
 
 it('names the invalid member of an edit and queues nothing', async (context) => {
   const client = await openClient(context);
@@ -38,6 +23,8 @@ it('names the invalid member of an edit and queues nothing', async (context) => 
     [{ ...edit, patient: 'a/b' }, /patient must be a string that matches/],
     [{ ...edit, onConflict: 'hold' }, /unknown member "onConflict"/],
     [{ ...edit, baseVersion: -1 }, /baseVersion is -1/],
+    [{ ...edit, holdOnConflict: null }, /holdOnConflict is null/],
+    [createEdit('p1', 'chart', { note: ['ab\ud83d'] }), /lone surrogate at index 2/],
     [{ ...edit, operations: [] }, /at least one element/],
     [{ ...edit, operations: [{ op: 'upsert', record: 'chart' }] }, /operations\[0\].op/],
     [createEdit('p1', 'chart', { '': 1 }), /field name/],
@@ -89,10 +76,9 @@ for (const [description, push] of [
     'a result for another key',
     () => Response.json({ results: [{ key: 'other', status: 'applied' }] }),
   ],
-  [
-    'a timeout',
-    ({ signal }) => new Promise((_, reject) => signal.addEventListener('abort', reject)),
-  ],
+  ['a timeout', blockForever],
+  ['a 400', () => Response.json({ code: 'invalid_request' }, { status: 400 })],
+  ['a 413 for its headers', () => Response.json({ code: 'too_large' }, { status: 413 })],
 ]) {
   it(`keeps a write queued after ${description}`, async (context) => {
     const client = await openClient(
@@ -102,7 +88,7 @@ for (const [description, push] of [
     );
     await client.write(createEdit(PATIENT, 'chart', { pulse: 1 }));
 
-    await assert.rejects(client.sync(), { name: /NetworkError|MalformedDataError/ });
+    await assert.rejects(client.sync(), { name: /ApiError|NetworkError|MalformedDataError/ });
 
     assert.deepEqual(
       (await client.listWrites()).map(({ result }) => result),
@@ -111,44 +97,117 @@ for (const [description, push] of [
   });
 }
 
-it('rejects only the mutation for which the server refuses a whole push', async (context) => {
-  const appliedRecords = [];
-  const push = ({ body }) => {
-    const { mutations } = JSON.parse(body);
-    if (body.includes('refused')) {
-      return Response.json({ code: 'too_large', detail: 'too large' }, { status: 413 });
-    }
-    appliedRecords.push(...mutations.map(({ operations }) => operations[0].record));
-    return Response.json({
-      results: mutations.map(({ key }) => ({ key, status: 'applied', version: 1 })),
-    });
-  };
+it('pushes the writes of other patients past one that is always refused', async (context) => {
+  const push = (request) =>
+    request.body.includes('refused')
+      ? Response.json({ code: 'too_large' }, { status: 413 })
+      : DEFAULT_HANDLERS.push(request);
   const client = await openClient(context, { push });
-  for (const record of ['first', 'refused', 'second', 'third']) {
-    await client.write(createEdit(PATIENT, record, {}));
+  const keys = [];
+  for (const [patient, record] of [
+    ['a', 'first'],
+    ['a', 'refused'],
+    ['a', 'later'],
+    ['b', 'first'],
+    ['c', 'first'],
+  ]) {
+    keys.push(await client.write(createEdit(patient, record, {})));
   }
 
-  await client.sync();
+  await assert.rejects(client.sync(), { status: 413 });
 
-  assert.deepEqual(appliedRecords, ['first', 'second', 'third']);
   assert.deepEqual(
-    (await client.listWrites()).map(({ result }) => result.reason),
-    ['too_large'],
+    (await client.listWrites()).map(({ key, result }) => [key, result]),
+    [
+      [keys[1], undefined],
+      [keys[2], undefined],
+    ],
   );
 });
 
-it('shows nothing of a transaction whose commit failed', async (context) => {
-  const store = await openSqliteStore(':memory:');
-  const client = await openClient(context, {}, { store });
-  store.commit = () => Promise.reject(new Error('disk full'));
+it('sends nothing under another identity, even before the first sync, until a wipe', async (context) => {
+  let claims = { sub: 'first', device: 'tablet' };
+  const fetch = context.mock.fn((url, request) => DEFAULT_HANDLERS[url.split('/').at(-1)](request));
+  const client = await openClient(
+    context,
+    {},
+    { fetch, getToken: () => createUnsignedToken(claims) },
+  );
+  await client.write(createEdit(PATIENT, 'visit', {}));
 
-  await assert.rejects(client.sync(), /disk full/);
-  await assert.rejects(client.write(createEdit(PATIENT, 'chart', {})), /disk full/);
-  assert.deepEqual([await client.listPatients(), await client.listWrites()], [[], []]);
+  for (claims of [{}, { sub: 'first', device: 'other' }, { sub: 'second', device: 'tablet' }]) {
+    await assert.rejects(client.sync(), {
+      name: 'IdentityError',
+      message: /user first on device tablet/,
+    });
+  }
+  await assert.rejects(client.wipe(), { name: 'UnsentWritesError', writeCount: 1 });
+  assert.equal(fetch.mock.callCount(), 0);
+  assert.equal((await client.listWrites()).length, 1);
 
-  delete store.commit;
+  await client.wipe({ force: true });
+  assert.deepEqual(await client.listWrites(), []);
   await client.sync();
-  assert.ok(await client.getPatient(PATIENT));
+  assert.deepEqual(await client.listTeams(), [FIRST_PAGE.team]);
+});
+
+it('ends a running sync and following at a wipe', async (context) => {
+  const handlers = {};
+  const client = await openClient(context, handlers);
+  await client.sync();
+  const teams = (handlers.teams = context.mock.fn(blockForever));
+  const sync = assert.rejects(client.sync(), { name: 'AbortError' });
+  await waitUntil(() => assert.equal(teams.mock.callCount(), 1));
+  client.startFollowing();
+
+  await Promise.all([client.wipe(), sync]);
+
+  assert.deepEqual(await client.listTeams(), []);
+  assert.equal(teams.mock.callCount(), 1);
+});
+
+for (const [description, failingCallback] of [
+  ['blocks', blockForever],
+  ['throws', () => Promise.reject(new Error('offline'))],
+]) {
+  it(`uses the last token while getToken ${description}`, async (context) => {
+    let getToken = failingCallback;
+    const handlers = {};
+    const client = await openClient(context, handlers, {
+      getToken: () => getToken(),
+      tokenTimeoutMillis: 20,
+    });
+    await assert.rejects(client.sync(), { name: 'TokenError' });
+    getToken = createUnsignedToken;
+    await client.sync();
+    await client.write(createEdit(PATIENT, 'visit', {}));
+
+    getToken = failingCallback;
+    handlers.pull = createRemovalResponse;
+    await client.sync();
+
+    assert.deepEqual(
+      [await client.getPatient(PATIENT), await client.listWrites()],
+      [undefined, []],
+    );
+  });
+}
+
+it('stops showing an acknowledged write that a restored server has lost', async (context) => {
+  const handlers = {};
+  const client = await openClient(context, handlers, { retryTimeoutMillis: 1 });
+  await client.sync();
+  const expected = await client.getPatient(PATIENT);
+  await client.write(createEdit(PATIENT, 'lost', {}));
+  handlers.pull = () => Response.json({ code: 'unauthenticated' }, { status: 401 });
+  await assert.rejects(client.sync(), { status: 401 });
+  assert.deepEqual(await client.listWrites(), []);
+  assert.ok((await client.getPatient(PATIENT)).records.has('lost'));
+
+  handlers.pull = () => createPageResponse(encodePage({ cursor: FIRST_PAGE.cursor }));
+  await client.sync();
+
+  assert.deepEqual(await client.getPatient(PATIENT), expected);
 });
 
 it('fails a running sync and later calls when it is closed', async (context) => {
@@ -158,17 +217,4 @@ it('fails a running sync and later calls when it is closed', async (context) => 
   await assert.rejects(client.sync(), { name: 'ClientClosedError' });
   await client.close();
   await assert.rejects(client.listTeams(), { name: 'ClientClosedError' });
-});
-
-it('follows one 421 at once, and otherwise backs off with jitter after Retry-After', () => {
-  const route = new Route(['a', 'b'], { initialDelayMillis: 100, maxDelayMillis: 300 }, () => 1);
-  const recordFailure = (error) => [
-    route.recordFailure(route.getBaseUrl(), error),
-    route.getBaseUrl(),
-  ];
-
-  assert.deepEqual(recordFailure(new Error()), [100, 'b']);
-  assert.deepEqual(recordFailure(new ApiError(421, 'misdirected', '', ['c'])), [0, 'c']);
-  assert.deepEqual(recordFailure(new ApiError(421, 'misdirected', '', ['b'])), [200, 'b']);
-  assert.deepEqual(recordFailure(new ApiError(503, 'unavailable', '', [], 1000)), [1650, 'b']);
 });

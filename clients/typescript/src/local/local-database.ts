@@ -1,68 +1,200 @@
-import { ClientClosedError } from '../errors.js';
+import { ClientClosedError, StoreError } from '../errors.js';
 import type { Listeners } from '../listeners.js';
-import { Mutex } from '../mutex.js';
+import { Semaphore } from '../semaphore.js';
+import { GuardedStore } from '../store/guarded-store.js';
 import type { Store } from '../store/store.js';
 import { LocalState } from './local-state.js';
 import type { VisibilityPolicy } from './local-state.js';
 
+/** A change that reads no segment, and that has no further effect when it is repeated. */
+export type DeferrableAction = (state: LocalState) => void;
+
 /**
- * Runs transactions on the local state, one at a time and in call order. No caller and no listener
- * sees a change before it is on disk. After a failed transaction, memory is reloaded from the store.
+ * Runs reads and transactions on the local state, one at a time and in call order.
+ *
+ * No caller and no listener sees a change before it is on disk, with one exception: removals and
+ * push results must take effect even if the store is full or broken. They are then deferred: applied
+ * in memory, and repeated at the start of each later transaction until one commits.
+ *
+ * A failed commit may have reached the disk. So after one, `state` serves only reads, and the next
+ * transaction starts from the store's rows.
  */
 export class LocalDatabase {
-  private readonly mutex = new Mutex();
+  private readonly mutex = new Semaphore(1);
+  private readonly store: Store;
+  /** The store's metadata as of the last successful read or commit. */
+  private metadata = new Map<string, string>();
   private state: LocalState | undefined;
+  private needsReload = false;
+  private deferredActions: DeferrableAction[] = [];
   private isClosed = false;
 
   constructor(
-    private readonly store: Store,
-    private readonly policy: VisibilityPolicy,
+    store: Store,
+    private readonly policy: VisibilityPolicy & { readonly storeTimeoutMillis: number },
     private readonly listeners: Listeners,
-  ) {}
+  ) {
+    this.store = new GuardedStore(store, policy.storeTimeoutMillis);
+  }
 
-  transact<T>(action: (state: LocalState) => T | Promise<T>): Promise<T> {
-    return this.mutex.runExclusive(async () => {
-      if (this.isClosed) {
-        throw new ClientClosedError();
+  /** Runs `action`, which must change nothing. */
+  read<T>(action: (state: LocalState) => T | Promise<T>): Promise<T> {
+    return this.runExclusive(async () => {
+      try {
+        return await action((this.state ??= await this.loadState()));
+      } catch (error) {
+        if (!isClosedHandle(error)) {
+          throw error;
+        }
+        await this.loadState();
+        return action(this.rollBack());
       }
-      const state =
-        this.state ?? new LocalState(this.store, await this.store.readMetadata(), this.policy);
-      this.state = undefined;
-      const result = await action(state);
-      state.detectVisibilityChanges();
-      await state.replica.flush();
-      if (!state.batch.isEmpty()) {
-        await this.store.commit(state.batch);
+    });
+  }
+
+  /**
+   * Runs `action` and commits its changes. It runs twice if the store had to be reopened.
+   *
+   * @param fallback is deferred if the transaction fails
+   */
+  transact<T>(action: (state: LocalState) => T, fallback?: DeferrableAction): Promise<T> {
+    return this.runExclusive(() => this.runTransaction(action, fallback));
+  }
+
+  /** Commits `action`, or defers it and reports the store's error to the listeners. */
+  async transactOrDefer(action: DeferrableAction): Promise<void> {
+    try {
+      await this.transact(action, action);
+    } catch (error) {
+      if (!(error instanceof StoreError)) {
+        throw error;
       }
-      state.batch.clear();
-      this.state = state;
-      this.notifyListeners(state);
-      return result;
+      this.listeners.emit('error', error);
+    }
+  }
+
+  /** Tries to commit the deferred actions, and reports the teams that have become hidden. */
+  flush(): Promise<void> {
+    return this.transactOrDefer(() => undefined);
+  }
+
+  /** Erases everything but the newest key's timestamp, unless `checkCanWipe` throws. */
+  wipe(force: boolean): Promise<void> {
+    return this.runExclusive(async () => {
+      await this.runTransaction((state) => {
+        state.checkCanWipe(force);
+        state.eraseAll(this.metadata.keys());
+      });
+      this.state = this.createState();
     });
   }
 
   close(): Promise<void> {
-    return this.mutex.runExclusive(async () => {
+    return this.mutex.runWithPermit(async () => {
       if (!this.isClosed) {
         this.isClosed = true;
+        if (this.deferredActions.length > 0) {
+          await this.runTransaction(() => undefined).catch((error: unknown) =>
+            this.listeners.emit('error', error),
+          );
+        }
         this.state = undefined;
+        this.metadata.clear();
         await this.store.close();
       }
     });
   }
 
-  private notifyListeners(state: LocalState): void {
-    for (const { key, ...resolved } of state.resolvedMutations.splice(0)) {
-      // The queue has the version from which operations on purged data are erased.
-      const { result, ...mutation } = state.queue.get(key) ?? { key, ...resolved };
-      if (result) {
-        this.listeners.emit('result', { mutation, result });
+  private runExclusive<T>(action: () => Promise<T>): Promise<T> {
+    return this.mutex.runWithPermit(() =>
+      this.isClosed ? Promise.reject(new ClientClosedError()) : action(),
+    );
+  }
+
+  private async runTransaction<T>(
+    action: (state: LocalState) => T,
+    fallback?: DeferrableAction,
+  ): Promise<T> {
+    try {
+      return await this.commitAction(action).catch((error: unknown) => {
+        if (!isClosedHandle(error)) {
+          throw error;
+        }
+        this.needsReload = true;
+        return this.commitAction(action);
+      });
+    } catch (error) {
+      const state = this.rollBack();
+      if (fallback) {
+        fallback(state);
+        if (!state.batch.isEmpty()) {
+          this.deferredActions.push(fallback);
+        }
+      }
+      this.notifyListeners(state);
+      throw error;
+    }
+  }
+
+  private async commitAction<T>(action: (state: LocalState) => T): Promise<T> {
+    const state = this.state && !this.needsReload ? this.state : await this.loadState();
+    const result = action(state);
+    await state.replica.flush();
+    // An empty batch lets the store finish an erasure for which it had no space.
+    await this.store.commit(state.batch);
+    for (const [key, value] of state.batch.metadata) {
+      if (value === null) {
+        this.metadata.delete(key);
+      } else {
+        this.metadata.set(key, value);
       }
     }
-    if (state.changedPatients.size > 0) {
-      const patients = [...state.changedPatients];
-      state.changedPatients.clear();
+    state.batch.clear();
+    this.state = state;
+    this.needsReload = false;
+    this.deferredActions = [];
+    this.notifyListeners(state);
+    return result;
+  }
+
+  /** Replaces `state` with one for reads, without using the store. */
+  private rollBack(): LocalState {
+    this.state = this.createState();
+    this.state.batch.clear();
+    this.needsReload = true;
+    return this.state;
+  }
+
+  private async loadState(): Promise<LocalState> {
+    const metadata = await this.store.readMetadata();
+    if (metadata.size === 0 && this.metadata.size > 0) {
+      // The browser has evicted the database. Only the unsent writes cannot be pulled again.
+      const evicted = this.createState();
+      this.deferredActions = [(state) => state.restoreWrites(evicted)];
+      this.listeners.emit('change', { patients: evicted.listPatients(evicted.listVisibleTeams()) });
+    }
+    this.metadata = new Map(metadata);
+    return this.createState();
+  }
+
+  /** Returns the state of `metadata` and the deferred actions, whose events were already emitted. */
+  private createState(): LocalState {
+    const state = new LocalState(this.store, this.metadata, this.policy, this.state);
+    this.deferredActions.forEach((action) => action(state));
+    state.takeEvents();
+    return state;
+  }
+
+  private notifyListeners(state: LocalState): void {
+    state.detectVisibilityChanges();
+    const { results, patients } = state.takeEvents();
+    results.forEach((event) => this.listeners.emit('result', event));
+    if (patients.length > 0) {
       this.listeners.emit('change', { patients });
     }
   }
+}
+
+function isClosedHandle(error: unknown): boolean {
+  return error instanceof StoreError && error.reason === 'closed';
 }

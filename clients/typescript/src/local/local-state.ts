@@ -1,24 +1,25 @@
-import type { Page } from '../protocol/events.js';
-import type { Mutation, MutationResult } from '../protocol/mutation.js';
+import { UnsentWritesError } from '../errors.js';
+import type { ClientEvents } from '../listeners.js';
+import type { Notice, Page } from '../protocol/events.js';
+import type { Mutation } from '../protocol/mutation.js';
 import { applyOperations } from '../protocol/operations.js';
 import type { Records } from '../protocol/operations.js';
 import { WriteBatch } from '../store/store.js';
 import type { Store } from '../store/store.js';
-import { applyPage } from './page-applier.js';
+import { DeviceRecord } from './device-record.js';
+import { applyPage, applyRemovals } from './page-applier.js';
 import type { PageOutcome } from './page-applier.js';
 import { Replica } from './replica.js';
 import type { TeamReplica } from './replica.js';
 import { UploadQueue } from './upload-queue.js';
-import type { QueuedMutation } from './upload-queue.js';
-
-const PURGED_RESULT: MutationResult = { status: 'rejected', reason: 'purged' };
+import { isShownOver, WriteTracker } from './write-tracker.js';
 
 /** A patient as the application sees it: the newest copy with this device's edits on top. */
 export interface PatientView {
   readonly patient: string;
   /** The visible teams that have a copy of the patient. */
   readonly teams: readonly string[];
-  /** The server's version that the records are based on. */
+  /** The server's version that the records are based on: the `baseVersion` of an edit of them. */
   readonly version: number;
   /** False while a state that was split over pages still waits for later changes. */
   readonly isExact: boolean;
@@ -34,41 +35,50 @@ export interface VisibilityPolicy {
 }
 
 /**
- * The replica and the upload queue, and the rules that connect them. `LocalDatabase` gives one
- * transaction at a time access to it.
- *
- * A mutation is shown on top of the copy from its writing until the copy includes it or the server
- * refuses it. A refused one stays in the queue until the application dismisses it.
+ * The replica and this device's writes, and the view that combines them. `LocalDatabase` gives one
+ * read or transaction at a time access to it.
  */
 export class LocalState {
   readonly batch = new WriteBatch();
-  /** The patients whose view the current transaction may have changed. */
-  readonly changedPatients = new Set<string>();
-  /** The mutations that got a new result in the current transaction. */
-  readonly resolvedMutations: QueuedMutation[] = [];
   readonly replica: Replica;
   readonly queue: UploadQueue;
-  private reportedVisibleTeams: ReadonlySet<TeamReplica>;
+  readonly writes: WriteTracker;
+  readonly device: DeviceRecord;
+  /** The patients whose view or writes may have changed since `takeEvents`. */
+  private readonly changedPatients = new Set<string>();
+  private reportedVisibleTeams: ReadonlySet<string>;
 
+  /** @param previous the state that this one replaces, whose visible teams the listeners know */
   constructor(
     store: Store,
     metadata: ReadonlyMap<string, string>,
     private readonly policy: VisibilityPolicy,
+    previous: LocalState | undefined,
   ) {
     this.replica = new Replica(store, this.batch, this.changedPatients, metadata);
     this.queue = new UploadQueue(this.batch, metadata);
-    this.reportedVisibleTeams = new Set(this.listVisibleTeams());
+    this.writes = new WriteTracker(this.replica, this.queue, this.batch, this.changedPatients);
+    const keys = this.queue.listAll().map(({ key }) => key);
+    this.device = new DeviceRecord(this.batch, metadata, keys);
+    this.reportedVisibleTeams = previous?.reportedVisibleTeams ?? this.getVisibleTeamIds();
   }
 
   /** Marks the patients of each team that became visible or hidden since the last call as changed. */
   detectVisibilityChanges(): void {
-    const visibleTeams = new Set(this.listVisibleTeams());
+    const visibleTeams = this.getVisibleTeamIds();
     for (const team of this.replica.teams.values()) {
-      if (visibleTeams.has(team) !== this.reportedVisibleTeams.has(team)) {
+      if (visibleTeams.has(team.id) !== this.reportedVisibleTeams.has(team.id)) {
         this.listPatients([team]).forEach((patient) => this.changedPatients.add(patient));
       }
     }
     this.reportedVisibleTeams = visibleTeams;
+  }
+
+  /** Returns the results and the changed patients since the last call. */
+  takeEvents(): { results: ClientEvents['result'][]; patients: string[] } {
+    const patients = [...this.changedPatients];
+    this.changedPatients.clear();
+    return { results: this.writes.takeResults(), patients };
   }
 
   /** Returns the teams that synced within `maxOfflineDurationMillis`. */
@@ -85,18 +95,18 @@ export class LocalState {
   listPatients(teams: readonly TeamReplica[]): string[] {
     const created = this.queue
       .listPatients()
-      .filter((patient) => this.findCreation(patient, teams));
+      .filter((patient) => this.writes.findCreation(patient, teams));
     return [...new Set([...teams.flatMap((team) => [...team.copy.keys()]), ...created])].sort();
   }
 
   async readPatient(patient: string): Promise<PatientView | undefined> {
     const teams = this.listVisibleTeams();
     const copy = this.replica.findNewestCopy(patient, teams)?.copy;
-    const creation = copy ? undefined : this.findCreation(patient, teams);
+    const creation = copy ? undefined : this.writes.findCreation(patient, teams);
     if (!copy && !creation) {
       return undefined;
     }
-    const records = copy ? await this.replica.readRecords(copy) : new Map<string, never>();
+    const records = copy ? await this.replica.readRecords(patient, copy) : new Map<string, never>();
     const { version, throughVersion } = copy?.header ?? { version: 0, throughVersion: 0 };
     const edits = this.queue
       .listForPatient(patient)
@@ -116,142 +126,84 @@ export class LocalState {
     };
   }
 
-  /** Queues `mutation`, with the version and the team of the newest copy as its defaults. */
   enqueue(mutation: Mutation): void {
-    const { patient } = mutation;
-    const newest = this.replica.findNewestCopy(patient, this.listVisibleTeams());
-    const team =
-      mutation.team ??
-      newest?.team ??
-      this.findCreation(patient, [...this.replica.teams.values()])?.team;
-    const queued = {
-      ...mutation,
-      baseVersion: mutation.baseVersion ?? newest?.copy.header.version,
-      team,
-    };
-    this.queue.put(queued);
-    this.changedPatients.add(patient);
-    this.excludePurgedData(queued);
+    this.device.recordKey(mutation.key);
+    this.writes.enqueue(mutation, this.listVisibleTeams());
   }
 
   applyPage(team: string, answeredCursor: string | null, page: Page): PageOutcome {
+    const wasResyncing = this.replica.teams.get(team)?.header.isResyncing === true;
     const outcome = applyPage(this.replica, team, answeredCursor, page, this.policy.getNowMillis());
-    const removedPatients = new Set(
-      outcome.notices.flatMap((notice) =>
-        notice.type === 'remove' && notice.scope !== 'team' ? [notice.patient] : [],
-      ),
-    );
-    const isTeamReset = outcome.notices.some(({ scope }) => scope === 'team');
-    for (const patient of this.queue.listPatients()) {
-      const wasRemoved = isTeamReset || removedPatients.has(patient);
-      if (wasRemoved || this.changedPatients.has(patient)) {
-        this.reconcileMutations(patient, wasRemoved);
-      }
-    }
+    this.reconcileWrites(team, outcome.notices, wasResyncing && !page.hasMore);
     return outcome;
   }
 
-  /** Stores the server's answer for the mutation with `key`. A `retry` changes nothing. */
-  recordResult(key: string, result: MutationResult): void {
-    const mutation = this.queue.get(key);
-    const previous = mutation?.result;
-    const isOpen =
-      !previous ||
-      (previous.status === 'held' &&
-        (result.status !== 'held' || result.reason !== previous.reason));
-    if (mutation && isOpen && result.status !== 'retry') {
-      this.reconcileMutation(this.resolveMutation(mutation, result), false);
+  /** Applies only the removals of pages that follow `answeredCursor` and could not be stored. */
+  applyRemovals(team: string, answeredCursor: string | null, notices: readonly Notice[]): void {
+    if (answeredCursor === this.replica.getCursor(team)) {
+      applyRemovals(this.replica, team, notices);
+      this.reconcileWrites(team, notices, false);
     }
   }
 
-  /** Removes a held or rejected mutation, and returns whether there was one with `key`. */
-  dismissMutation(key: string): boolean {
-    const mutation = this.queue.get(key);
-    if (!mutation || !isRefused(mutation)) {
-      return false;
+  /** Copies the owner and the unapplied writes of `source` into this empty state. */
+  restoreWrites(source: LocalState): void {
+    this.device.bindOwner(source.device.owner);
+    this.device.recordKey(source.device.createNextKey(0));
+    source.queue.listUnapplied().forEach((mutation) => this.queue.put(mutation));
+  }
+
+  checkCanWipe(force: boolean): void {
+    const unsentCount = this.queue.listQueued().length;
+    if (unsentCount > 0 && !force) {
+      throw new UnsentWritesError(unsentCount);
     }
-    this.queue.remove(mutation);
+  }
+
+  /** Deletes every row but the newest key's timestamp. This state must then be replaced. */
+  eraseAll(storedMetadataKeys: Iterable<string>): void {
+    [...this.replica.teams.values()].forEach((team) => this.replica.removeTeam(team));
+    this.queue.listPatients().forEach((patient) => this.changedPatients.add(patient));
+    for (const key of [...storedMetadataKeys, ...this.batch.metadata.keys()]) {
+      this.batch.metadata.set(key, null);
+    }
+    this.device.writeLastKeyMillis();
     this.batch.erasesData = true;
-    return true;
   }
 
-  private findCreation(patient: string, teams: readonly TeamReplica[]): QueuedMutation | undefined {
-    return this.queue
-      .listForPatient(patient)
-      .find(
-        (mutation) =>
-          mutation.createPatient &&
-          !isRefused(mutation) &&
-          teams.some(({ id }) => id === mutation.team),
+  private getVisibleTeamIds(): Set<string> {
+    return new Set(this.listVisibleTeams().map(({ id }) => id));
+  }
+
+  private reconcileWrites(team: string, notices: readonly Notice[], endsResync: boolean): void {
+    const listPatients = (scope: 'patient' | 'record'): Set<string> =>
+      new Set(
+        notices.flatMap((notice) =>
+          notice.type === 'remove' && notice.scope === scope ? notice.patient : [],
+        ),
       );
-  }
-
-  private resolveMutation(mutation: QueuedMutation, result: MutationResult): QueuedMutation {
-    const resolved = { ...mutation, result };
-    this.queue.put(resolved);
-    this.resolvedMutations.push(resolved);
-    this.changedPatients.add(mutation.patient);
-    return resolved;
-  }
-
-  private reconcileMutations(patient: string, wasRemoved: boolean): void {
-    for (const mutation of this.queue.listForPatient(patient)) {
-      this.reconcileMutation(this.excludePurgedData(mutation), wasRemoved);
-    }
-  }
-
-  /** Drops what the queue no longer needs, or may no longer keep, of `mutation`. */
-  private reconcileMutation(mutation: QueuedMutation, wasRemoved: boolean): void {
-    const { patient, result } = mutation;
-    const copy = this.replica.findNewestCopy(patient)?.copy;
-    if (result?.status === 'applied') {
-      const isShown = copy
-        ? isShownOver(mutation, copy.header.version)
-        : !wasRemoved && this.findCreation(patient, [...this.replica.teams.values()]);
-      if (!isShown) {
-        this.queue.remove(mutation);
-        this.changedPatients.add(patient);
-        this.batch.erasesData ||= !copy;
+    const removedPatients = listPatients('patient');
+    const patientsWithPurges = listPatients('record');
+    const isTeamReset = endsResync || notices.some(({ scope }) => scope === 'team');
+    for (const patient of this.queue.listPatients()) {
+      const wasRemoved = removedPatients.has(patient);
+      if (
+        isTeamReset ||
+        wasRemoved ||
+        patientsWithPurges.has(patient) ||
+        this.changedPatients.has(patient)
+      ) {
+        this.writes.reconcilePatient(patient, wasRemoved);
       }
-    } else if (result?.reason === 'purged' && !mutation.isPurgedDataErased && !copy) {
-      // Without a copy no removal will say which record was purged, so none can be kept.
-      this.eraseOperations(mutation, () => true);
+      // A patient that this device is creating has no copy, and disappears with its team.
+      if (
+        isTeamReset &&
+        this.queue
+          .listForPatient(patient)
+          .some((write) => write.createPatient && write.team === team)
+      ) {
+        this.changedPatients.add(patient);
+      }
     }
   }
-
-  /** Erases the operations on purged data, and rejects an open mutation as the server would. */
-  private excludePurgedData(mutation: QueuedMutation): QueuedMutation {
-    const isPurged = (record: string): boolean =>
-      this.replica.isRecordPurged(mutation.patient, record);
-    if (!mutation.operations.some(({ record }) => isPurged(record))) {
-      return mutation;
-    }
-    const erased = this.eraseOperations(mutation, isPurged);
-    return !erased.result || erased.result.status === 'held'
-      ? this.resolveMutation(erased, PURGED_RESULT)
-      : erased;
-  }
-
-  private eraseOperations(
-    mutation: QueuedMutation,
-    isPurged: (record: string) => boolean,
-  ): QueuedMutation {
-    const erased = {
-      ...mutation,
-      operations: mutation.operations.filter(({ record }) => !isPurged(record)),
-      isPurgedDataErased: true,
-    };
-    this.queue.put(erased);
-    this.batch.erasesData = true;
-    return erased;
-  }
-}
-
-export function isRefused({ result }: QueuedMutation): boolean {
-  return result !== undefined && result.status !== 'applied';
-}
-
-/** Returns whether `mutation` is unanswered, or applied and missing from a copy at `version`. */
-function isShownOver({ result }: QueuedMutation, version: number): boolean {
-  return !result || (result.status === 'applied' && (result.version ?? 0) > version);
 }

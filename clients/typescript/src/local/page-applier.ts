@@ -1,4 +1,5 @@
 import { GapError } from '../errors.js';
+import { hasAllRemovals } from '../protocol/events.js';
 import type { ChangeEvent, Notice, Page, StateEvent } from '../protocol/events.js';
 import { EncodedOperations } from '../protocol/operations.js';
 import type { Replica, TeamReplica } from './replica.js';
@@ -48,13 +49,22 @@ export function applyPage(
       }
     }
   }
-  // Removals come first, so only a page that has nothing else can leave some for the next page.
-  const hasAllRemovals = !page.hasMore || page.events.some((event) => event.type !== 'remove');
-  replica.updateTeam(
-    team,
-    hasAllRemovals ? { cursor: page.cursor, lastSyncMillis: nowMillis } : { cursor: page.cursor },
-  );
+  replica.updateTeam(team, {
+    cursor: page.cursor,
+    lastSyncMillis: hasAllRemovals(page) ? nowMillis : team.header.lastSyncMillis,
+    isResyncing: team.header.isResyncing && page.hasMore,
+  });
   return { type: 'applied', notices };
+}
+
+/** Applies `notices` without advancing the cursor, so that the next pull repeats their pages. */
+export function applyRemovals(replica: Replica, teamId: string, notices: readonly Notice[]): void {
+  for (const notice of notices) {
+    const team = replica.teams.get(teamId);
+    if (team) {
+      applyNotice(replica, team, notice);
+    }
+  }
 }
 
 function applyNotice(replica: Replica, team: TeamReplica, notice: Notice): void {
@@ -62,6 +72,7 @@ function applyNotice(replica: Replica, team: TeamReplica, notice: Notice): void 
     // After a resync of scope patient, the state that follows replaces the copy.
     if (notice.scope === 'team') {
       replica.removeAllPatients(team);
+      replica.updateTeam(team, { cursor: null, isResyncing: true });
     } else if (notice.scope === 'changed_patients') {
       replica.removePartialStates(team);
     }

@@ -1,6 +1,6 @@
 import type { ChangeEvent } from '../protocol/events.js';
 import { decodeValues } from '../protocol/operations.js';
-import type { EncodedOperations, Records } from '../protocol/operations.js';
+import type { EncodedOperations, EncodedValue, Records } from '../protocol/operations.js';
 import type { Store, WriteBatch } from '../store/store.js';
 import { COPY_KINDS, CopyIndex } from './copy-index.js';
 import type { CopyEntry, CopyKind } from './copy-index.js';
@@ -10,6 +10,8 @@ interface TeamHeader {
   cursor: string | null;
   /** When the client last had every removal of the team, or 0. */
   lastSyncMillis: number;
+  /** Whether a resync has deleted the team's patients and has not reached its last page. */
+  isResyncing: boolean;
 }
 
 /** One team's cursor, and its copies and partly received states by patient ID. */
@@ -65,7 +67,7 @@ export class Replica {
     if (!team) {
       team = {
         id,
-        header: { cursor: null, lastSyncMillis: 0 },
+        header: { cursor: null, lastSyncMillis: 0, isResyncing: false },
         copy: new Map(),
         partial: new Map(),
       };
@@ -75,7 +77,11 @@ export class Replica {
   }
 
   updateTeam(team: TeamReplica, update: Partial<TeamHeader>): void {
-    this.batch.metadata.set(`team/${team.id}`, JSON.stringify(Object.assign(team.header, update)));
+    const previousJson = JSON.stringify(team.header);
+    const json = JSON.stringify(Object.assign(team.header, update));
+    if (json !== previousJson) {
+      this.batch.metadata.set(`team/${team.id}`, json);
+    }
   }
 
   removeTeam(team: TeamReplica): void {
@@ -104,6 +110,9 @@ export class Replica {
 
   /** Drops the patient in all teams, and remembers the ID. */
   purgePatient(patient: string): void {
+    if (this.isPatientPurged(patient)) {
+      return;
+    }
     this.purgedPatients.add(patient);
     this.batch.metadata.set(`purged/${patient}`, '');
     this.teams.forEach((team) => {
@@ -113,6 +122,9 @@ export class Replica {
 
   /** Erases the record from the copies and partial states of all teams, and remembers the ID. */
   purgeRecord(patient: string, record: string): void {
+    if (this.isRecordPurged(patient, record)) {
+      return;
+    }
     this.addPurgedRecord(patient, record);
     this.batch.metadata.set(`purged/${patient}/${record}`, '');
     for (const team of this.teams.values()) {
@@ -205,8 +217,9 @@ export class Replica {
     return newest;
   }
 
-  async readRecords(copy: PatientCopy): Promise<Records> {
-    return decodeValues(copy.decodeRecords(await this.store.readSegments(copy.getSegmentKeys())));
+  async readRecords(patient: string, copy: PatientCopy): Promise<Records> {
+    const segments = await this.store.readSegments(copy.getSegmentKeys());
+    return decodeValues(this.decodeUnpurgedRecords(patient, copy, segments));
   }
 
   /** Folds the copies that need it, and adds the changed copies to the batch. */
@@ -216,11 +229,8 @@ export class Replica {
     const segments = keys.length > 0 ? await this.store.readSegments(keys) : [];
     let position = 0;
     for (const [copy, { patient }] of folded) {
-      const records = copy.decodeRecords(
-        segments.slice(position, (position += copy.header.segmentCount)),
-      );
-      this.getPurgedRecords(patient)?.forEach((record) => records.delete(record));
-      copy.replaceRecords(records, this.batch);
+      const rows = segments.slice(position, (position += copy.header.segmentCount));
+      copy.replaceRecords(this.decodeUnpurgedRecords(patient, copy, rows), this.batch);
     }
     for (const [copy, entry] of this.dirtyCopies) {
       copy.writeSegment(this.batch);
@@ -228,6 +238,17 @@ export class Replica {
     }
     this.index.writeRows(this.batch);
     this.dirtyCopies.clear();
+  }
+
+  /** A copy's segments hold a purged record until the commit of its fold. */
+  private decodeUnpurgedRecords(
+    patient: string,
+    copy: PatientCopy,
+    segments: readonly (Uint8Array | undefined)[],
+  ): Records<EncodedValue> {
+    const records = copy.decodeRecords(segments);
+    this.getPurgedRecords(patient)?.forEach((record) => records.delete(record));
+    return records;
   }
 
   private markDirty(team: TeamReplica, kind: CopyKind, patient: string, copy: PatientCopy): void {

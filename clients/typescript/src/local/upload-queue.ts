@@ -7,13 +7,19 @@ const KEY_PREFIX = 'mutation/';
 
 /** A mutation of this device and what became of it. `result` is absent until the server answers. */
 export interface QueuedMutation extends Mutation {
-  readonly result?: MutationResult;
+  readonly result?: MutationResult | undefined;
   /** Whether operations on purged data were removed from `operations`. */
   readonly isPurgedDataErased?: boolean;
+  /** The records of those operations. */
+  readonly purgedRecords?: readonly string[];
+  /** Whether `operations` was emptied because the device lost the patient of a held or discarded write. */
+  readonly isTextErased?: boolean;
 }
 
 type StoredOperation = Omit<Operation, 'set'> & { readonly set: [string, string][] };
-type StoredMutation = Omit<QueuedMutation, 'operations'> & {
+type StoredMutation = Omit<QueuedMutation, 'operations' | 'holdOnConflict'> & {
+  /** Absent in a row of release 0.1.0, whose `holdOnConflict: false` was only the default. */
+  readonly overwrites?: boolean;
   readonly operations: StoredOperation[];
 };
 
@@ -50,6 +56,18 @@ export class UploadQueue {
 
   listAll(): QueuedMutation[] {
     return Array.from(this.entries.values(), ({ mutation }) => mutation);
+  }
+
+  listQueued(): QueuedMutation[] {
+    return this.listAll().filter(({ result }) => !result);
+  }
+
+  listHeld(patient: string): QueuedMutation[] {
+    return this.listForPatient(patient).filter(({ result }) => result?.status === 'held');
+  }
+
+  listApplied(): QueuedMutation[] {
+    return this.listAll().filter(({ result }) => result?.status === 'applied');
   }
 
   listUnapplied(): QueuedMutation[] {
@@ -92,19 +110,23 @@ export class UploadQueue {
   }
 }
 
-function serializeMutation(mutation: QueuedMutation): string {
+function serializeMutation({ holdOnConflict, ...mutation }: QueuedMutation): string {
   const operations = mutation.operations.map((operation) => ({
     ...operation,
     set: Array.from(operation.set, ([name, { text }]): [string, string] => [name, text]),
   }));
-  return JSON.stringify({ ...mutation, operations } satisfies StoredMutation);
+  return JSON.stringify({
+    ...mutation,
+    operations,
+    overwrites: !holdOnConflict,
+  } satisfies StoredMutation);
 }
 
 function parseMutation(json: string): QueuedMutation {
-  const stored = JSON.parse(json) as StoredMutation;
+  const { overwrites, ...stored } = JSON.parse(json) as StoredMutation;
   const operations = stored.operations.map((operation) => ({
     ...operation,
     set: new Map(operation.set.map(([name, text]) => [name, JsonText.wrapValidated(text)])),
   }));
-  return { ...stored, operations };
+  return { ...stored, operations, holdOnConflict: !overwrites };
 }

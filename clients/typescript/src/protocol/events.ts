@@ -82,3 +82,13 @@ export interface Page {
   /** The size of the page in the binary stream. */
   readonly byteCount: number;
 }
+
+/** Removals come first, so only a page that has nothing else can leave some for the next page. */
+export function hasAllRemovals({ events, hasMore }: Page): boolean {
+  return !hasMore || events.some(({ type }) => type !== 'remove');
+}
+
+/** Returns whether `event` removes data. A resync of a team stands for removals that it does not list. */
+export function isRemoval(event: PageEvent): event is Notice {
+  return event.type === 'remove' || (event.type === 'resync' && event.scope === 'team');
+}

@@ -26,10 +26,7 @@ export class JsonText {
       // The SyntaxError quotes the text, which must not reach a log.
       throw new TypeError(`text of length ${text.length} is not one JSON value`);
     }
-    // A lone surrogate has no UTF-8 encoding, but its escape has.
-    return new JsonText(
-      text.trim().replace(/\p{Surrogate}/gu, (unit) => JSON.stringify(unit).slice(1, -1)),
-    );
+    return new JsonText(checkEncodable(text).trim());
   }
 
   /** Serializes `value`. Throws a `TypeError` for anything that JSON cannot represent exactly. */
@@ -65,6 +62,24 @@ export function joinMembers(members: Iterable<readonly [string, JsonText | strin
   return `{${Array.from(members, ([name, text]) => `${JSON.stringify(name)}:${text.toString()}`).join(',')}}`;
 }
 
+/** Returns the JSON object in `text`, or an empty one if there is none. */
+export function parseObject(text: string): Record<string, unknown> {
+  try {
+    const value: unknown = JSON.parse(text);
+    return isPlainObject(value) ? value : {};
+  } catch {
+    return {};
+  }
+}
+
+function checkEncodable(text: string): string {
+  const index = text.search(/\p{Surrogate}/u);
+  if (index >= 0) {
+    throw new TypeError(`text has a lone surrogate at index ${index}, which UTF-8 cannot encode`);
+  }
+  return text;
+}
+
 function serializeValue(value: unknown, depth: number): string {
   if (value instanceof JsonText) {
     return value.text;
@@ -72,12 +87,10 @@ function serializeValue(value: unknown, depth: number): string {
   if (typeof value === 'bigint') {
     return value.toString();
   }
-  if (
-    value === null ||
-    typeof value === 'string' ||
-    typeof value === 'boolean' ||
-    Number.isFinite(value)
-  ) {
+  if (typeof value === 'string') {
+    return JSON.stringify(checkEncodable(value));
+  }
+  if (value === null || typeof value === 'boolean' || Number.isFinite(value)) {
     return JSON.stringify(value);
   }
   if (depth === MAX_VALUE_DEPTH) {
@@ -88,7 +101,10 @@ function serializeValue(value: unknown, depth: number): string {
   }
   if (isPlainObject(value)) {
     return joinMembers(
-      Object.entries(value).map(([name, member]) => [name, serializeValue(member, depth + 1)]),
+      Object.entries(value).map(([name, member]) => [
+        checkEncodable(name),
+        serializeValue(member, depth + 1),
+      ]),
     );
   }
   const description =

@@ -1,5 +1,3 @@
-export const MAX_REQUEST_BYTES = 8 << 20;
-export const MAX_MUTATIONS_PER_PUSH = 5000;
 export const MAX_MUTATION_BYTES = 1 << 20;
 export const MAX_FIELD_NAME_BYTES = 128;
 export const MAX_VALUE_DEPTH = 64;

@@ -17,9 +17,15 @@ export interface OperationInput {
 export interface Edit {
   readonly patient: string;
   readonly operations: readonly OperationInput[];
-  /** The patient version that the author saw. The default is the version of the local copy. */
+  /**
+   * The patient version that the author saw, such as the `version` of the view from which a form was
+   * filled. The default is the version of the local copy, or 0 without one.
+   */
   readonly baseVersion?: number;
-  /** Whether the server holds the edit if another device changed one of its fields after `baseVersion`. */
+  /**
+   * Whether the server holds the edit if another writer changed one of its fields after
+   * `baseVersion`. The default is true; false overwrites those changes.
+   */
   readonly holdOnConflict?: boolean;
   /** Creates the patient in this team, unless the patient exists. */
   readonly newPatientTeam?: string;
@@ -48,22 +54,31 @@ export interface MutationResult {
   /** The patient version of an applied mutation. */
   readonly version?: number;
   readonly duplicate?: boolean;
-  /** The fields that another device changed after `baseVersion`. */
-  readonly conflicts?: readonly { readonly record: string; readonly field: string }[];
+  /** The fields, or whole records, that another writer changed after `baseVersion`. */
+  readonly conflicts?: readonly { readonly record: string; readonly field?: string }[];
+  /** The purged records that the mutation names. */
+  readonly purgedRecords?: readonly string[];
 }
 
+/** The answer of the status call for one write. It is `unknown` if the server does not have the key. */
+export type WriteStatus =
+  MutationResult | (Omit<MutationResult, 'status'> & { readonly status: 'unknown' });
+
 /** Validates and copies `edit`. Throws a `TypeError` or `RangeError` that names the invalid member. */
-export function createMutation(edit: Edit, nowMillis: number): Mutation {
+export function validateEdit(edit: Edit): Omit<Mutation, 'key'> {
   const {
     patient,
     operations,
     baseVersion,
-    holdOnConflict = false,
+    holdOnConflict = true,
     newPatientTeam: team,
     ...unknownMembers
   } = edit;
   checkNoMembers('edit', unknownMembers);
   checkIdentifier('patient', patient);
+  if (typeof holdOnConflict !== 'boolean') {
+    throw new TypeError(`holdOnConflict is ${String(holdOnConflict)}, expected true or false`);
+  }
   const createPatient = team !== undefined;
   if (createPatient) {
     checkIdentifier('newPatientTeam', team);
@@ -72,7 +87,6 @@ export function createMutation(edit: Edit, nowMillis: number): Mutation {
     throw new RangeError(`baseVersion is ${baseVersion}, expected an integer of at least 0`);
   }
   const mutation = {
-    key: createKey(nowMillis),
     patient,
     operations: normalizeOperations(operations),
     baseVersion,
@@ -80,26 +94,13 @@ export function createMutation(edit: Edit, nowMillis: number): Mutation {
     holdOnConflict,
     createPatient,
   };
-  const byteCount = encodeUtf8(encodeMutation(mutation)).length;
+  const byteCount = encodeUtf8(encodeMutation({ ...mutation, key: '' })).length;
   if (byteCount > MAX_MUTATION_BYTES) {
     throw new RangeError(
       `the edit of patient ${patient} has ${byteCount} bytes, expected at most ${MAX_MUTATION_BYTES}`,
     );
   }
   return mutation;
-}
-
-/** Returns a UUIDv7: 48 bits of time and 74 random bits. */
-function createKey(nowMillis: number): string {
-  const bytes = crypto.getRandomValues(new Uint8Array(16));
-  const view = new DataView(bytes.buffer);
-  view.setBigUint64(
-    0,
-    (BigInt(Math.floor(nowMillis)) << 16n) | 0x7000n | BigInt(view.getUint16(6) & 0x0fff),
-  );
-  view.setUint8(8, 0x80 | (view.getUint8(8) & 0x3f));
-  const hex = Array.from(bytes, (byte) => byte.toString(16).padStart(2, '0')).join('');
-  return hex.replace(/^(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-');
 }
 
 function normalizeOperations(inputs: readonly OperationInput[]): Operation[] {
@@ -158,7 +159,7 @@ export function encodeMutation({
     patient,
     baseVersion,
     team,
-    onConflict: holdOnConflict ? 'hold' : undefined,
+    onConflict: holdOnConflict ? 'hold' : 'overwrite',
     createPatient: createPatient || undefined,
   };
   return appendMember(

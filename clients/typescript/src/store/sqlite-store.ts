@@ -1,9 +1,13 @@
 import Database from 'better-sqlite3';
+import { runAsPromise } from '../promises.js';
+import { DiskSpace } from './disk-space.js';
 import { TABLES } from './store.js';
 import type { Store, WriteBatch } from './store.js';
 
 /** The value of `user_version` from the commit of an erasure until the files are rewritten. */
 const ERASURE_PENDING = 1;
+/** The delay after a rewrite or a reserve has failed although the disk reported enough space. */
+const MAINTENANCE_RETRY_MILLIS = 10_000;
 
 /** Opens the SQLite file at `path`, and creates it if it is missing. */
 export function openSqliteStore(path: string): Promise<Store> {
@@ -26,8 +30,11 @@ export function openSqliteStore(path: string): Promise<Store> {
 class SqliteStore implements Store {
   private readonly selectSegment: Database.Statement<[string], Uint8Array>;
   private readonly writeBatch: (batch: WriteBatch) => void;
+  private readonly disk: DiskSpace | undefined;
+  private nextMaintenanceMillis = 0;
 
   constructor(private readonly database: Database.Database) {
+    this.disk = database.memory ? undefined : new DiskSpace(database.name);
     // temp_store keeps the copy that VACUUM makes out of the temporary directory.
     database.exec(`
       PRAGMA locking_mode = EXCLUSIVE;
@@ -58,7 +65,7 @@ class SqliteStore implements Store {
         database.pragma(`user_version = ${ERASURE_PENDING}`);
       }
     });
-    this.finishErasure();
+    this.runMaintenance();
   }
 
   readMetadata(): Promise<Map<string, string>> {
@@ -79,8 +86,12 @@ class SqliteStore implements Store {
 
   commit(batch: WriteBatch): Promise<void> {
     return runAsPromise(() => {
-      this.writeBatch(batch);
-      this.finishErasure();
+      if (!batch.isEmpty()) {
+        this.writeWithinFreeSpace(batch);
+      }
+      if (batch.erasesData || performance.now() >= this.nextMaintenanceMillis) {
+        this.runMaintenance();
+      }
     });
   }
 
@@ -91,19 +102,63 @@ class SqliteStore implements Store {
   }
 
   /**
+   * An erasure overwrites the deleted rows with zeros, in case there is no space for a rewrite. That
+   * takes as much space in the log as the rows, so on a full disk they are only unlinked.
+   */
+  private writeWithinFreeSpace(batch: WriteBatch): void {
+    try {
+      this.database.pragma(`secure_delete = ${batch.erasesData ? 'ON' : 'OFF'}`);
+      this.writeBatch(batch);
+    } catch (error) {
+      if (!(error instanceof Database.SqliteError && /^SQLITE_(FULL|IOERR)/.test(error.code))) {
+        throw error;
+      }
+      if (batch.erasesData) {
+        this.disk?.releaseReserve();
+      }
+      this.truncateLog();
+      this.database.pragma('secure_delete = FAST');
+      this.writeBatch(batch);
+    }
+  }
+
+  /** Frees the log's space, unless the database file has no space for the log's pages. */
+  private truncateLog(): void {
+    try {
+      this.database.pragma('wal_checkpoint(TRUNCATE)');
+    } catch {
+      // The log still holds every commit.
+    }
+  }
+
+  /** Its failure fails no call, because all commits are on disk and a later one repeats it. */
+  private runMaintenance(): void {
+    try {
+      this.finishErasure();
+      this.disk?.restoreReserve();
+    } catch {
+      this.nextMaintenanceMillis = performance.now() + MAINTENANCE_RETRY_MILLIS;
+      this.truncateLog();
+    }
+  }
+
+  /**
    * Rewrites the database and empties the write-ahead log if an erasure is pending, so that neither
-   * free pages nor the unused parts of live pages hold deleted rows.
+   * free pages nor the unused parts of live pages hold deleted rows. The erasure stays pending while
+   * the disk has no space for a copy of the live pages.
    */
   private finishErasure(): void {
-    if (this.database.pragma('user_version', { simple: true }) === ERASURE_PENDING) {
+    if (this.readPragma('user_version') !== ERASURE_PENDING) {
+      return;
+    }
+    this.truncateLog();
+    const livePageCount = this.readPragma('page_count') - this.readPragma('freelist_count');
+    if ((this.disk?.getFreeBytes() ?? Infinity) > livePageCount * this.readPragma('page_size')) {
       this.database.exec('VACUUM; PRAGMA wal_checkpoint(TRUNCATE); PRAGMA user_version = 0;');
     }
   }
-}
 
-/** Runs the synchronous `action`, and turns an exception into a rejection. */
-function runAsPromise<T>(action: () => T): Promise<T> {
-  return new Promise((resolve) => {
-    resolve(action());
-  });
+  private readPragma(name: string): number {
+    return this.database.pragma(name, { simple: true }) as number;
+  }
 }

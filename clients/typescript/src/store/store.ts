@@ -1,6 +1,9 @@
 /** `metadata` is read whole when the client opens, and `segments` by key. */
 export const TABLES = ['metadata', 'segments'] as const;
 
+/** The timeout for opening a store, and by default for each of its calls. */
+export const STORE_TIMEOUT_MILLIS = 10_000;
+
 /** The writes of one transaction. A null value deletes its row. */
 export class WriteBatch {
   readonly metadata = new Map<string, string | null>();
@@ -21,7 +24,8 @@ export class WriteBatch {
 
 /**
  * Durable key-value storage for one user on one device. An open store excludes every other tab or
- * process, and its client makes one call at a time.
+ * process, and its client makes one call at a time. A call that has timed out must take effect
+ * before every later call, or never.
  */
 export interface Store {
   readMetadata(): Promise<Map<string, string>>;
@@ -29,8 +33,13 @@ export interface Store {
   /** Returns one element for each key, in order, with undefined for a missing row. */
   readSegments(keys: readonly string[]): Promise<(Uint8Array | undefined)[]>;
 
-  /** Applies all of `batch` or none of it, and resolves when it is on disk. */
-  commit(batch: WriteBatch): Promise<void>;
+  /**
+   * Applies all of `batch` or none of it, and resolves when it is on disk. An empty batch is an
+   * opportunity to finish an erasure.
+   *
+   * @param signal aborts at the timeout
+   */
+  commit(batch: WriteBatch, signal?: AbortSignal): Promise<void>;
 
   close(): Promise<void>;
 }

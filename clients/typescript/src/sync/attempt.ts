@@ -1,5 +1,6 @@
 import type { Listeners } from '../listeners.js';
 import type { LocalDatabase } from '../local/local-database.js';
+import type { Route } from './route.js';
 import type { Transport } from './transport.js';
 
 /**
@@ -8,12 +9,10 @@ import type { Transport } from './transport.js';
  */
 export type AttemptOutcome = 'finished' | 'incomplete';
 
-/** What one attempt works with. */
+/** What the attempts of one task work with. */
 export interface Attempt {
   readonly database: LocalDatabase;
   readonly listeners: Listeners;
   readonly transport: Transport;
-  readonly baseUrl: string;
-  /** Resets the backoff and the retry timeout. */
-  readonly recordProgress: () => void;
+  readonly route: Route;
 }

@@ -1,8 +1,11 @@
-import { ApiError, NetworkError } from '../errors.js';
+import { ApiError, NetworkError, StoreError } from '../errors.js';
 import type { SyncProgress } from '../listeners.js';
-import type { PageOutcome } from '../local/page-applier.js';
 import type { Page } from '../protocol/events.js';
-import type { Attempt, AttemptOutcome } from './attempt.js';
+import type { Attempt } from './attempt.js';
+import { PageWriter } from './page-writer.js';
+import { SizeLimit } from './size-limit.js';
+
+const MIN_SHRUNK_PAGE_BYTES = 4 << 10;
 
 /** What a 403 for a pull without a cursor means. */
 const NOT_A_MEMBER_PAGE: Page = {
@@ -12,12 +15,30 @@ const NOT_A_MEMBER_PAGE: Page = {
   byteCount: 0,
 };
 
-/** What the attempts at one team share. */
+export interface PullRequest {
+  readonly team: string;
+  readonly follow?: boolean;
+  /** A further upper bound of the page size. */
+  readonly maxBytes?: number;
+  /** Returns whether the pull ends after `page`. */
+  readonly shouldStop: (page: Page) => boolean;
+}
+
+/** `backlog` means that `shouldStop` ended the pull, and `incomplete` that it must be repeated. */
+export type PullOutcome = 'current' | 'removed' | 'backlog' | 'incomplete';
+
+/** What the pulls of one team share. */
 export class PullState {
   /** Whether the team had a gap and has not been current since. */
   isRepairing = false;
   /** What the team has received since it was last current. */
   private counters = { stateCount: 0, changeCount: 0, byteCount: 0 };
+
+  readonly pageSize: SizeLimit;
+
+  constructor(maxPageBytes: number) {
+    this.pageSize = new SizeLimit(MIN_SHRUNK_PAGE_BYTES, maxPageBytes);
+  }
 
   /** Counts the applied `page`, and returns the progress with it. */
   recordPage({ events, byteCount, hasMore }: Page): Omit<SyncProgress, 'team'> {
@@ -32,92 +53,83 @@ export class PullState {
     }
     if (!hasMore) {
       this.isRepairing = false;
-      this.counters = new PullState().counters;
+      this.counters = { stateCount: 0, changeCount: 0, byteCount: 0 };
+      this.pageSize.grow();
     }
     return { ...counters, isCurrent: !hasMore };
   }
 }
 
-/**
- * Requests and applies the pages after the stored cursor of `team`. Finishes when the team is
- * removed or, unless `follow` is set, when it is current.
- */
+/** Makes one request for the pages after the team's stored cursor, and applies them. */
 export async function pullTeam(
   attempt: Attempt,
-  team: string,
-  follow: boolean,
+  { team, follow = false, maxBytes = Infinity, shouldStop }: PullRequest,
   pull: PullState,
-): Promise<AttemptOutcome> {
-  const { database, listeners, transport, baseUrl } = attempt;
-  const requestCursor = await database.transact(({ replica }) => replica.getCursor(team));
-  let cursor = requestCursor;
+): Promise<PullOutcome> {
+  const { database, listeners, transport, route } = attempt;
+  const writer = await database.read(
+    ({ replica, queue }) =>
+      new PageWriter(attempt, team, replica.getCursor(team), queue.listApplied()),
+  );
+  const requestCursor = writer.cursor;
+  const request = {
+    cursor: requestCursor,
+    maxBytes: Math.min(maxBytes, pull.pageSize.byteCount),
+    follow,
+  };
   let hasUnconfirmedPurge = false;
+  let lastPage: Page | undefined;
   try {
-    for await (const { page, outcome } of storePages(
-      attempt,
-      team,
-      cursor,
-      transport.pull(baseUrl, team, cursor, follow),
+    for await (const results of writer.storeBatches(
+      transport.pull(route.selectBaseUrl(), team, request),
     )) {
-      if (outcome.type === 'gap') {
-        pull.isRepairing = true;
-        throw outcome.error;
+      for (const { page, outcome } of results) {
+        if (outcome.type === 'gap') {
+          pull.isRepairing = true;
+          throw outcome.error;
+        }
+        if (outcome.type !== 'applied') {
+          return outcome.type === 'stale' ? 'incomplete' : 'removed';
+        }
+        lastPage = page;
+        listeners.emit('progress', { team, ...pull.recordPage(page) });
+        // A gap that recurs in every repair must neither reset the backoff nor extend the timeout.
+        if (!pull.isRepairing) {
+          route.recordProgress();
+        }
+        // The server lists this device as pending until a request presents a cursor after the purge.
+        hasUnconfirmedPurge ||= outcome.notices.some(({ reason }) => reason === 'purged');
+        if (!page.hasMore) {
+          route.forgetRedirect();
+          if (hasUnconfirmedPurge || !follow) {
+            return hasUnconfirmedPurge ? 'incomplete' : 'current';
+          }
+        }
       }
-      if (outcome.type !== 'applied') {
-        return outcome.type === 'stale' ? 'incomplete' : 'finished';
-      }
-      cursor = page.cursor;
-      listeners.emit('progress', { team, ...pull.recordPage(page) });
-      // A gap that recurs in every repair must neither reset the backoff nor extend the timeout.
-      if (!pull.isRepairing) {
-        attempt.recordProgress();
-      }
-      // The server lists this device as pending until a request presents a cursor after the purge.
-      hasUnconfirmedPurge ||= outcome.notices.some(({ reason }) => reason === 'purged');
-      if (!page.hasMore && (hasUnconfirmedPurge || !follow)) {
-        return hasUnconfirmedPurge ? 'incomplete' : 'finished';
+      if (lastPage && shouldStop(lastPage)) {
+        return 'backlog';
       }
     }
+    if (writer.cursor === requestCursor) {
+      throw new NetworkError(`pull of team ${team} ended without progress`, {
+        isResponseTruncated: true,
+      });
+    }
+    return 'incomplete';
   } catch (error) {
-    if (error instanceof ApiError && error.status === 403 && cursor === null) {
-      await storePages(attempt, team, null, [[NOT_A_MEMBER_PAGE]]).next();
-      return 'finished';
+    if (
+      error instanceof ApiError &&
+      error.status === 403 &&
+      error.code === 'forbidden' &&
+      requestCursor === null
+    ) {
+      await writer.storeBatches([[NOT_A_MEMBER_PAGE]]).next();
+      return 'removed';
+    }
+    const isTruncated = error instanceof NetworkError && error.isResponseTruncated;
+    if (error instanceof StoreError || (isTruncated && !lastPage)) {
+      pull.pageSize.recordFailure(error, request.maxBytes);
     }
     throw error;
-  }
-  if (cursor === requestCursor) {
-    throw new NetworkError(`pull of team ${team} from ${baseUrl} ended without progress`);
-  }
-  return 'incomplete';
-}
-
-/**
- * Stores each of `batches` in one transaction, up to its first page that is not `applied`, and then
- * yields those pages with their outcomes.
- */
-async function* storePages(
-  { database, listeners }: Attempt,
-  team: string,
-  requestCursor: string | null,
-  batches: AsyncIterable<Page[]> | Page[][],
-): AsyncGenerator<{ page: Page; outcome: PageOutcome }> {
-  let cursor = requestCursor;
-  for await (const pages of batches) {
-    const results = await database.transact((state) => {
-      const results = [];
-      for (const page of pages) {
-        const outcome = state.applyPage(team, cursor, page);
-        results.push({ page, outcome });
-        if (outcome.type !== 'applied') {
-          break;
-        }
-        cursor = page.cursor;
-      }
-      return results;
-    });
-    for (const result of results) {
-      result.outcome.notices.forEach((notice) => listeners.emit('notice', { team, notice }));
-      yield result;
-    }
   }
 }

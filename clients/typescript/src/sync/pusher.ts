@@ -1,118 +1,114 @@
-import { ApiError } from '../errors.js';
+import { createRetryError, isRequestRefused } from '../errors.js';
 import type { QueuedMutation, UploadQueue } from '../local/upload-queue.js';
-import { MAX_MUTATIONS_PER_PUSH } from '../protocol/limits.js';
 import { encodeMutation } from '../protocol/mutation.js';
-import type { MutationResult } from '../protocol/mutation.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
-import type { EncodedMutation } from './transport.js';
+import { encodeBatch, SizeLimit } from './size-limit.js';
 
 /**
- * A push ends with the mutation that reaches this many UTF-16 code units. That is far below the
- * request limit, and bounds what a lost connection makes the client send again.
+ * Bounds what a lost connection makes the client send again. A mutation has at least 120 bytes, so a
+ * push stays below the server's limit of 5,000 mutations.
  */
-const TARGET_PUSH_LENGTH = 256 << 10;
+const MAX_PUSH_BYTES = 512 << 10;
+const INITIAL_PUSH_BYTES = 64 << 10;
+/** A push of this size has one mutation. */
+const MIN_PUSH_BYTES = 200;
+/** Only a full batch that is answered within this time makes the next one larger. */
+const MAX_GROWTH_LATENCY_MILLIS = 5000;
+
+/** What the pushes of one team share. */
+export class PushState {
+  readonly size = new SizeLimit(MIN_PUSH_BYTES, MAX_PUSH_BYTES, INITIAL_PUSH_BYTES);
+  /** The patients whose last push failed, oldest failure first. They are sent after the others. */
+  readonly failedPatients = new Set<string>();
+  /** Whether the last push had one mutation and was refused as a whole. */
+  wasRefused = false;
+
+  recordFailedPatient(patient: string): void {
+    this.failedPatients.delete(patient);
+    this.failedPatients.add(patient);
+  }
+}
 
 /** Returns the `team` hints for which `pushMutations` has work. */
-export function listPushTeams(
-  queue: UploadQueue,
-  heldKeys: ReadonlySet<string>,
-): (string | undefined)[] {
-  return [...new Set(listOpenMutations(queue, heldKeys).map((mutations) => mutations[0]?.team))];
+export function listPushTeams(queue: UploadQueue): (string | undefined)[] {
+  const lists = listQueuedMutations(queue, queue.listPatients());
+  return [...new Set(lists.map((mutations) => mutations[0]?.team))];
 }
 
 /**
  * Sends one push and stores its results. A patient's mutations all go with the `team` hint of its
  * first one, so no two requests in flight have the same patient and its mutations stay in order.
  *
- * @param heldKeys the held mutations to repeat for their current outcome; answered keys are removed
+ * Only a mutation's own result takes it out of the queue. A failure of the whole request makes the
+ * next one smaller, and a mutation that always fails delays only those of its patient.
  */
 export async function pushMutations(
-  attempt: Attempt,
+  { database, transport, route }: Attempt,
   team: string | undefined,
-  heldKeys: Set<string>,
+  push: PushState,
 ): Promise<AttemptOutcome> {
-  const batch = await attempt.database.transact(({ queue }) =>
-    encodeBatch(
-      listOpenMutations(queue, heldKeys)
-        .filter((mutations) => mutations[0]?.team === team)
-        .flat(),
-    ),
-  );
-  if (batch.length === 0) {
+  const mutations = await database.read(({ queue }) => {
+    const patients = queue.listPatients().filter((patient) => !push.failedPatients.has(patient));
+    return listQueuedMutations(queue, [...patients, ...push.failedPatients])
+      .filter((mutations) => mutations[0]?.team === team)
+      .flat();
+  });
+  const firstPatient = mutations[0]?.patient;
+  if (firstPatient === undefined) {
+    push.failedPatients.clear();
     return 'finished';
   }
-  await sendBatch(attempt, batch, heldKeys);
-  attempt.recordProgress();
+  const batch = encodeBatch(mutations, push.size, encodeQueuedMutation);
+  const { wasRefused } = push;
+  push.wasRefused = false;
+  const startMillis = performance.now();
+  const answers = await transport.push(route.selectBaseUrl(), batch).catch((error: unknown) => {
+    push.size.recordFailure(error, batch.byteCount);
+    if (batch.mutations.length === 1) {
+      push.recordFailedPatient(firstPatient);
+      push.wasRefused = isRequestRefused(error);
+    }
+    if (!isRequestRefused(error) || wasRefused) {
+      throw error;
+    }
+  });
+  if (!answers) {
+    return 'incomplete';
+  }
+  if (
+    batch.mutations.length < mutations.length &&
+    performance.now() - startMillis < MAX_GROWTH_LATENCY_MILLIS
+  ) {
+    push.size.grow();
+  }
+  await database.transactOrDefer(({ writes }) =>
+    answers.forEach(({ mutation, result }) => writes.recordResult(mutation, result)),
+  );
+  const retries = answers.filter(({ result }) => result.status === 'retry');
+  retries.forEach(({ mutation }) => push.recordFailedPatient(mutation.patient));
+  if (retries.length < answers.length) {
+    route.recordProgress();
+  }
+  if (retries.length > 0) {
+    throw createRetryError(retries.length, answers.length);
+  }
   return 'incomplete';
 }
 
-async function sendBatch(
-  attempt: Attempt,
-  batch: readonly EncodedMutation[],
-  heldKeys: Set<string>,
-): Promise<void> {
-  let results: MutationResult[];
-  try {
-    results = await attempt.transport.push(attempt.baseUrl, batch);
-  } catch (error) {
-    if (!(error instanceof ApiError && (error.status === 400 || error.status === 413))) {
-      throw error;
-    }
-    // The server refused the whole request. Bisection finds the cause, which must not block the queue.
-    if (batch.length > 1) {
-      await sendBatch(attempt, batch.slice(0, batch.length >> 1), heldKeys);
-      await sendBatch(attempt, batch.slice(batch.length >> 1), heldKeys);
-      return;
-    }
-    results = [
-      {
-        status: 'rejected',
-        reason: error.status === 400 ? 'invalid' : 'too_large',
-        detail: error.message,
-      },
-    ];
-  }
-  await attempt.database.transact((state) => {
-    results.forEach((result, index) => {
-      const { key } = batch[index] as EncodedMutation;
-      state.recordResult(key, result);
-      if (result.status !== 'retry') {
-        heldKeys.delete(key);
-      }
-    });
-  });
-  const retryCount = results.filter(({ status }) => status === 'retry').length;
-  if (retryCount > 0) {
-    throw new ApiError(
-      503,
-      'unavailable',
-      `${retryCount} of ${batch.length} mutations have the status retry`,
-    );
-  }
-}
-
-/** Returns the mutations to send, as one non-empty list for each patient. */
-function listOpenMutations(queue: UploadQueue, heldKeys: ReadonlySet<string>): QueuedMutation[][] {
-  return queue
-    .listPatients()
-    .map((patient) =>
-      queue
-        .listForPatient(patient)
-        .filter(({ key, result }) => !result || (result.status === 'held' && heldKeys.has(key))),
-    )
+/** Returns the unanswered mutations, as one non-empty list for each of `patients` that has any. */
+function listQueuedMutations(queue: UploadQueue, patients: readonly string[]): QueuedMutation[][] {
+  return patients
+    .map((patient) => queue.listForPatient(patient).filter(({ result }) => !result))
     .filter((mutations) => mutations.length > 0);
 }
 
-function encodeBatch(mutations: readonly QueuedMutation[]): EncodedMutation[] {
-  const batch: EncodedMutation[] = [];
-  let length = 0;
-  for (const mutation of mutations) {
-    if (batch.length === MAX_MUTATIONS_PER_PUSH || length >= TARGET_PUSH_LENGTH) {
-      break;
-    }
-    const json = encodeMutation(mutation);
-    batch.push({ key: mutation.key, json });
-    length += json.length;
-  }
-  return batch;
+/** Names each purged record without a value, so that the server holds the rest for review. */
+export function encodeQueuedMutation(mutation: QueuedMutation): string {
+  const placeholders = (mutation.purgedRecords ?? []).map((record) => ({
+    op: 'update' as const,
+    record,
+    set: new Map<string, never>(),
+    unset: [],
+  }));
+  return encodeMutation({ ...mutation, operations: [...mutation.operations, ...placeholders] });
 }

@@ -1,161 +1,206 @@
 import { isSecureUrl } from '../config.js';
-import type { ClientConfig } from '../config.js';
 import { ApiError, MalformedDataError, NetworkError } from '../errors.js';
+import type { QueuedMutation } from '../local/upload-queue.js';
+import { awaitWithTimeout, runAsPromise } from '../promises.js';
 import { ByteWriter } from '../protocol/bytes.js';
 import type { Page } from '../protocol/events.js';
-import { isPlainObject } from '../protocol/json-text.js';
-import type { MutationResult } from '../protocol/mutation.js';
+import { isPlainObject, parseObject } from '../protocol/json-text.js';
+import type { MutationResult, WriteStatus } from '../protocol/mutation.js';
 import { PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
 import { decodeUtf8 } from '../protocol/utf8.js';
 import { batchPages } from './page-batches.js';
+import type { RequestBatch } from './size-limit.js';
+import type { SyncContext } from './sync-context.js';
+import type { TeamRoute } from './topology.js';
 
-/** `fetch` reports no upload progress, so the timeout allows for an upload at 64 kbit/s. */
-const MIN_UPLOAD_BYTES_PER_MILLI = 8;
-/** Counted in pages of `maxPageBytes`. */
+const JSON_MEDIA_TYPE = 'application/json';
+/** Counted in pages of the requested size. */
 const MAX_PAGES_PER_BATCH = 4;
 const MAX_RETRY_AFTER_SECONDS = 3600;
-const RESULT_STATUSES: unknown[] = ['applied', 'held', 'rejected', 'retry'];
+const RESULT_STATUSES = ['applied', 'held', 'rejected', 'retry'] as const;
 
-/** A team and the base URLs of its replicas, with the leader first. */
-export interface TeamRoute {
-  readonly team: string;
-  readonly replicas: readonly string[];
+/** A mutation as it was at the request, and the server's answer for it. */
+interface Answer<Result> {
+  readonly mutation: QueuedMutation;
+  readonly result: Result;
 }
 
-/** A mutation's key and its JSON text. */
-export interface EncodedMutation {
-  readonly key: string;
-  readonly json: string;
+interface ApiRequest {
+  readonly baseUrl: string;
+  readonly path: string;
+  readonly mediaType?: string;
+  readonly body?: string;
+  /** Added to the timeout for the response's headers. */
+  readonly uploadMillis?: number;
 }
 
 /** Makes single attempts at the tablet API's requests, until `signal` aborts. */
 export class Transport {
-  private readonly requests = new Set<AbortController>();
+  private readonly controllers = new Set<AbortController>();
 
   constructor(
-    private readonly config: ClientConfig,
+    private readonly context: SyncContext,
     private readonly signal: AbortSignal,
   ) {
     signal.addEventListener('abort', () => {
-      this.requests.forEach((request) => {
-        request.abort();
-      });
+      this.controllers.forEach((controller) => controller.abort(signal.reason));
     });
   }
 
   async listTeams(baseUrl: string): Promise<TeamRoute[]> {
-    const teams = await readObjects(this.send(`${baseUrl}/v1/teams`, 'application/json'), 'teams');
+    const teams = await readObjects(this.send({ baseUrl, path: 'teams' }), 'teams');
     return teams.map(({ team, replicas }) => ({
       team: String(team),
       replicas: filterReplicas(baseUrl, replicas),
     }));
   }
 
-  /** Returns one result for each of `mutations`, in order. */
-  async push(baseUrl: string, mutations: readonly EncodedMutation[]): Promise<MutationResult[]> {
-    const body = `{"mutations":[${mutations.map(({ json }) => json).join(',')}]}`;
-    const results = await readObjects(
-      this.send(`${baseUrl}/v1/push`, 'application/json', body),
-      'results',
-    );
-    if (results.length !== mutations.length) {
-      throw new MalformedDataError(
-        `push of ${mutations.length} mutations has ${results.length} results`,
-      );
-    }
-    return results.map(({ key, ...result }, index) => {
-      if (key !== mutations[index]?.key || !RESULT_STATUSES.includes(result.status)) {
-        throw new MalformedDataError(`results[${index}] of a push has an unexpected key or status`);
-      }
-      return result as unknown as MutationResult;
-    });
+  push(baseUrl: string, batch: RequestBatch): Promise<Answer<MutationResult>[]> {
+    const request = { baseUrl, path: 'push', body: `{"mutations":${batch.json}}` };
+    return this.sendBatch(request, batch, RESULT_STATUSES);
   }
 
-  /** Yields the pages after `cursor`, in batches for one transaction each. */
+  getWriteStatuses(baseUrl: string, batch: RequestBatch): Promise<Answer<WriteStatus>[]> {
+    const request = { baseUrl, path: 'writes/status', body: `{"writes":${batch.json}}` };
+    return this.sendBatch(request, batch, [...RESULT_STATUSES, 'unknown']);
+  }
+
+  /** Yields the pages after `request.cursor`, in batches for one transaction each. */
   async *pull(
     baseUrl: string,
     team: string,
-    cursor: string | null,
-    follow: boolean,
+    request: { cursor: string | null; maxBytes: number; follow: boolean },
   ): AsyncGenerator<Page[]> {
-    const body = JSON.stringify({ cursor, maxBytes: this.config.maxPageBytes, follow });
+    const path = `teams/${encodeURIComponent(team)}/pull`;
+    const controller = new AbortController();
     const chunks = this.send(
-      `${baseUrl}/v1/teams/${encodeURIComponent(team)}/pull`,
-      PAGES_MEDIA_TYPE,
-      body,
+      { baseUrl, path, mediaType: PAGES_MEDIA_TYPE, body: JSON.stringify(request) },
+      controller,
     );
-    for await (const pages of batchPages(
-      readPages(chunks),
-      MAX_PAGES_PER_BATCH * this.config.maxPageBytes,
-    )) {
-      // One chunk can hold many pages, none of which is applied after an abort.
-      this.signal.throwIfAborted();
-      yield pages;
+    try {
+      for await (const pages of batchPages(
+        readPages(chunks),
+        MAX_PAGES_PER_BATCH * request.maxBytes,
+      )) {
+        // One chunk can hold many pages, none of which is applied after an abort.
+        this.signal.throwIfAborted();
+        yield pages;
+      }
+    } finally {
+      // batchPages can leave a read pending, which would keep the connection.
+      controller.abort();
     }
   }
 
-  /** Yields the body of a 200 response. Time that the consumer takes does not count as a timeout. */
-  private async *send(url: string, mediaType: string, body?: string): AsyncGenerator<Uint8Array> {
-    const token = await this.config.getToken();
-    this.signal.throwIfAborted();
-    const request = new AbortController();
-    this.requests.add(request);
-    const awaitNetwork = async <T>(start: () => Promise<T>, uploadMillis = 0): Promise<T> => {
-      const timeoutMillis = this.config.requestTimeoutMillis + uploadMillis;
-      const timer = setTimeout(() => {
-        request.abort();
-      }, timeoutMillis);
-      try {
-        return await start();
-      } catch (cause) {
-        this.signal.throwIfAborted();
-        throw new NetworkError(
-          request.signal.aborted
-            ? `${url} sent nothing for ${timeoutMillis} ms`
-            : `request to ${url} failed`,
-          { cause },
+  /** Returns one answer for each mutation of `batch`, in order. */
+  private async sendBatch<Result extends WriteStatus>(
+    request: ApiRequest,
+    { mutations, uploadMillis }: RequestBatch,
+    statuses: readonly Result['status'][],
+  ): Promise<Answer<Result>[]> {
+    const results = await readObjects(this.send({ ...request, uploadMillis }), 'results');
+    if (results.length !== mutations.length) {
+      throw new MalformedDataError(
+        `${request.path} has ${results.length} results, expected ${mutations.length}`,
+      );
+    }
+    return mutations.map((mutation, index) => {
+      const { key, ...result } = results[index] ?? {};
+      if (key !== mutation.key || !statuses.some((status) => status === result.status)) {
+        throw new MalformedDataError(
+          `results[${index}] of ${request.path} has an unexpected key or status`,
         );
-      } finally {
-        clearTimeout(timer);
       }
+      return { mutation, result: result as unknown as Result };
+    });
+  }
+
+  /**
+   * Yields the body of a 200 response. Time that the consumer takes does not count as a timeout.
+   *
+   * Node.js forgets a request's signal at a garbage collection. So no wait relies on the signal to
+   * end it, and the body is cancelled through its reader.
+   */
+  private async *send(
+    { baseUrl, path, mediaType = JSON_MEDIA_TYPE, body, uploadMillis = 0 }: ApiRequest,
+    controller = new AbortController(),
+  ): AsyncGenerator<Uint8Array> {
+    const { config, tokens, topology } = this.context;
+    const { signal } = controller;
+    const url = `${baseUrl}/v1/${path}`;
+    let reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
+    const awaitNetwork = async <T>(start: () => Promise<T>, extraMillis = 0): Promise<T> => {
+      signal.throwIfAborted();
+      const timeoutMillis = config.requestTimeoutMillis + extraMillis;
+      const isResponseTruncated = reader !== undefined;
+      const result = runAsPromise(start).catch((cause: unknown) => {
+        // A healthy node resets a response whose unsent bytes hold revoked data.
+        if (!isResponseTruncated && !signal.aborted) {
+          topology.recordNoAnswer(baseUrl);
+        }
+        throw new NetworkError(`request to ${url} failed`, { cause, isResponseTruncated });
+      });
+      const createTimeoutError = (): Error => {
+        topology.recordNoAnswer(baseUrl);
+        return new NetworkError(`${url} sent nothing for ${timeoutMillis} ms`, {
+          isResponseTruncated,
+        });
+      };
+      const value = await awaitWithTimeout(result, timeoutMillis, createTimeoutError, signal);
+      topology.recordAnswer(baseUrl);
+      return value;
     };
+    async function* readChunks(source = reader): AsyncGenerator<Uint8Array> {
+      for (let chunk; source && !(chunk = await awaitNetwork(() => source.read())).done;) {
+        yield chunk.value;
+      }
+    }
+    this.signal.throwIfAborted();
+    this.controllers.add(controller);
     try {
       const headers = {
-        Authorization: `Bearer ${token}`,
+        Authorization: `Bearer ${await tokens.getToken(signal)}`,
         Accept: mediaType,
-        ...(body && { 'Content-Type': 'application/json' }),
+        ...(body && { 'Content-Type': JSON_MEDIA_TYPE }),
       };
       const response = await awaitNetwork(
         () =>
-          this.config.fetch(url, {
+          config.fetch(url, {
             method: body ? 'POST' : 'GET',
             headers,
             body: body ?? null,
-            signal: request.signal,
+            signal,
             cache: 'no-store',
             redirect: 'error',
           }),
-        Math.floor((body?.length ?? 0) / MIN_UPLOAD_BYTES_PER_MILLI),
+        uploadMillis,
       );
+      reader = response.body?.getReader();
       if (!response.ok) {
-        throw parseProblem(url, response, await awaitNetwork(() => response.text()));
+        throw parseProblem(url, response, await readText(readChunks()));
       }
       // A captive portal answers every request with 200 and a page of its own.
       const contentType = response.headers.get('Content-Type');
-      if (!response.body || !contentType?.startsWith(mediaType)) {
+      if (!contentType?.startsWith(mediaType)) {
         throw new NetworkError(
           `${url} answered with Content-Type ${contentType ?? 'unset'}, expected ${mediaType}`,
         );
       }
-      const reader = response.body.getReader();
-      for (let chunk; !(chunk = await awaitNetwork(() => reader.read())).done;) {
-        yield chunk.value;
-      }
+      yield* readChunks();
     } finally {
-      this.requests.delete(request);
-      request.abort();
+      this.controllers.delete(controller);
+      reader?.cancel().catch(() => undefined);
+      controller.abort();
     }
   }
+}
+
+async function readText(chunks: AsyncIterable<Uint8Array>): Promise<string> {
+  const body = new ByteWriter();
+  for await (const chunk of chunks) {
+    body.writeRaw(chunk);
+  }
+  return decodeUtf8(body.toBytes());
 }
 
 /** Reads a JSON object and returns its member `name`, which must be an array of objects. */
@@ -163,31 +208,18 @@ async function readObjects(
   chunks: AsyncIterable<Uint8Array>,
   name: string,
 ): Promise<Record<string, unknown>[]> {
-  const body = new ByteWriter();
-  for await (const chunk of chunks) {
-    body.writeRaw(chunk);
-  }
-  const elements = parseObject(decodeUtf8(body.toBytes()))[name];
+  const text = await readText(chunks);
+  const elements = parseObject(text)[name];
   if (!Array.isArray(elements) || !elements.every(isPlainObject)) {
-    throw new MalformedDataError(`response of ${body.size} bytes has no array ${name}`);
+    throw new MalformedDataError(`response of length ${text.length} has no array ${name}`);
   }
   return elements;
-}
-
-/** Returns the JSON object in `text`, or an empty one if there is none. */
-function parseObject(text: string): Record<string, unknown> {
-  try {
-    const value: unknown = JSON.parse(text);
-    return isPlainObject(value) ? value : {};
-  } catch {
-    return {};
-  }
 }
 
 function parseProblem(url: string, response: Response, text: string): Error {
   const { code, detail, replicas } = parseObject(text);
   if (typeof code !== 'string') {
-    // A proxy's 403 or 400 must not be taken for the server's, which drops a team or a mutation.
+    // A proxy's 403 must not be taken for the server's, which drops a team.
     return new NetworkError(`${url} answered ${response.status} without a problem code`);
   }
   const retryAfterSeconds = Math.min(

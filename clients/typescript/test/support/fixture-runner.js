@@ -1,8 +1,11 @@
 // Runs in Node.js and in Chromium, so it returns what it observed instead of asserting.
 import { Listeners } from '../../dist/listeners.js';
 import { LocalDatabase } from '../../dist/local/local-database.js';
-import { createMutation } from '../../dist/protocol/mutation.js';
+import { getKeyMillis } from '../../dist/protocol/keys.js';
+import { validateEdit } from '../../dist/protocol/mutation.js';
 import { readPages } from '../../dist/protocol/page-reader.js';
+import { encodeQueuedMutation } from '../../dist/sync/pusher.js';
+import { encodeQuery } from '../../dist/sync/status-check.js';
 import { decodeBase64 } from './responses.js';
 
 const MAX_OFFLINE_DURATION_MILLIS = 7 * 24 * 3600 * 1000;
@@ -46,8 +49,16 @@ export async function runFixture(steps, openStore) {
   }
 }
 
+function getErrorName(promise) {
+  return promise.then(
+    () => null,
+    ({ name }) => name,
+  );
+}
+
 class FixtureRunner {
   nowMillis = Date.UTC(2027, 0, 1);
+  lastKeyMillis = 0;
   namesByKey = new Map();
 
   constructor(openStore) {
@@ -58,6 +69,7 @@ class FixtureRunner {
     const policy = {
       getNowMillis: () => this.nowMillis,
       maxOfflineDurationMillis: MAX_OFFLINE_DURATION_MILLIS,
+      storeTimeoutMillis: 60_000,
     };
     this.database = new LocalDatabase(await this.openStore(), policy, new Listeners());
   }
@@ -67,17 +79,29 @@ class FixtureRunner {
     if (step.page) {
       yield* this.applyPage(step.page);
     } else if (step.write) {
-      const { name, ...edit } = step.write;
-      const mutation = createMutation(edit, this.nowMillis);
-      this.namesByKey.set(mutation.key, name);
-      await this.database.transact((state) => state.enqueue(mutation));
+      yield* this.writeEdit(step.write);
     } else if (step.push) {
       yield* this.recordResults(step.push);
+    } else if (step.status) {
+      yield* this.recordStatuses(step.status);
+    } else if (step.identity) {
+      const { outcome, ...identity } = step.identity;
+      const binding = this.database.transact(({ device }) => {
+        device.bindOwner(identity);
+        device.checkOwner(identity);
+      });
+      yield [await getErrorName(binding), outcome === 'refused' ? 'IdentityError' : null];
+    } else if (step.wipe) {
+      const { outcome, force } = step.wipe;
+      yield [
+        await getErrorName(this.database.wipe(force)),
+        outcome === 'refused' ? 'UnsentWritesError' : null,
+      ];
     } else if (step.restart) {
       await this.database.close();
       await this.openDatabase();
-    } else if (step.advanceMillis) {
-      this.nowMillis += step.advanceMillis;
+    } else if (step.advanceMillis ?? step.shiftClockMillis) {
+      this.nowMillis += step.advanceMillis ?? step.shiftClockMillis;
     } else {
       yield* this.compareState(step.expect);
     }
@@ -97,39 +121,75 @@ class FixtureRunner {
     ];
   }
 
+  async *writeEdit({ name, onConflict, refused, ...edit }) {
+    const enqueueEdit = (state) => {
+      const content = validateEdit({
+        ...edit,
+        ...(onConflict && { holdOnConflict: onConflict === 'hold' }),
+      });
+      const key = state.device.createNextKey(this.nowMillis);
+      state.enqueue({ key, ...content });
+      return key;
+    };
+    if (refused) {
+      yield [await getErrorName(this.database.transact(enqueueEdit)), 'TypeError'];
+      return;
+    }
+    const key = await this.database.transact(enqueueEdit);
+    this.namesByKey.set(key, name);
+    yield [getKeyMillis(key) > this.lastKeyMillis, true];
+    this.lastKeyMillis = getKeyMillis(key);
+  }
+
   async *recordResults({ expect, results }) {
-    const queued = await this.database.transact(({ queue }) =>
-      queue.listAll().filter(({ result }) => !result),
-    );
-    const summarizeWrite = ({ name, team = null, baseVersion = null }) => ({
-      name,
-      team,
-      baseVersion,
+    const queued = await this.database.read(({ queue }) => queue.listQueued());
+    const actual = queued.map((mutation, index) => {
+      const { key, operations, ...members } = JSON.parse(encodeQueuedMutation(mutation));
+      const sent = {
+        name: this.namesByKey.get(key),
+        records: operations.map(({ record }) => record),
+        createPatient: false,
+        ...members,
+      };
+      return Object.fromEntries(
+        Object.keys(expect[index] ?? sent).map((member) => [member, sent[member] ?? null]),
+      );
     });
-    yield [
-      queued.map((mutation) =>
-        summarizeWrite({ ...mutation, name: this.namesByKey.get(mutation.key) }),
-      ),
-      expect.map(summarizeWrite),
-    ];
-    await this.database.transact((state) =>
-      queued.forEach(({ key }, index) => state.recordResult(key, results[index])),
+    yield [actual, expect];
+    await this.database.transact(({ writes }) =>
+      queued.forEach((mutation, index) => writes.recordResult(mutation, results[index])),
     );
   }
 
-  async *compareState({ cursors = {}, patients = {}, writes }) {
+  async *recordStatuses({ expect, results }) {
+    const mutations = await this.database.read(({ writes }) => writes.listForStatusCheck());
+    const queries = mutations.map((mutation) => JSON.parse(encodeQuery(mutation)));
+    yield [
+      queries.map(({ key, records = [] }) => ({ name: this.namesByKey.get(key), records })),
+      expect,
+    ];
+    await this.database.transact(({ writes }) =>
+      mutations.forEach((mutation, index) => writes.recordStatus(mutation, results[index])),
+    );
+  }
+
+  async *compareState({ cursors = {}, patients = {}, heldWrites = {}, writes }) {
+    for (const [patient, expected] of Object.entries(heldWrites)) {
+      const mutations = await this.database.read(({ queue }) => queue.listHeld(patient));
+      yield [mutations.map(({ key }) => this.namesByKey.get(key)), expected];
+    }
     for (const [team, cursor] of Object.entries(cursors)) {
-      yield [await this.database.transact(({ replica }) => replica.getCursor(team)), cursor];
+      yield [await this.database.read(({ replica }) => replica.getCursor(team)), cursor];
     }
     for (const [patient, expected] of Object.entries(patients)) {
-      const view = await this.database.transact((state) => state.readPatient(patient));
+      const view = await this.database.read((state) => state.readPatient(patient));
       yield [
         view ? { version: view.version, records: formatRecords(view.records) } : null,
         expected,
       ];
     }
     if (writes) {
-      const mutations = await this.database.transact(({ queue }) => queue.listUnapplied());
+      const mutations = await this.database.read(({ queue }) => queue.listUnapplied());
       yield [
         mutations.map(({ key, result, operations }) => ({
           name: this.namesByKey.get(key),

@@ -1,0 +1,32 @@
+/**
+ * Returns the result of `promise`. Throws the result of `createError` after `timeoutMillis`, or the
+ * reason of `signal` when it aborts. Neither depends on the cooperation of the awaited operation.
+ */
+export async function awaitWithTimeout<T>(
+  promise: Promise<T>,
+  timeoutMillis: number,
+  createError: () => Error,
+  signal?: AbortSignal,
+): Promise<T> {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  let handleAbort = (): void => undefined;
+  try {
+    return await new Promise<T>((resolve, reject) => {
+      promise.then(resolve, reject);
+      signal?.throwIfAborted();
+      timer = setTimeout(() => reject(createError()), timeoutMillis);
+      handleAbort = () => reject(signal?.reason as Error);
+      signal?.addEventListener('abort', handleAbort);
+    });
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener('abort', handleAbort);
+  }
+}
+
+/** Runs `action`, and turns a synchronous exception into a rejection. */
+export function runAsPromise<T>(action: () => T | Promise<T>): Promise<T> {
+  return new Promise((resolve) => {
+    resolve(action());
+  });
+}

@@ -1,0 +1,24 @@
+import { parseObject } from './json-text.js';
+import { decodeUtf8 } from './utf8.js';
+
+/** The `sub` and `device` claims of a token. An administrator's token has no device. */
+export interface Identity {
+  readonly user: string;
+  readonly device: string | null;
+}
+
+/** Returns the identity that `token` claims, or undefined if it is not a JWT with `sub`. */
+export function parseIdentity(token: string): Identity | undefined {
+  let payload: string;
+  try {
+    payload = atob((token.split('.')[1] ?? '').replaceAll('-', '+').replaceAll('_', '/'));
+  } catch {
+    return undefined;
+  }
+  const { sub, device } = parseObject(
+    decodeUtf8(Uint8Array.from(payload, (character) => character.charCodeAt(0))),
+  );
+  return typeof sub === 'string'
+    ? { user: sub, device: typeof device === 'string' ? device : null }
+    : undefined;
+}

@@ -1,0 +1,95 @@
+import { StoreError } from '../errors.js';
+import type { DeferrableAction } from '../local/local-database.js';
+import type { LocalState } from '../local/local-state.js';
+import type { PageOutcome } from '../local/page-applier.js';
+import { hasAllRemovals, isRemoval } from '../protocol/events.js';
+import type { Page } from '../protocol/events.js';
+import type { Mutation } from '../protocol/mutation.js';
+import type { Attempt } from './attempt.js';
+
+interface PageResult {
+  readonly page: Page;
+  readonly outcome: PageOutcome;
+}
+
+/** Stores the pages of one response. */
+export class PageWriter {
+  /**
+   * @param cursor the cursor of the request, and then of the last stored page
+   * @param appliedMutations the writes that were acknowledged before the request
+   */
+  constructor(
+    private readonly attempt: Pick<Attempt, 'database' | 'listeners'>,
+    private readonly team: string,
+    public cursor: string | null,
+    private appliedMutations: readonly Mutation[],
+  ) {}
+
+  /**
+   * Stores each of `batches` in one transaction, up to its first page that is not `applied`, and then
+   * yields those pages with their outcomes.
+   *
+   * If the store fails, all removals of the response still take effect before its error is thrown.
+   * The cursor then stays behind them, so the server does not take them as confirmed.
+   */
+  async *storeBatches(batches: AsyncIterable<Page[]> | Page[][]): AsyncGenerator<PageResult[]> {
+    const { database, listeners } = this.attempt;
+    let storeError: StoreError | undefined;
+    for await (const pages of batches) {
+      const applyRemovals = this.createRemovalAction(pages);
+      try {
+        if (!storeError) {
+          const results = await database.transact(
+            (state) => this.applyPages(state, pages),
+            applyRemovals,
+          );
+          for (const { page, outcome } of results) {
+            this.cursor = page.cursor;
+            this.appliedMutations = page.hasMore ? this.appliedMutations : [];
+            outcome.notices.forEach((notice) =>
+              listeners.emit('notice', { team: this.team, notice }),
+            );
+          }
+          yield results;
+          continue;
+        }
+      } catch (error) {
+        if (!(error instanceof StoreError)) {
+          throw error;
+        }
+        storeError = error;
+      }
+      // Without their pages' data, the removals may fit on the disk.
+      await database.transactOrDefer(applyRemovals);
+      if (pages.some(hasAllRemovals)) {
+        break;
+      }
+    }
+    if (storeError) {
+      throw storeError;
+    }
+  }
+
+  private applyPages(state: LocalState, pages: readonly Page[]): PageResult[] {
+    const results = [];
+    let { cursor } = this;
+    for (const page of pages) {
+      const outcome = state.applyPage(this.team, cursor, page);
+      results.push({ page, outcome });
+      if (outcome.type !== 'applied') {
+        break;
+      }
+      if (!page.hasMore) {
+        state.writes.removeAppliedMutations(this.team, this.appliedMutations);
+      }
+      cursor = page.cursor;
+    }
+    return results;
+  }
+
+  private createRemovalAction(pages: readonly Page[]): DeferrableAction {
+    const { team, cursor } = this;
+    const notices = pages.flatMap(({ events }) => events.filter(isRemoval));
+    return (state) => state.applyRemovals(team, cursor, notices);
+  }
+}

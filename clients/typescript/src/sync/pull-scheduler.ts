@@ -1,0 +1,118 @@
+import { hasAllRemovals } from '../protocol/events.js';
+import { Semaphore } from '../semaphore.js';
+import type { Attempt } from './attempt.js';
+import { pullTeam } from './puller.js';
+import type { PullOutcome, PullRequest } from './puller.js';
+import type { SyncContext } from './sync-context.js';
+import type { TaskRunner } from './task-runner.js';
+
+// A browser opens 6 connections to one origin. Streams and polls leave one of them for pushes.
+const MAX_STREAM_COUNT = 3;
+const MAX_PULL_COUNT = 5;
+/** The page size of a pull that is made for its removals. */
+const PROBE_PAGE_BYTES = 16 << 10;
+/** How long a backlog keeps its connection while another one waits. */
+const BACKLOG_TIME_SLICE_MILLIS = 5000;
+/** Keeps an idle client at 10 requests a second, up to the maximum interval. */
+const POLL_MILLIS_PER_TEAM = 100;
+const MAX_SCALED_POLL_INTERVAL_MILLIS = 30_000;
+
+/**
+ * Divides a fixed number of connections among any number of teams.
+ *
+ * The first teams get a connection each. The others take turns: a probe gets a team's removals with
+ * little data, and a backlog that remains is pulled in time slices. Backlogs never take the last
+ * connection, so no team's removals wait for another team's data.
+ */
+export class PullScheduler {
+  private readonly teams = new Set<string>();
+  private readonly dedicatedTeams = new Set<string>();
+  private readonly sharedConnections: Semaphore;
+  private readonly backlogConnections: Semaphore;
+
+  constructor(
+    private readonly context: SyncContext,
+    private readonly runner: TaskRunner,
+    private readonly isFollowing: boolean,
+  ) {
+    const sharedCount = MAX_PULL_COUNT - (isFollowing ? MAX_STREAM_COUNT : 0);
+    this.sharedConnections = new Semaphore(sharedCount);
+    this.backlogConnections = new Semaphore(sharedCount - 1);
+  }
+
+  /** Pulls `team` until it is removed or, unless the session is following, until it is current. */
+  startPull(team: string): void {
+    const name = `pull/${team}`;
+    if (this.runner.isRunning(name)) {
+      return;
+    }
+    this.teams.add(team);
+    this.runner.startTask(name, team, async (attempt) => {
+      const outcome = this.hasDedicatedConnection()
+        ? await this.pullOnDedicatedConnection(attempt, team)
+        : await this.pullInTurn(attempt, team);
+      if (outcome === 'removed' || (outcome === 'current' && !this.isFollowing)) {
+        this.teams.delete(team);
+        return 'finished';
+      }
+      if (outcome === 'current') {
+        await this.runner.sleep(this.getPollIntervalMillis());
+      }
+      return 'incomplete';
+    });
+  }
+
+  private hasDedicatedConnection(): boolean {
+    return this.isFollowing
+      ? this.dedicatedTeams.size < MAX_STREAM_COUNT
+      : this.teams.size <= MAX_PULL_COUNT;
+  }
+
+  private async pullOnDedicatedConnection(attempt: Attempt, team: string): Promise<PullOutcome> {
+    this.dedicatedTeams.add(team);
+    try {
+      return await this.sendPull(attempt, {
+        team,
+        follow: this.isFollowing,
+        shouldStop: ({ hasMore }) => !hasMore && attempt.route.shouldMoveToLeader(),
+      });
+    } finally {
+      this.dedicatedTeams.delete(team);
+    }
+  }
+
+  private async pullInTurn(attempt: Attempt, team: string): Promise<PullOutcome> {
+    const outcome = await this.sharedConnections.runWithPermit(() =>
+      this.sendPull(attempt, { team, maxBytes: PROBE_PAGE_BYTES, shouldStop: hasAllRemovals }),
+    );
+    // A backlog that gets no turn within the poll interval is probed again.
+    if (
+      outcome !== 'backlog' ||
+      !(await this.backlogConnections.acquirePermit(this.getPollIntervalMillis()))
+    ) {
+      return outcome;
+    }
+    try {
+      return await this.sharedConnections.runWithPermit(() => {
+        const endMillis = performance.now() + BACKLOG_TIME_SLICE_MILLIS;
+        return this.sendPull(attempt, {
+          team,
+          shouldStop: () => performance.now() > endMillis && this.backlogConnections.hasWaiters(),
+        });
+      });
+    } finally {
+      this.backlogConnections.releasePermit();
+    }
+  }
+
+  private sendPull(attempt: Attempt, request: PullRequest): Promise<PullOutcome> {
+    return pullTeam(attempt, request, this.context.getTeamState(request.team).pull);
+  }
+
+  private getPollIntervalMillis(): number {
+    return Math.max(
+      this.context.config.pollIntervalMillis,
+      Math.min(this.teams.size * POLL_MILLIS_PER_TEAM, MAX_SCALED_POLL_INTERVAL_MILLIS),
+    );
+  }
+}

@@ -1,0 +1,34 @@
+import type { ClientConfig } from '../config.js';
+import type { Listeners } from '../listeners.js';
+import type { LocalDatabase } from '../local/local-database.js';
+import { PullState } from './puller.js';
+import { PushState } from './pusher.js';
+import { createStatusSizeLimit } from './status-check.js';
+import { TokenSource } from './token-source.js';
+import { Topology } from './topology.js';
+
+/** What the sessions of one client share, so that none repeats the failures of the previous one. */
+export class SyncContext {
+  readonly tokens: TokenSource;
+  readonly topology: Topology;
+  readonly statusSize = createStatusSizeLimit();
+  private readonly teamStates = new Map<string | undefined, { pull: PullState; push: PushState }>();
+
+  constructor(
+    readonly config: ClientConfig,
+    readonly database: LocalDatabase,
+    readonly listeners: Listeners,
+  ) {
+    this.tokens = new TokenSource(config, database, listeners);
+    this.topology = new Topology(config.baseUrls);
+  }
+
+  getTeamState(team: string | undefined): { pull: PullState; push: PushState } {
+    const state = this.teamStates.get(team) ?? {
+      pull: new PullState(this.config.maxPageBytes),
+      push: new PushState(),
+    };
+    this.teamStates.set(team, state);
+    return state;
+  }
+}

@@ -1,0 +1,60 @@
+/** How long a node that did not answer is tried last. */
+const UNRESPONSIVE_MILLIS = 60_000;
+
+/** A team and the base URLs of its replicas, with the leader first. */
+export interface TeamRoute {
+  readonly team: string;
+  readonly replicas: readonly string[];
+}
+
+/** What a client knows of the cluster: its teams' replicas, and the nodes that did not answer. */
+export class Topology {
+  private replicasByTeam = new Map<string, readonly string[]>();
+  private lastAnswerMillis = -Infinity;
+  private knownUrls: readonly string[];
+  private readonly failureMillisByUrl = new Map<string, number>();
+
+  constructor(
+    private readonly baseUrls: readonly string[],
+    private readonly getMonotonicMillis = () => performance.now(),
+  ) {
+    this.knownUrls = baseUrls;
+  }
+
+  updateTeams(routes: readonly TeamRoute[]): void {
+    this.replicasByTeam = new Map(routes.map(({ team, replicas }) => [team, replicas]));
+    const replicaUrls = routes.flatMap(({ replicas }) => replicas).sort();
+    this.knownUrls = [...new Set([...this.baseUrls, ...replicaUrls])];
+  }
+
+  listTeams(): string[] {
+    return [...this.replicasByTeam.keys()];
+  }
+
+  /** Returns the replicas of `team` with the leader first or, if they are unknown, all nodes. */
+  getReplicas(team: string | undefined): readonly string[] {
+    const replicas = this.replicasByTeam.get(team ?? '') ?? [];
+    return replicas.length > 0 ? replicas : this.knownUrls;
+  }
+
+  getMillisWithoutAnswer(): number {
+    return this.getMonotonicMillis() - this.lastAnswerMillis;
+  }
+
+  recordAnswer(baseUrl: string): void {
+    this.lastAnswerMillis = this.getMonotonicMillis();
+    this.failureMillisByUrl.delete(baseUrl);
+  }
+
+  recordNoAnswer(baseUrl: string): void {
+    this.failureMillisByUrl.set(baseUrl, this.getMonotonicMillis());
+  }
+
+  /** Returns `baseUrls` with the unresponsive nodes at the end, the latest failure last. */
+  sortByHealth(baseUrls: readonly string[]): string[] {
+    const expiryMillis = this.getMonotonicMillis() - UNRESPONSIVE_MILLIS;
+    const getRank = (url: string): number =>
+      Math.max(this.failureMillisByUrl.get(url) ?? expiryMillis, expiryMillis);
+    return [...baseUrls].sort((left, right) => getRank(left) - getRank(right));
+  }
+}

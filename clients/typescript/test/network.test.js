@@ -1,0 +1,145 @@
+// The client's choice of nodes, connections and sizes, against scripted responses.
+import assert from 'node:assert/strict';
+import { it } from 'node:test';
+import { ApiError, NetworkError } from '@epochsync/client';
+import { Route } from '../dist/sync/route.js';
+import { Topology } from '../dist/sync/topology.js';
+import { createEdit, waitUntil } from './support/cluster.js';
+import { createPageResponse, encodePage } from './support/responses.js';
+import {
+  blockForever,
+  createOpenStream,
+  DEFAULT_HANDLERS,
+  FIRST_PAGE,
+  openClient,
+  PATIENT,
+} from './support/scripted-client.js';
+
+const NODE_URLS = ['http://127.0.0.1:1', 'http://127.0.0.1:2'];
+const BACKOFF_POLICY = { initialDelayMillis: 100, maxDelayMillis: 300 };
+
+function createTeamList(teamCount) {
+  return Response.json({
+    teams: Array.from({ length: teamCount }, (_, index) => ({ team: `t${index}` })),
+  });
+}
+
+it('follows one 421 at once, and otherwise backs off with jitter after Retry-After', () => {
+  const route = new Route(new Topology(['a', 'b']), undefined, BACKOFF_POLICY, () => 1);
+  const recordFailure = (error) => [route.recordFailure(error), route.selectBaseUrl()];
+
+  assert.equal(route.selectBaseUrl(), 'a');
+  assert.deepEqual(recordFailure(new NetworkError('reset')), [100, 'b']);
+  assert.deepEqual(recordFailure(new ApiError(421, 'wrong_node', '', ['c'])), [0, 'c']);
+  assert.deepEqual(recordFailure(new ApiError(421, 'wrong_node', '', ['d'])), [200, 'd']);
+  assert.deepEqual(recordFailure(new ApiError(503, 'unavailable', '', [], 1000)), [1650, 'a']);
+});
+
+it('returns to a leader 60 s after it did not answer', () => {
+  let nowMillis = 0;
+  const topology = new Topology(['a'], () => nowMillis);
+  topology.updateTeams([{ team: 'north', replicas: ['b', 'c'] }]);
+  const selectBaseUrl = () => new Route(topology, 'north', BACKOFF_POLICY).selectBaseUrl();
+  topology.recordNoAnswer('b');
+
+  nowMillis = 59_999;
+  assert.equal(selectBaseUrl(), 'c');
+  nowMillis = 60_000;
+  assert.equal(selectBaseUrl(), 'b');
+});
+
+it('waits only once for a paused node', async (context) => {
+  const pausedNode = context.mock.fn(blockForever);
+  const fetch = (url, request) =>
+    url.startsWith(NODE_URLS[0]) ? pausedNode() : DEFAULT_HANDLERS[url.split('/').at(-1)](request);
+  const client = await openClient(
+    context,
+    {},
+    { baseUrls: NODE_URLS, fetch, requestTimeoutMillis: 50 },
+  );
+
+  await client.sync();
+  await client.write(createEdit(PATIENT, 'visit', {}));
+  await client.sync();
+
+  assert.equal(pausedNode.mock.callCount(), 1);
+});
+
+it('opens a stream at the leader, and cancels it when it is silent', async (context) => {
+  const events = [];
+  const handlers = {
+    teams: () =>
+      Response.json({ teams: [{ team: FIRST_PAGE.team, replicas: NODE_URLS.toReversed() }] }),
+    pull: (_, url) => {
+      events.push(new URL(url).origin);
+      return createOpenStream(encodePage({ cursor: 'next' }), () => events.push('cancelled'));
+    },
+  };
+  const client = await openClient(context, handlers, {
+    baseUrls: NODE_URLS,
+    requestTimeoutMillis: 50,
+  });
+
+  client.startFollowing();
+
+  await waitUntil(() => assert.ok(events.length >= 3));
+  assert.deepEqual(events.slice(0, 3), [NODE_URLS[1], 'cancelled', NODE_URLS[0]]);
+});
+
+it('follows 50 teams on 5 connections, of which 3 are streams', async (context) => {
+  const [pulledUrls, streamedUrls] = [new Set(), new Set()];
+  let [openCount, maxOpenCount] = [0, 0];
+  const pull = ({ body, signal }, url) => {
+    (JSON.parse(body).follow ? streamedUrls : pulledUrls).add(url);
+    maxOpenCount = Math.max(maxOpenCount, ++openCount);
+    signal.addEventListener('abort', () => openCount--);
+    return createOpenStream(encodePage({ cursor: 'next' }));
+  };
+  const client = await openClient(context, { teams: () => createTeamList(50), pull });
+
+  client.startFollowing();
+
+  await waitUntil(async () => assert.equal((await client.listTeams()).length, 50));
+  assert.deepEqual([streamedUrls.size, pulledUrls.size, maxOpenCount], [3, 47, 5]);
+});
+
+it('gets the removals of every team while all backlogs stall', async (context) => {
+  const backlogPage = Buffer.from(FIRST_PAGE.binary, 'base64');
+  backlogPage[backlogPage.length - 1] = Number(true); // hasMore
+  const client = await openClient(
+    context,
+    { teams: () => createTeamList(20), pull: () => createOpenStream(backlogPage) },
+    { requestTimeoutMillis: 600_000 },
+  );
+
+  client.startFollowing();
+
+  // A team is visible once it has all its removals.
+  await waitUntil(async () => assert.equal((await client.listTeams()).length, 20));
+});
+
+it('shrinks pushes and pages until they get through', async (context) => {
+  const maxBytes = 10_000;
+  const client = await openClient(
+    context,
+    {
+      push: (request) =>
+        request.body.length > maxBytes
+          ? Promise.reject(new Error('reset'))
+          : DEFAULT_HANDLERS.push(request),
+      pull: ({ body }) =>
+        JSON.parse(body).maxBytes > maxBytes
+          ? createPageResponse(Uint8Array.of(0))
+          : DEFAULT_HANDLERS.pull(),
+    },
+    { maxDelayMillis: 1 },
+  );
+  for (let index = 0; index < 30; index++) {
+    await client.write(createEdit(PATIENT, `visit-${index}`, { note: 'x'.repeat(4000) }));
+  }
+
+  await client.sync();
+
+  assert.deepEqual(await client.listWrites(), []);
+  assert.ok(await client.getPatient(PATIENT));
+});

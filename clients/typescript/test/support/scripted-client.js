@@ -1,0 +1,62 @@
+import { SyncClient } from '@epochsync/client';
+import { openSqliteStore } from '@epochsync/client/sqlite';
+import { readFixture } from './files.js';
+import { createPageResponse, createUnsignedToken, encodePage } from './responses.js';
+
+export const FIRST_PAGE = readFixture('operations.json').steps[0].page;
+export const PATIENT = FIRST_PAGE.events.find(({ patient }) => patient).patient;
+
+export const DEFAULT_HANDLERS = {
+  teams: () => Response.json({ teams: [{ team: FIRST_PAGE.team, replicas: [] }] }),
+  pull: () => createPageResponse(Buffer.from(FIRST_PAGE.binary, 'base64')),
+  push: ({ body }) =>
+    Response.json({
+      results: JSON.parse(body).mutations.map(({ key }) => ({
+        key,
+        status: 'applied',
+        version: 9,
+      })),
+    }),
+  status: ({ body }) =>
+    Response.json({
+      results: JSON.parse(body).writes.map(({ key }) => ({ key, status: 'unknown' })),
+    }),
+};
+
+/**
+ * Opens a client whose requests go to the member of `handlers` that the URL's last segment names, as
+ * `(request, url)`. A test can change `handlers` later.
+ */
+export async function openClient(context, handlers = {}, options = {}) {
+  const client = await SyncClient.open({
+    baseUrls: ['http://127.0.0.1'],
+    getToken: () => createUnsignedToken(),
+    fetch: async (url, request) =>
+      ({ ...DEFAULT_HANDLERS, ...handlers })[url.split('/').at(-1)](request, url),
+    initialDelayMillis: 1,
+    ...options,
+    store: options.store ?? (await openSqliteStore(':memory:')),
+  });
+  context.after(() => client.close());
+  return client;
+}
+
+/** Returns a response whose second page removes `PATIENT`. */
+export function createRemovalResponse() {
+  const pages = [
+    { cursor: 'partial', hasMore: true, removedPatients: ['other'] },
+    { cursor: 'removed', removedPatients: [PATIENT] },
+  ];
+  return createPageResponse(Buffer.concat(pages.map(encodePage)));
+}
+
+/** Returns a response that sends `bytes` and stays open until `onCancel`. It ignores the abort signal. */
+export function createOpenStream(bytes, onCancel) {
+  return createPageResponse(
+    new ReadableStream({ start: (controller) => controller.enqueue(bytes), cancel: onCancel }),
+  );
+}
+
+export function blockForever() {
+  return new Promise(() => {});
+}
