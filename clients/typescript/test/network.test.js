@@ -4,6 +4,7 @@ import { it } from 'node:test';
 import { ApiError, NetworkError } from '@epochsync/client';
 import { Route } from '../dist/sync/route.js';
 import { Topology } from '../dist/sync/topology.js';
+import { openBundlePage } from './support/browser.js';
 import { createEdit, waitUntil } from './support/cluster.js';
 import { createPageResponse, encodePage } from './support/responses.js';
 import {
@@ -101,6 +102,41 @@ it('follows 50 teams on 5 connections, of which 3 are streams', async (context) 
 
   await waitUntil(async () => assert.equal((await client.listTeams()).length, 50));
   assert.deepEqual([streamedUrls.size, pulledUrls.size, maxOpenCount], [3, 47, 5]);
+});
+
+it('opens 4 streams at one node for all clients of a browser', async (context) => {
+  const { page, close } = await openBundlePage();
+  context.after(close);
+  await page.evaluate(async () => {
+    const { bundle } = globalThis;
+    globalThis.followByPull = {};
+    for (const name of ['first', 'second']) {
+      const client = await bundle.SyncClient.open({
+        baseUrls: [location.origin],
+        getToken: () => bundle.createUnsignedToken(),
+        store: await bundle.openIndexedDbStore(name),
+        fetch: async (url, { body }) => {
+          if (!body) {
+            return Response.json({ teams: ['a', 'b', 'c'].map((team) => ({ team })) });
+          }
+          globalThis.followByPull[name + url] = JSON.parse(body).follow;
+          return bundle.createPageResponse(new ReadableStream());
+        },
+      });
+      client.startFollowing();
+    }
+  });
+
+  await waitUntil(async () =>
+    assert.deepEqual(await page.evaluate(() => Object.values(globalThis.followByPull).sort()), [
+      false,
+      false,
+      true,
+      true,
+      true,
+      true,
+    ]),
+  );
 });
 
 it('gets the removals of every team while all backlogs stall', async (context) => {

@@ -1,6 +1,7 @@
 import { StoreError } from '../errors.js';
-import { awaitWithTimeout } from '../promises.js';
-import { STORE_TIMEOUT_MILLIS, TABLES } from './store.js';
+import { awaitResource, hasWebLocks, tryAcquireLock } from './browser-resources.js';
+import type { ReleaseLock } from './browser-resources.js';
+import { TABLES } from './store.js';
 import type { Store, WriteBatch } from './store.js';
 
 const SCHEMA_VERSION = 1;
@@ -10,9 +11,15 @@ const SCHEMA_VERSION = 1;
  * tabs, so the page needs a secure context: HTTPS or localhost.
  */
 export async function openIndexedDbStore(name: string): Promise<Store> {
-  const releaseLock = await awaitResource(acquireLock(name), `lock of store ${name}`, (release) =>
-    release(),
-  );
+  if (!hasWebLocks()) {
+    throw new Error(
+      'openIndexedDbStore requires the Web Locks API: a browser page on HTTPS or localhost',
+    );
+  }
+  const releaseLock = await tryAcquireLock(`epochsync:${name}`);
+  if (!releaseLock) {
+    throw new Error(`store ${name} is already open in this or another tab`);
+  }
   try {
     return new IndexedDbStore(await openDatabase(name), releaseLock);
   } catch (error) {
@@ -22,21 +29,25 @@ export async function openIndexedDbStore(name: string): Promise<Store> {
 }
 
 class IndexedDbStore implements Store {
-  /** Whether the browser, or a version change from another connection, has closed `database`. */
-  private needsReopen = false;
+  private hasReadMetadata = false;
   private isClosed = false;
 
   constructor(
     private database: IDBDatabase,
-    private readonly releaseLock: () => Promise<void>,
+    private readonly releaseLock: ReleaseLock,
   ) {}
 
   async readMetadata(): Promise<Map<string, string>> {
+    // The client reads the metadata again only after a failure, which a new connection can cure.
     // No other call reopens the database, because its content may have changed in the meantime.
-    if (this.needsReopen && !this.isClosed) {
+    if (this.hasReadMetadata) {
+      this.database.close();
       this.database = await openDatabase(this.database.name);
-      this.needsReopen = false;
+      if (this.isClosed) {
+        this.database.close();
+      }
     }
+    this.hasReadMetadata = true;
     const table = this.beginTransaction('readonly').objectStore('metadata');
     const [keys, values] = await Promise.all([
       awaitRequest(table.getAllKeys()),
@@ -94,7 +105,6 @@ class IndexedDbStore implements Store {
     try {
       return this.database.transaction(TABLES, mode, { durability: 'strict' });
     } catch (cause) {
-      this.needsReopen = true;
       throw new StoreError('closed', `the connection to store ${this.database.name} is closed`, {
         cause,
       });
@@ -113,48 +123,6 @@ async function openDatabase(name: string): Promise<IDBDatabase> {
   // An open connection would block the other one, and then every later attempt to open the store.
   database.onversionchange = () => database.close();
   return database;
-}
-
-/** Waits for `resource` until a timeout, and releases it if it arrives after that. */
-function awaitResource<T>(
-  resource: Promise<T>,
-  description: string,
-  releaseResource: (resource: T) => unknown,
-): Promise<T> {
-  return awaitWithTimeout(resource, STORE_TIMEOUT_MILLIS, () => {
-    resource.then(releaseResource).catch(() => undefined);
-    return new StoreError(
-      'timeout',
-      `${description} was not available within ${STORE_TIMEOUT_MILLIS} ms`,
-    );
-  });
-}
-
-/** Returns a function that releases the lock of the database `name`. */
-function acquireLock(name: string): Promise<() => Promise<void>> {
-  if (!('navigator' in globalThis && 'locks' in navigator)) {
-    throw new Error(
-      'openIndexedDbStore requires the Web Locks API: a browser page on HTTPS or localhost',
-    );
-  }
-  return new Promise((resolve, reject) => {
-    const released: Promise<unknown> = navigator.locks.request(
-      `epochsync:${name}`,
-      { ifAvailable: true },
-      async (lock) => {
-        if (!lock) {
-          throw new Error(`store ${name} is already open in this or another tab`);
-        }
-        await new Promise<void>((release) => {
-          resolve(async () => {
-            release();
-            await released;
-          });
-        });
-      },
-    );
-    released.catch(reject);
-  });
 }
 
 function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {

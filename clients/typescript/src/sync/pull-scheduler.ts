@@ -1,5 +1,7 @@
 import { hasAllRemovals } from '../protocol/events.js';
 import { Semaphore } from '../semaphore.js';
+import { hasWebLocks, tryAcquireLock } from '../store/browser-resources.js';
+import type { ReleaseLock } from '../store/browser-resources.js';
 import type { Attempt } from './attempt.js';
 import { pullTeam } from './puller.js';
 import type { PullOutcome, PullRequest } from './puller.js';
@@ -9,6 +11,8 @@ import type { TaskRunner } from './task-runner.js';
 // A browser opens 6 connections to one origin. Streams and polls leave one of them for pushes.
 const MAX_STREAM_COUNT = 3;
 const MAX_PULL_COUNT = 5;
+/** The streams that the clients in all tabs together keep open at one node. */
+const MAX_BROWSER_STREAM_COUNT = 4;
 /** The page size of a pull that is made for its removals. */
 const PROBE_PAGE_BYTES = 16 << 10;
 /** How long a backlog keeps its connection while another one waits. */
@@ -26,7 +30,7 @@ const MAX_SCALED_POLL_INTERVAL_MILLIS = 30_000;
  */
 export class PullScheduler {
   private readonly teams = new Set<string>();
-  private readonly dedicatedTeams = new Set<string>();
+  private streamCount = 0;
   private readonly sharedConnections: Semaphore;
   private readonly backlogConnections: Semaphore;
 
@@ -48,9 +52,9 @@ export class PullScheduler {
     }
     this.teams.add(team);
     this.runner.startTask(name, team, async (attempt) => {
-      const outcome = this.hasDedicatedConnection()
-        ? await this.pullOnDedicatedConnection(attempt, team)
-        : await this.pullInTurn(attempt, team);
+      const outcome =
+        (await this.pullOnDedicatedConnection(attempt, team)) ??
+        (await this.pullInTurn(attempt, team));
       if (outcome === 'removed' || (outcome === 'current' && !this.isFollowing)) {
         this.teams.delete(team);
         return 'finished';
@@ -62,23 +66,44 @@ export class PullScheduler {
     });
   }
 
-  private hasDedicatedConnection(): boolean {
-    return this.isFollowing
-      ? this.dedicatedTeams.size < MAX_STREAM_COUNT
-      : this.teams.size <= MAX_PULL_COUNT;
-  }
-
-  private async pullOnDedicatedConnection(attempt: Attempt, team: string): Promise<PullOutcome> {
-    this.dedicatedTeams.add(team);
+  /** Returns undefined, without a request, if the team cannot have a connection of its own. */
+  private async pullOnDedicatedConnection(
+    attempt: Attempt,
+    team: string,
+  ): Promise<PullOutcome | undefined> {
+    if (!this.isFollowing) {
+      return this.teams.size <= MAX_PULL_COUNT
+        ? this.sendPull(attempt, { team, shouldStop: () => false })
+        : undefined;
+    }
+    if (this.streamCount === MAX_STREAM_COUNT) {
+      return undefined;
+    }
+    this.streamCount++;
+    let releaseLock: ReleaseLock | undefined;
     try {
+      if (hasWebLocks() && !(releaseLock = await this.tryAcquireStreamLock(team))) {
+        return undefined;
+      }
       return await this.sendPull(attempt, {
         team,
-        follow: this.isFollowing,
+        follow: true,
         shouldStop: ({ hasMore }) => !hasMore && attempt.route.shouldMoveToLeader(),
       });
     } finally {
-      this.dedicatedTeams.delete(team);
+      await releaseLock?.();
+      this.streamCount--;
     }
+  }
+
+  private async tryAcquireStreamLock(team: string): Promise<ReleaseLock | undefined> {
+    const { topology } = this.context;
+    const [baseUrl = ''] = topology.sortByHealth(topology.getReplicas(team));
+    let releaseLock;
+    for (let index = 0; index < MAX_BROWSER_STREAM_COUNT && !releaseLock; index++) {
+      releaseLock = await tryAcquireLock(`epochsync-stream:${index}:${baseUrl}`);
+    }
+    return releaseLock;
   }
 
   private async pullInTurn(attempt: Attempt, team: string): Promise<PullOutcome> {
