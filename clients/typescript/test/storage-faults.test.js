@@ -80,6 +80,24 @@ for (const [description, faults] of [
   });
 }
 
+it('hides all teams after a restart with an uncommitted removal, until they are pulled', async (context) => {
+  const path = join(createTemporaryDirectory(), 'store.db');
+  const openStore = async (handlers, faults) =>
+    openClient(context, handlers, { store: Object.assign(await openSqliteStore(path), faults) });
+  let client = await openStore();
+  await client.sync();
+  for (const expectedTeams of [[FIRST_PAGE.team], []]) {
+    await client.close();
+    client = await openStore({ pull: createRemovalResponse }, { commit: failCall });
+    assert.deepEqual(await client.listTeams(), expectedTeams);
+
+    await assert.rejects(client.sync(), /disk full/);
+
+    assert.deepEqual(await client.listTeams(), [FIRST_PAGE.team]);
+    assert.equal(await client.getPatient(PATIENT), undefined);
+  }
+});
+
 it('zeroes erased rows without space for a rewrite, and rewrites the file later', async (context) => {
   const directory = createTemporaryDirectory();
   const path = join(directory, 'store.db');

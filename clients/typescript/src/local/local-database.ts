@@ -2,7 +2,7 @@ import { ClientClosedError, StoreError } from '../errors.js';
 import type { Listeners } from '../listeners.js';
 import { Semaphore } from '../semaphore.js';
 import { GuardedStore } from '../store/guarded-store.js';
-import type { Store } from '../store/store.js';
+import type { RemovalMarker, Store } from '../store/store.js';
 import { LocalState } from './local-state.js';
 import type { VisibilityPolicy } from './local-state.js';
 
@@ -14,7 +14,8 @@ export type DeferrableAction = (state: LocalState) => void;
  *
  * No caller and no listener sees a change before it is on disk, with one exception: removals and
  * push results must take effect even if the store is full or broken. They are then deferred: applied
- * in memory, and repeated at the start of each later transaction until one commits.
+ * in memory, and repeated at the start of each later transaction until one commits. If the
+ * process ends before that, the store's marker makes the next one hide each team until it is pulled.
  *
  * A failed commit may have reached the disk. So after one, `state` serves only reads, and the next
  * transaction starts from the store's rows.
@@ -27,6 +28,8 @@ export class LocalDatabase {
   private state: LocalState | undefined;
   private needsReload = false;
   private deferredActions: DeferrableAction[] = [];
+  private isMarkerSet: boolean;
+  private readonly removalMarker: RemovalMarker | undefined;
   private isClosed = false;
 
   constructor(
@@ -35,6 +38,11 @@ export class LocalDatabase {
     private readonly listeners: Listeners,
   ) {
     this.store = new GuardedStore(store, policy.storeTimeoutMillis);
+    this.removalMarker = store.removalMarker;
+    this.isMarkerSet = this.removalMarker?.read() ?? false;
+    if (this.isMarkerSet) {
+      this.deferredActions.push((state) => state.hideAllTeams());
+    }
   }
 
   /** Runs `action`, which must change nothing. */
@@ -129,6 +137,7 @@ export class LocalDatabase {
         fallback(state);
         if (!state.batch.isEmpty()) {
           this.deferredActions.push(fallback);
+          this.writeMarker(this.isMarkerSet || state.batch.erasesData);
         }
       }
       this.notifyListeners(state);
@@ -153,8 +162,20 @@ export class LocalDatabase {
     this.state = state;
     this.needsReload = false;
     this.deferredActions = [];
+    this.writeMarker(false);
     this.notifyListeners(state);
     return result;
+  }
+
+  private writeMarker(isSet: boolean): void {
+    try {
+      if (isSet !== this.isMarkerSet) {
+        this.removalMarker?.write(isSet);
+        this.isMarkerSet = isSet;
+      }
+    } catch (error) {
+      this.listeners.emit('error', error);
+    }
   }
 
   /** Replaces `state` with one for reads, without using the store. */

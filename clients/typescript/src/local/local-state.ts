@@ -52,7 +52,7 @@ export class LocalState {
   constructor(
     store: Store,
     metadata: ReadonlyMap<string, string>,
-    private readonly policy: VisibilityPolicy,
+    readonly policy: VisibilityPolicy,
     previous: LocalState | undefined,
   ) {
     this.replica = new Replica(store, this.batch, this.changedPatients, metadata);
@@ -138,12 +138,30 @@ export class LocalState {
     return outcome;
   }
 
-  /** Applies only the removals of pages that follow `answeredCursor` and could not be stored. */
-  applyRemovals(team: string, answeredCursor: string | null, notices: readonly Notice[]): void {
-    if (answeredCursor === this.replica.getCursor(team)) {
-      applyRemovals(this.replica, team, notices);
-      this.reconcileWrites(team, notices, false);
+  /**
+   * Applies only the removals of pages that follow `answeredCursor` and could not be stored.
+   *
+   * @param completeMillis when the team got the last of its removals, or 0 if there may be more
+   */
+  applyRemovals(
+    teamId: string,
+    answeredCursor: string | null,
+    notices: readonly Notice[],
+    completeMillis: number,
+  ): void {
+    if (answeredCursor === this.replica.getCursor(teamId)) {
+      applyRemovals(this.replica, teamId, notices);
+      this.reconcileWrites(teamId, notices, false);
+      const team = this.replica.teams.get(teamId);
+      if (team?.header.lastSyncMillis === 0) {
+        this.replica.updateTeam(team, { lastSyncMillis: completeMillis });
+      }
     }
+  }
+
+  /** Hides each team until it has all its removals. */
+  hideAllTeams(): void {
+    this.replica.teams.forEach((team) => this.replica.updateTeam(team, { lastSyncMillis: 0 }));
   }
 
   /** Copies the owner and the unapplied writes of `source` into this empty state. */

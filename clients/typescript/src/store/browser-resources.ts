@@ -1,6 +1,7 @@
 import { StoreError } from '../errors.js';
 import { awaitWithTimeout } from '../promises.js';
 import { STORE_TIMEOUT_MILLIS } from './store.js';
+import type { RemovalMarker } from './store.js';
 
 export type ReleaseLock = () => Promise<void>;
 
@@ -45,4 +46,17 @@ export function awaitResource<T>(
       `${description} was not available within ${STORE_TIMEOUT_MILLIS} ms`,
     );
   });
+}
+
+/** Returns a marker in `localStorage`, whose quota is separate from that of IndexedDB. */
+export function createLocalStorageMarker(storeName: string): RemovalMarker | undefined {
+  const key = `epochsync-removals:${storeName}`;
+  // A worker has no localStorage.
+  const storage = globalThis.localStorage as Storage | undefined;
+  return (
+    storage && {
+      read: () => storage.getItem(key) !== null,
+      write: (isSet) => (isSet ? storage.setItem(key, '') : storage.removeItem(key)),
+    }
+  );
 }

@@ -1,6 +1,7 @@
 import { randomBytes } from 'node:crypto';
-import { rmSync, statfsSync, statSync, writeFileSync } from 'node:fs';
+import { existsSync, rmSync, statfsSync, statSync, writeFileSync } from 'node:fs';
 import { resolve } from 'node:path';
+import type { RemovalMarker } from './store.js';
 
 const RESERVE_BYTES = 512 << 10;
 
@@ -37,4 +38,13 @@ export class DiskSpace {
     rmSync(this.reservePath, { force: true });
     this.hasReserve = false;
   }
+}
+
+/** Returns a marker that is the empty file `PATH-removals`, which needs no block. */
+export function createFileMarker(databasePath: string): RemovalMarker {
+  const path = `${resolve(databasePath)}-removals`;
+  return {
+    read: () => existsSync(path),
+    write: (isSet) => (isSet ? writeFileSync(path, '') : rmSync(path, { force: true })),
+  };
 }

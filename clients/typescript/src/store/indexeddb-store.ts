@@ -1,8 +1,13 @@
 import { StoreError } from '../errors.js';
-import { awaitResource, hasWebLocks, tryAcquireLock } from './browser-resources.js';
+import {
+  awaitResource,
+  createLocalStorageMarker,
+  hasWebLocks,
+  tryAcquireLock,
+} from './browser-resources.js';
 import type { ReleaseLock } from './browser-resources.js';
 import { TABLES } from './store.js';
-import type { Store, WriteBatch } from './store.js';
+import type { RemovalMarker, Store, WriteBatch } from './store.js';
 
 const SCHEMA_VERSION = 1;
 
@@ -21,7 +26,11 @@ export async function openIndexedDbStore(name: string): Promise<Store> {
     throw new Error(`store ${name} is already open in this or another tab`);
   }
   try {
-    return new IndexedDbStore(await openDatabase(name), releaseLock);
+    return new IndexedDbStore(
+      createLocalStorageMarker(name),
+      await openDatabase(name),
+      releaseLock,
+    );
   } catch (error) {
     await releaseLock();
     throw error;
@@ -33,6 +42,7 @@ class IndexedDbStore implements Store {
   private isClosed = false;
 
   constructor(
+    readonly removalMarker: RemovalMarker | undefined,
     private database: IDBDatabase,
     private readonly releaseLock: ReleaseLock,
   ) {}

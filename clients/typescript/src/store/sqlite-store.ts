@@ -1,8 +1,8 @@
 import Database from 'better-sqlite3';
 import { runAsPromise } from '../promises.js';
-import { DiskSpace } from './disk-space.js';
+import { createFileMarker, DiskSpace } from './disk-space.js';
 import { TABLES } from './store.js';
-import type { Store, WriteBatch } from './store.js';
+import type { RemovalMarker, Store, WriteBatch } from './store.js';
 
 /** The value of `user_version` from the commit of an erasure until the files are rewritten. */
 const ERASURE_PENDING = 1;
@@ -28,13 +28,17 @@ export function openSqliteStore(path: string): Promise<Store> {
 }
 
 class SqliteStore implements Store {
+  readonly removalMarker: RemovalMarker | undefined;
   private readonly selectSegment: Database.Statement<[string], Uint8Array>;
   private readonly writeBatch: (batch: WriteBatch) => void;
   private readonly disk: DiskSpace | undefined;
   private nextMaintenanceMillis = 0;
 
   constructor(private readonly database: Database.Database) {
-    this.disk = database.memory ? undefined : new DiskSpace(database.name);
+    if (!database.memory) {
+      this.disk = new DiskSpace(database.name);
+      this.removalMarker = createFileMarker(database.name);
+    }
     // temp_store keeps the copy that VACUUM makes out of the temporary directory.
     database.exec(`
       PRAGMA locking_mode = EXCLUSIVE;

@@ -22,12 +22,21 @@ export class WriteBatch {
   }
 }
 
+/** A durable flag for uncommitted removals. Setting it must need none of the store's space. */
+export interface RemovalMarker {
+  read(): boolean;
+  write(isSet: boolean): void;
+}
+
 /**
  * Durable key-value storage for one user on one device. An open store excludes every other tab or
  * process, and its client makes one call at a time. A call that has timed out must take effect
  * before every later call, or never.
  */
 export interface Store {
+  /** Without it, data whose removal could not be committed is visible again after a restart. */
+  readonly removalMarker?: RemovalMarker | undefined;
+
   readMetadata(): Promise<Map<string, string>>;
 
   /** Returns one element for each key, in order, with undefined for a missing row. */

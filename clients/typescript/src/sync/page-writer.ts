@@ -90,6 +90,8 @@ export class PageWriter {
   private createRemovalAction(pages: readonly Page[]): DeferrableAction {
     const { team, cursor } = this;
     const notices = pages.flatMap(({ events }) => events.filter(isRemoval));
-    return (state) => state.applyRemovals(team, cursor, notices);
+    let completeMillis = pages.some(hasAllRemovals) ? undefined : 0;
+    return (state) =>
+      state.applyRemovals(team, cursor, notices, (completeMillis ??= state.policy.getNowMillis()));
   }
 }
