@@ -22,9 +22,9 @@ import {
 
 const failCall = () => Promise.reject(new Error('disk full'));
 
-function createBatch(key, value) {
+function createBatch(keys, value) {
   const batch = new WriteBatch();
-  batch.segments.set(key, value);
+  keys.forEach((key) => batch.segments.set(key, value));
   batch.erasesData = value === null;
   return batch;
 }
@@ -104,10 +104,10 @@ it('zeroes erased rows without space for a rewrite, and rewrites the file later'
   const store = await openSqliteStore(path);
   context.after(() => store.close());
   const value = randomBytes(100_000);
-  await store.commit(createBatch('key', value));
+  await store.commit(createBatch(['key'], value));
   const getFreeBytes = context.mock.method(DiskSpace.prototype, 'getFreeBytes', () => 0);
 
-  await store.commit(createBatch('key', null));
+  await store.commit(createBatch(['key'], null));
 
   const marker = value.subarray(50_000, 50_016);
   assert.ok(
@@ -123,7 +123,7 @@ it('gives up the reserve file only for an erasure', async (context) => {
   const path = join(createTemporaryDirectory(), 'store.db');
   const store = await openSqliteStore(path);
   context.after(() => store.close());
-  await store.commit(createBatch('key', Buffer.of(1)));
+  await store.commit(createBatch(['key'], Buffer.of(1)));
   const { writeBatch } = store;
   store.writeBatch = (batch) => {
     if (existsSync(`${path}-reserve`)) {
@@ -132,10 +132,34 @@ it('gives up the reserve file only for an erasure', async (context) => {
     writeBatch(batch);
   };
 
-  await assert.rejects(store.commit(createBatch('other', Buffer.of(2))), /disk full/);
-  await store.commit(createBatch('key', null));
+  await assert.rejects(store.commit(createBatch(['other'], Buffer.of(2))), /disk full/);
+  await store.commit(createBatch(['key'], null));
 
   assert.deepEqual(await store.readSegments(['key', 'other']), [undefined, undefined]);
+});
+
+it('deletes more segments than fit in one transaction, across a restart', async () => {
+  const path = join(createTemporaryDirectory(), 'store.db');
+  let store = await openSqliteStore(path);
+  const keys = Array.from({ length: 20 }, (_, index) => `${index}/0`);
+  await store.commit(createBatch(keys, Buffer.of(1)));
+  const { writeBatch } = store;
+  let remainingCommitCount = 3;
+  store.writeBatch = (batch) => {
+    if (batch.segments.size > 4 || remainingCommitCount-- <= 0) {
+      throw new Database.SqliteError('disk full', 'SQLITE_FULL');
+    }
+    writeBatch(batch);
+  };
+  const countSegments = async () => (await store.readSegments(keys)).filter(Boolean).length;
+
+  await store.commit(createBatch(keys, null));
+  assert.equal(await countSegments(), 12);
+  await store.close();
+  store = await openSqliteStore(path);
+
+  assert.equal(await countSegments(), 0);
+  await store.close();
 });
 
 describe('IndexedDB in Chromium', () => {

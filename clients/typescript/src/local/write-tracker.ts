@@ -192,8 +192,8 @@ export class WriteTracker {
   }
 
   /**
-   * Erases the operations on the records that a pull or `answer` has named as purged. A queued or
-   * held mutation that has no others is rejected.
+   * Erases the operations on the records that a pull or `answer` has named as purged. An unapplied
+   * mutation that has no others is rejected.
    */
   private excludePurgedData(
     mutation: QueuedMutation,
@@ -217,8 +217,10 @@ export class WriteTracker {
       isPurgedDataErased: true,
     });
     this.batch.erasesData = true;
-    const isOpen = !erased.result || erased.result.status === 'held';
-    return isOpen && operations.length === 0 ? this.resolveMutation(erased, PURGED_RESULT) : erased;
+    const isFinal = erased.result?.status === 'applied' || erased.result?.reason === 'purged';
+    return !isFinal && operations.length === 0
+      ? this.resolveMutation(erased, PURGED_RESULT)
+      : erased;
   }
 
   private resolveMutation(mutation: QueuedMutation, result: MutationResult): QueuedMutation {

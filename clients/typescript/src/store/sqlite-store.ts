@@ -1,13 +1,17 @@
+import { deflateSync, inflateSync } from 'node:zlib';
 import Database from 'better-sqlite3';
 import { runAsPromise } from '../promises.js';
 import { createFileMarker, DiskSpace } from './disk-space.js';
-import { TABLES } from './store.js';
-import type { RemovalMarker, Store, WriteBatch } from './store.js';
+import { TABLES, WriteBatch } from './store.js';
+import type { RemovalMarker, Store } from './store.js';
 
 /** The value of `user_version` from the commit of an erasure until the files are rewritten. */
 const ERASURE_PENDING = 1;
 /** The delay after a rewrite or a reserve has failed although the disk reported enough space. */
 const MAINTENANCE_RETRY_MILLIS = 10_000;
+/** The segment with the compressed keys of the segments that a commit has left to delete. */
+const PENDING_DELETES_KEY = 'pending-deletes';
+const MAX_DELETES_PER_STEP = 1024;
 
 /** Opens the SQLite file at `path`, and creates it if it is missing. */
 export function openSqliteStore(path: string): Promise<Store> {
@@ -91,6 +95,8 @@ class SqliteStore implements Store {
   commit(batch: WriteBatch): Promise<void> {
     return runAsPromise(() => {
       if (!batch.isEmpty()) {
+        // The batch may reuse one of their keys.
+        this.finishPendingDeletes();
         this.writeWithinFreeSpace(batch);
       }
       if (batch.erasesData || performance.now() >= this.nextMaintenanceMillis) {
@@ -107,23 +113,67 @@ class SqliteStore implements Store {
 
   /**
    * An erasure overwrites the deleted rows with zeros, in case there is no space for a rewrite. That
-   * takes as much space in the log as the rows, so on a full disk they are only unlinked.
+   * takes as much space in the log as the rows. So on a full disk, the transaction only records which
+   * segments it deletes, and smaller ones delete them.
    */
   private writeWithinFreeSpace(batch: WriteBatch): void {
+    if (this.tryWrite(batch)) {
+      return;
+    }
+    if (!batch.erasesData) {
+      this.writeWithoutZeroing(batch);
+      return;
+    }
+    this.disk?.releaseReserve();
+    const reducedBatch = createErasure([]);
+    const deletedKeys: string[] = [];
+    batch.metadata.forEach((value, key) => reducedBatch.metadata.set(key, value));
+    batch.segments.forEach((value, key) =>
+      value ? reducedBatch.segments.set(key, value) : deletedKeys.push(key),
+    );
+    reducedBatch.segments.set(PENDING_DELETES_KEY, deflateSync(JSON.stringify(deletedKeys)));
+    this.writeWithoutZeroing(reducedBatch);
+  }
+
+  /** Deletes the recorded segments in steps that halve until they fit on the disk. */
+  private finishPendingDeletes(): void {
+    const row = this.selectSegment.get(PENDING_DELETES_KEY);
+    const keys = row
+      ? [...(JSON.parse(inflateSync(row).toString()) as string[]), PENDING_DELETES_KEY]
+      : [];
+    for (let start = 0, keyCount = MAX_DELETES_PER_STEP; start < keys.length;) {
+      const step = createErasure(keys.slice(start, start + keyCount));
+      if (this.tryWrite(step)) {
+        start += keyCount;
+      } else if (keyCount > 1) {
+        keyCount /= 2;
+      } else {
+        this.writeWithoutZeroing(step);
+        start++;
+      }
+      this.truncateLog();
+    }
+  }
+
+  /** Returns false, and frees the log's space, if the disk has no space for `batch`. */
+  private tryWrite(batch: WriteBatch): boolean {
     try {
       this.database.pragma(`secure_delete = ${batch.erasesData ? 'ON' : 'OFF'}`);
       this.writeBatch(batch);
+      return true;
     } catch (error) {
+      // An exceeded quota is an I/O error.
       if (!(error instanceof Database.SqliteError && /^SQLITE_(FULL|IOERR)/.test(error.code))) {
         throw error;
       }
-      if (batch.erasesData) {
-        this.disk?.releaseReserve();
-      }
       this.truncateLog();
-      this.database.pragma('secure_delete = FAST');
-      this.writeBatch(batch);
+      return false;
     }
+  }
+
+  private writeWithoutZeroing(batch: WriteBatch): void {
+    this.database.pragma('secure_delete = FAST');
+    this.writeBatch(batch);
   }
 
   /** Frees the log's space, unless the database file has no space for the log's pages. */
@@ -138,6 +188,7 @@ class SqliteStore implements Store {
   /** Its failure fails no call, because all commits are on disk and a later one repeats it. */
   private runMaintenance(): void {
     try {
+      this.finishPendingDeletes();
       this.finishErasure();
       this.disk?.restoreReserve();
     } catch {
@@ -165,4 +216,11 @@ class SqliteStore implements Store {
   private readPragma(name: string): number {
     return this.database.pragma(name, { simple: true }) as number;
   }
+}
+
+function createErasure(segmentKeys: readonly string[]): WriteBatch {
+  const batch = new WriteBatch();
+  segmentKeys.forEach((key) => batch.segments.set(key, null));
+  batch.erasesData = true;
+  return batch;
 }
