@@ -14,6 +14,8 @@ export interface QueuedMutation extends Mutation {
   readonly purgedRecords?: readonly string[];
   /** Whether `operations` was emptied because the device lost the patient of a held or discarded write. */
   readonly isTextErased?: boolean;
+  /** @internal Whether a later write has a field in common with it. Unknown in a row of release 0.1.0. */
+  readonly isSuperseded?: boolean;
 }
 
 type StoredOperation = Omit<Operation, 'set'> & { readonly set: [string, string][] };

@@ -38,12 +38,16 @@ export class WriteTracker {
       this.replica.findNewestCopy(patient, visibleTeams) ?? this.replica.findNewestCopy(patient);
     const earlierMutations = this.queue.listForPatient(patient);
     const creation = newest ? undefined : earlierMutations.findLast((other) => other.createPatient);
+    const overlapping = earlierMutations.filter(({ operations }) =>
+      haveCommonTarget(operations, mutation.operations),
+    );
+    overlapping
+      .filter(({ isSuperseded }) => !isSuperseded)
+      .forEach((other) => this.putMutation({ ...other, isSuperseded: true }));
     // A queued write hides what other writers have done to its fields since its own base version.
-    const baseVersion = earlierMutations.reduce(
-      (version, { result, operations, baseVersion = version }) =>
-        !result && baseVersion < version && haveCommonTarget(operations, mutation.operations)
-          ? baseVersion
-          : version,
+    const baseVersion = overlapping.reduce(
+      (version, { result, baseVersion = version }) =>
+        result ? version : Math.min(version, baseVersion),
       mutation.baseVersion ??
         newest?.copy.header.version ??
         earlierMutations.at(-1)?.baseVersion ??
@@ -52,6 +56,7 @@ export class WriteTracker {
     const queued = {
       ...mutation,
       baseVersion,
+      isSuperseded: false,
       team: mutation.team ?? newest?.team ?? creation?.team,
       // The notes of a new patient must reach the server even if the first write is rejected.
       createPatient: mutation.createPatient || (creation !== undefined && !isOnServer(creation)),
@@ -102,7 +107,8 @@ export class WriteTracker {
       }
       if (answer.status === 'unknown') {
         // The server was restored from an older copy, so only this device still has the text.
-        if (mutation.operations.length > 0) {
+        // A superseded write would overwrite its correction: a device does not conflict with itself.
+        if (mutation.operations.length > 0 && mutation.isSuperseded === false) {
           mutation = this.putMutation({ ...mutation, result: undefined });
         }
       } else if (answer.status !== 'retry' && answer.reason !== mutation.result.reason) {

@@ -12,6 +12,8 @@ const MAINTENANCE_RETRY_MILLIS = 10_000;
 /** The segment with the compressed keys of the segments that a commit has left to delete. */
 const PENDING_DELETES_KEY = 'pending-deletes';
 const MAX_DELETES_PER_STEP = 1024;
+/** Twice the largest transaction of pages. */
+const LOW_SPACE_BYTES = 64 << 20;
 
 /** Opens the SQLite file at `path`, and creates it if it is missing. */
 export function openSqliteStore(path: string): Promise<Store> {
@@ -151,12 +153,15 @@ class SqliteStore implements Store {
         this.writeWithoutZeroing(step);
         start++;
       }
-      this.truncateLog();
     }
   }
 
   /** Returns false, and frees the log's space, if the disk has no space for `batch`. */
   private tryWrite(batch: WriteBatch): boolean {
+    // A failed write fills the disk with its log, and earlier commits could then not leave that log.
+    if (batch.erasesData || this.getFreeBytes() < LOW_SPACE_BYTES) {
+      this.truncateLog();
+    }
     try {
       this.database.pragma(`secure_delete = ${batch.erasesData ? 'ON' : 'OFF'}`);
       this.writeBatch(batch);
@@ -208,9 +213,13 @@ class SqliteStore implements Store {
     }
     this.truncateLog();
     const livePageCount = this.readPragma('page_count') - this.readPragma('freelist_count');
-    if ((this.disk?.getFreeBytes() ?? Infinity) > livePageCount * this.readPragma('page_size')) {
+    if (this.getFreeBytes() > livePageCount * this.readPragma('page_size')) {
       this.database.exec('VACUUM; PRAGMA wal_checkpoint(TRUNCATE); PRAGMA user_version = 0;');
     }
+  }
+
+  private getFreeBytes(): number {
+    return this.disk?.getFreeBytes() ?? Infinity;
   }
 
   private readPragma(name: string): number {
