@@ -1,4 +1,4 @@
-# Storage layout of the TypeScript client
+# Storage layout and fault handling of the TypeScript client
 
 ## Problem
 
@@ -75,3 +75,32 @@ All were found by reading the code against the protocol and the Java client, bef
 The browser test on 2 cores found one bug in the demo page: a change that arrived while a click was being rendered
 superseded that render and restored the old selection. The requested patient is now kept across renders, and a test
 forces the race.
+
+## Removals and writes under faults
+
+Release 0.1.0 opened one stream for each team, trusted `AbortSignal` for its timeouts, and stored a removal only
+together with its page. Each of these could keep a revoked patient visible.
+
+| Problem | Choice | Rejected |
+| --- | --- | --- |
+| Node.js forgets a request's signal at a garbage collection, so a read from a paused node never ended. | Each wait races its own timer, and the body is cancelled through its reader. | Keeping the `Request` alive depends on undici's internals, and fails with a replaced `fetch`. |
+| Chromium has 6 connections for a node, for all tabs. | 3 streams and 2 polls. Web Locks limit all tabs to 4 streams. A poll first asks for 16 KiB, which holds the removals. | Plain turns make a removal wait for every other team's 1 MiB page. |
+| `fetch` reports neither the connect nor upload progress. | A full batch gets 8 s more, so halving the batch halves the assumed rate, down to 1 KB/s. There is no separate connect timeout. | A fixed 1 KB/s would wait over 8 minutes for a paused node. |
+| The store fails while a removal or a push result arrives. | The change is kept as an idempotent action, which is replayed on the store's rows before each later transaction. The cursor stays behind, so no purge is confirmed early. | An overlay of rows corrupts the store if a commit that timed out did reach the disk. |
+| A restored server has lost an acknowledged write. | It stops being shown when a pull that began after the acknowledgement is current. | `history_changed` is not sent if the cursor is older than the backup. |
+
+Two instances of overwriting an unseen value were found by reasoning, and are in the shared fixtures. A queued write
+hides a newer value of its field, so a second edit of that field inherits its base version. And a held write that a
+restored server has lost is not queued again if its author has corrected it.
+
+**The wrong guess** was that a 512 KiB reserve file suffices for a removal on a full disk. On a tmpfs with a 20 MB store,
+deleting all or every second row (of 500 or 20,000 bytes) with 0 or 3 MB free:
+
+| Version | Of 8 combinations |
+| --- | --- |
+| One transaction, after deleting the reserve | 3 committed |
+| The transaction records the keys, and halving steps delete them | 8 committed, but only 2 deleted all rows |
+| Also a checkpoint before each step | 8 deleted all rows, in 0.10 to 0.35 s |
+
+A failed write leaves a log that fills the disk. If an earlier commit in that log needs the database file to grow, no
+checkpoint can complete, and the log's space is never returned.

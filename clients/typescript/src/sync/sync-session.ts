@@ -1,3 +1,4 @@
+import { isRemoval } from '../protocol/events.js';
 import { Semaphore } from '../semaphore.js';
 import { PullScheduler } from './pull-scheduler.js';
 import { listPushTeams, pushMutations } from './pusher.js';
@@ -16,6 +17,7 @@ export class SyncSession {
   private readonly runner: TaskRunner;
   private readonly pulls: PullScheduler;
   private readonly pushConnections = new Semaphore(MAX_PUSH_COUNT);
+  private readonly removeListener: () => void;
   /** Whether a write may have been applied after the pulls began. */
   private needsFinalPull = false;
 
@@ -25,6 +27,12 @@ export class SyncSession {
   ) {
     this.runner = new TaskRunner(context, isFollowing);
     this.pulls = new PullScheduler(context, this.runner, isFollowing);
+    // No pull reports the purges of a lost patient.
+    this.removeListener = context.listeners.add('notice', ({ notice }) => {
+      if (isRemoval(notice)) {
+        this.startStatusCheck();
+      }
+    });
   }
 
   /** Pushes the queue and pulls every team until it is current. Throws the first task's error. */
@@ -68,6 +76,7 @@ export class SyncSession {
 
   /** Aborts all requests and delays, and resolves when every task has ended. */
   stop(reason?: unknown): Promise<void> {
+    this.removeListener();
     return this.runner.stop(reason);
   }
 
