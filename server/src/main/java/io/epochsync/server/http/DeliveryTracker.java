@@ -16,21 +16,33 @@ import java.util.function.Consumer;
  * I/O thread.
  */
 final class DeliveryTracker {
-  private static final long POLL_MILLIS = 400;
+  static final long POLL_MILLIS = 400;
   private static final long DRAIN_POLL_MILLIS = 5;
 
   private final Channel channel;
   private final SocketWriter socket;
+  private final RetransmissionWatchdog watchdog;
   private final Consumer<ResetCause> resetConnection;
   private final Deque<Delivery> deliveries = new ArrayDeque<>(2);
   private boolean isPollScheduled;
 
   private record Delivery(Transmission transmission, long endOffset) {}
 
-  DeliveryTracker(Channel channel, SocketWriter socket, Consumer<ResetCause> resetConnection) {
+  DeliveryTracker(
+      Channel channel,
+      SocketWriter socket,
+      RetransmissionWatchdog watchdog,
+      Consumer<ResetCause> resetConnection) {
     this.channel = channel;
     this.socket = socket;
+    this.watchdog = watchdog;
     this.resetConnection = resetConnection;
+  }
+
+  /** Call it before each system call that writes record data. */
+  void armWatchdog() {
+    watchdog.arm();
+    schedulePoll();
   }
 
   /** Tracks {@code transmission}, whose last byte the kernel has just accepted. */
@@ -45,7 +57,7 @@ final class DeliveryTracker {
 
   /** Resets the connection if {@code isUnfinished} is still true at {@code deadlineNanos}. */
   void drainUntil(long deadlineNanos, BooleanSupplier isUnfinished) {
-    finishDelivered();
+    pollSendQueue();
     if (!channel.isOpen() || !isUnfinished.getAsBoolean()) {
       return;
     }
@@ -69,15 +81,19 @@ final class DeliveryTracker {
     }
   }
 
+  private boolean needsPoll() {
+    return (!deliveries.isEmpty() || watchdog.isArmed()) && channel.isOpen();
+  }
+
   private void schedulePoll() {
-    if (!isPollScheduled && !deliveries.isEmpty()) {
+    if (!isPollScheduled && needsPoll()) {
       isPollScheduled = true;
       channel
           .eventLoop()
           .schedule(
               () -> {
                 isPollScheduled = false;
-                finishDelivered();
+                pollSendQueue();
                 schedulePoll();
               },
               POLL_MILLIS,
@@ -85,13 +101,14 @@ final class DeliveryTracker {
     }
   }
 
-  private void finishDelivered() {
-    if (deliveries.isEmpty() || !channel.isOpen()) {
+  private void pollSendQueue() {
+    if (!needsPoll()) {
       return;
     }
     try {
-      long acknowledgedOffset =
-          socket.getWrittenBytes() - SendQueue.getUnacknowledgedBytes(channel);
+      int unacknowledgedBytes = SendQueue.getUnacknowledgedBytes(channel);
+      watchdog.extendTimeout(unacknowledgedBytes);
+      long acknowledgedOffset = socket.getWrittenBytes() - unacknowledgedBytes;
       while (!deliveries.isEmpty() && deliveries.element().endOffset <= acknowledgedOffset) {
         deliveries.remove().transmission.onFinished(Transmission.Outcome.DELIVERED);
       }

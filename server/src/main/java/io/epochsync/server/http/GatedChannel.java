@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,9 +177,14 @@ final class GatedChannel implements ResponseChannel {
             : () ->
                 connection.executeInEgressWindow(
                     () -> sendJson(transmission, requireNonNull(json)), true);
+    BooleanSupplier guard =
+        () -> {
+          connection.getTracker().armWatchdog();
+          return transmission.mayWrite();
+        };
     connection
         .getWriter()
-        .writeGuarded(new ResponseWriter.Output(buffers, transmission::mayWrite, onWritten));
+        .writeGuarded(new ResponseWriter.Output(buffers, guard, isComplete, onWritten));
   }
 
   private void addFraming(Deque<ByteBuffer> buffers, String contentType) {

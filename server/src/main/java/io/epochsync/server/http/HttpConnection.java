@@ -48,7 +48,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.thread = thread;
     this.server = server;
     writer = new ResponseWriter(channel, socket, thread, server);
-    tracker = new DeliveryTracker(channel, socket, writer::resetConnection);
+    tracker =
+        new DeliveryTracker(
+            channel,
+            socket,
+            new RetransmissionWatchdog(channel, server.getAcknowledgementTimeoutMillis()),
+            writer::resetConnection);
     readDeadline = new Deadline(channel.eventLoop());
   }
 

@@ -44,9 +44,6 @@ public final class HttpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
   private static final int ACCEPT_BACKLOG = 65_535;
 
-  /** The kernel accepts no more bytes for a socket while this many have not been sent. */
-  private static final long MAX_UNSENT_BYTES = 64 << 10;
-
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   private final ServerContext context;
@@ -126,12 +123,9 @@ public final class HttpServer implements AutoCloseable {
     if (Epoll.isAvailable()) {
       bootstrap
           .channel(EpollServerSocketChannel.class)
-          .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
-          // Ends the stream of a tablet that has disappeared, whose small pages never block a
-          // write.
+          .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) WriteLimit.BULK_WATERMARK_BYTES)
           .childOption(
-              EpollChannelOption.TCP_USER_TIMEOUT,
-              (int) TimeUnit.NANOSECONDS.toMillis(2 * context.getWriteTimeoutNanos()));
+              EpollChannelOption.TCP_USER_TIMEOUT, context.getAcknowledgementTimeoutMillis());
     } else {
       LOGGER.warn(
           "epoll is unavailable, so revokes and purges do not wait for bytes in the kernel's send queues; use Linux in production");

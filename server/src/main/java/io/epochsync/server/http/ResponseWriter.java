@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a connection's output in slices. A slice is copied and encrypted only after the kernel has
@@ -30,11 +31,16 @@ final class ResponseWriter {
   /**
    * Bytes to write.
    *
-   * @param guard evaluated before each system call
+   * @param guard evaluated before each system call; null if there is no record data
+   * @param endsPage whether the last byte completes a page or a response with record data
    * @param onWritten runs when the kernel has accepted every byte, and never if the connection
    *     closes first
    */
-  record Output(Deque<ByteBuffer> buffers, BooleanSupplier guard, Runnable onWritten) {}
+  record Output(
+      Deque<ByteBuffer> buffers,
+      @Nullable BooleanSupplier guard,
+      boolean endsPage,
+      Runnable onWritten) {}
 
   ResponseWriter(Channel channel, SocketWriter socket, IoThread thread, ServerContext server) {
     this.channel = channel;
@@ -60,7 +66,7 @@ final class ResponseWriter {
     }
     long byteCount = countBytes(buffers);
     writeSlice(
-        new Output(buffers, SocketWriter.UNGUARDED, onWritten),
+        new Output(buffers, null, false, onWritten),
         byteCount,
         byteCount < MIN_COUNTED_BYTES ? 0 : byteCount);
   }
@@ -109,7 +115,8 @@ final class ResponseWriter {
     if (byteCount >= MIN_COUNTED_BYTES) {
       thread.egress.recordWrite(channel, socket, byteCount);
     }
-    socket.setGuard(output.guard);
+    socket.setGuard(
+        output.guard, output.endsPage && remainingBytes - byteCount < WriteLimit.TAIL_BYTES);
     ChannelFuture write = channel.writeAndFlush(copySlice(output.buffers, byteCount));
     if (write.isDone()) {
       unblockedBytes += byteCount;
@@ -122,7 +129,7 @@ final class ResponseWriter {
     write.addListener(
         _ -> {
           thread.addSliceBytes(-byteCount);
-          socket.setGuard(SocketWriter.UNGUARDED);
+          socket.setGuard(null, false);
           deadline.clear();
           if (write.isSuccess()) {
             continueOutput(output, remainingBytes - byteCount, countedBytes);

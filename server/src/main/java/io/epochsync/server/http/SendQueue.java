@@ -17,11 +17,15 @@ final class SendQueue {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
   private static final int TCP_INFO_BYTES = 232;
+  private static final int CA_STATE_OFFSET = 1;
+  private static final int SND_MSS_OFFSET = 16;
   private static final int UNACKED_OFFSET = 24;
+  private static final int SND_CWND_OFFSET = 80;
   private static final int BYTES_ACKED_OFFSET = 120;
   private static final int NOTSENT_BYTES_OFFSET = 144;
   private static final int MIN_RTT_OFFSET = 148;
   private static final int SND_WND_OFFSET = 228;
+  private static final int TCP_CA_RECOVERY = 3;
 
   @SuppressWarnings("restricted")
   private static final MethodHandle IOCTL =
@@ -48,13 +52,28 @@ final class SendQueue {
                   ValueLayout.ADDRESS,
                   ValueLayout.ADDRESS));
 
-  /** Fields of Linux's {@code tcp_info}; {@code segmentCount} segments are in flight. */
+  /**
+   * Fields of Linux's {@code tcp_info}.
+   *
+   * @param segmentCount the segments that were sent and are not acknowledged
+   * @param receiveWindowBytes how many bytes after {@code acknowledgedBytes} the peer accepts, or
+   *     {@link #UNKNOWN_WINDOW}
+   */
   record Flight(
       int segmentCount,
       long acknowledgedBytes,
-      boolean hasUnsentBytes,
+      int unsentBytes,
       int minRoundTripMicros,
-      int receiveWindowBytes) {}
+      int receiveWindowBytes,
+      int congestionWindowSegments,
+      int segmentBytes,
+      boolean isRetransmitting) {
+    static final int UNKNOWN_WINDOW = Integer.MAX_VALUE;
+
+    boolean hasUnsentBytes() {
+      return unsentBytes != 0;
+    }
+  }
 
   private SendQueue() {}
 
@@ -66,7 +85,7 @@ final class SendQueue {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment info = arena.allocate(TCP_INFO_BYTES, Long.BYTES);
       // Linux before 5.4 does not write this field.
-      info.set(ValueLayout.JAVA_INT, SND_WND_OFFSET, Integer.MAX_VALUE);
+      info.set(ValueLayout.JAVA_INT, SND_WND_OFFSET, Flight.UNKNOWN_WINDOW);
       MemorySegment length = arena.allocateFrom(ValueLayout.JAVA_INT, TCP_INFO_BYTES);
       return (int)
                   GETSOCKOPT.invokeExact(
@@ -76,9 +95,12 @@ final class SendQueue {
           : new Flight(
               info.get(ValueLayout.JAVA_INT, UNACKED_OFFSET),
               info.get(ValueLayout.JAVA_LONG, BYTES_ACKED_OFFSET),
-              info.get(ValueLayout.JAVA_INT, NOTSENT_BYTES_OFFSET) != 0,
+              info.get(ValueLayout.JAVA_INT, NOTSENT_BYTES_OFFSET),
               info.get(ValueLayout.JAVA_INT, MIN_RTT_OFFSET),
-              info.get(ValueLayout.JAVA_INT, SND_WND_OFFSET));
+              info.get(ValueLayout.JAVA_INT, SND_WND_OFFSET),
+              info.get(ValueLayout.JAVA_INT, SND_CWND_OFFSET),
+              info.get(ValueLayout.JAVA_INT, SND_MSS_OFFSET),
+              info.get(ValueLayout.JAVA_BYTE, CA_STATE_OFFSET) >= TCP_CA_RECOVERY);
     } catch (Throwable error) {
       throw new IllegalStateException("cannot call getsockopt(TCP_INFO)", error);
     }

@@ -30,6 +30,11 @@ record ServerContext(
     return TimeUnit.SECONDS.toNanos(limits.writeTimeoutSeconds());
   }
 
+  /** Ends the stream of a tablet that has disappeared, whose small pages never block a write. */
+  int getAcknowledgementTimeoutMillis() {
+    return (int) TimeUnit.NANOSECONDS.toMillis(2 * getWriteTimeoutNanos());
+  }
+
   long getIdleTimeoutNanos() {
     return TimeUnit.SECONDS.toNanos(limits.idleTimeoutSeconds());
   }

@@ -1,32 +1,51 @@
 package io.epochsync.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.FileRegion;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.AbstractReferenceCounted;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The outbound handler next to the socket. It counts the bytes that the kernel accepts, and
- * evaluates a guard directly before each system call.
+ * The outbound handler next to the socket. It counts the bytes that the kernel accepts. Directly
+ * before each system call with record data, it applies the {@link WriteLimit} and evaluates a
+ * guard.
  *
  * <p>Netty writes a queued {@link ByteBuf} whenever the socket becomes writable, without calling
  * any handler. It does call a {@link FileRegion} for each attempt, so every buffer is wrapped in
  * one. Owned by the connection's I/O thread.
  */
 final class SocketWriter extends ChannelOutboundHandlerAdapter {
-  static final BooleanSupplier UNGUARDED = () -> true;
+  private static final long MAX_WINDOW_POLL_MILLIS = 256;
 
-  private BooleanSupplier currentGuard = UNGUARDED;
+  /** Netty has only the first, so that no buffer overtakes a tail that waits for the window. */
+  private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>(1);
+
+  private @Nullable BooleanSupplier currentGuard;
+  private boolean hasTail;
+  private int lowWatermarkBytes = WriteLimit.BULK_WATERMARK_BYTES;
   private long writtenBytes;
 
-  /** Sets the guard of the buffers that follow. If it returns false, the connection is reset. */
-  void setGuard(BooleanSupplier guard) {
+  private record PendingWrite(
+      ByteBuf buffer, @Nullable BooleanSupplier guard, boolean hasTail, ChannelPromise promise) {}
+
+  /**
+   * Sets the guard of the buffers that follow, or null if they have no record data. If it returns
+   * false, the connection is reset. {@code hasTail} is whether the buffers can complete a page.
+   */
+  void setGuard(@Nullable BooleanSupplier guard, boolean hasTail) {
+    this.hasTail = hasTail;
     currentGuard = guard;
   }
 
@@ -37,36 +56,93 @@ final class SocketWriter extends ChannelOutboundHandlerAdapter {
 
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-    context.write(
-        message instanceof ByteBuf buffer && buffer.isReadable()
-            ? new GuardedRegion(buffer, currentGuard)
-            : message,
-        promise);
+    pendingWrites.add(new PendingWrite((ByteBuf) message, currentGuard, hasTail, promise));
+    if (pendingWrites.size() == 1) {
+      submitFirstWrite(context, 1);
+    }
   }
 
+  private void submitFirstWrite(ChannelHandlerContext context, long pollMillis) {
+    PendingWrite write = pendingWrites.element();
+    context
+        .write(new GuardedRegion(context.channel(), write))
+        .addListener(
+            result -> {
+              if (!result.isSuccess() || !write.buffer.isReadable()) {
+                completeFirstWrite(context, result.cause());
+                return;
+              }
+              context
+                  .executor()
+                  .schedule(
+                      () -> {
+                        submitFirstWrite(context, Math.min(2 * pollMillis, MAX_WINDOW_POLL_MILLIS));
+                        context.flush();
+                      },
+                      pollMillis,
+                      TimeUnit.MILLISECONDS);
+            });
+  }
+
+  private void completeFirstWrite(ChannelHandlerContext context, @Nullable Throwable failure) {
+    PendingWrite write = pendingWrites.element();
+    write.buffer.release();
+    if (failure == null) {
+      write.promise.trySuccess();
+    } else {
+      write.promise.tryFailure(failure);
+    }
+    pendingWrites.remove();
+    if (!pendingWrites.isEmpty()) {
+      submitFirstWrite(context, 1);
+      context.flush();
+    }
+  }
+
+  /** Consumes the buffer of {@code write}, or ends early if the window must be polled. */
   private final class GuardedRegion extends AbstractReferenceCounted implements FileRegion {
-    private final ByteBuf buffer;
-    private final BooleanSupplier guard;
-    private final int byteCount;
+    private final Channel channel;
+    private final PendingWrite write;
+    private int byteCount;
     private int transferredBytes;
 
-    GuardedRegion(ByteBuf buffer, BooleanSupplier guard) {
-      this.buffer = buffer;
-      this.guard = guard;
-      byteCount = buffer.readableBytes();
+    GuardedRegion(Channel channel, PendingWrite write) {
+      this.channel = channel;
+      this.write = write;
+      byteCount = write.buffer.readableBytes();
     }
 
     @Override
     public long transferTo(WritableByteChannel socket, long position) throws IOException {
-      ByteBuffer remainder =
-          buffer.nioBuffer(buffer.readerIndex() + transferredBytes, byteCount - transferredBytes);
-      if (!guard.getAsBoolean()) {
+      int length = write.guard == null ? write.buffer.readableBytes() : applyWriteLimit();
+      ByteBuffer bytes = write.buffer.nioBuffer(write.buffer.readerIndex(), length);
+      if (write.guard != null && !write.guard.getAsBoolean()) {
         throw new IOException("the serving lease ended during a response");
       }
-      int acceptedBytes = socket.write(remainder);
+      int acceptedBytes = length == 0 ? 0 : socket.write(bytes);
+      write.buffer.skipBytes(acceptedBytes);
       transferredBytes += acceptedBytes;
       writtenBytes += acceptedBytes;
       return acceptedBytes;
+    }
+
+    /** Returns how many bytes to write, and makes the socket unwritable until more may follow. */
+    private int applyWriteLimit() {
+      int remainingBytes = write.buffer.readableBytes();
+      SendQueue.Flight flight = SendQueue.findFlight(channel);
+      if (flight == null || flight.receiveWindowBytes() == SendQueue.Flight.UNKNOWN_WINDOW) {
+        return remainingBytes;
+      }
+      WriteLimit limit = WriteLimit.compute(flight, writtenBytes, remainingBytes, write.hasTail);
+      if (limit.lowWatermarkBytes() != lowWatermarkBytes) {
+        lowWatermarkBytes = limit.lowWatermarkBytes();
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) lowWatermarkBytes);
+      }
+      if (limit.byteCount() == 0 && !flight.hasUnsentBytes()) {
+        // The socket stays writable, so Netty would call this region in a busy loop.
+        byteCount = transferredBytes;
+      }
+      return limit.byteCount();
     }
 
     @Override
@@ -112,8 +188,6 @@ final class SocketWriter extends ChannelOutboundHandlerAdapter {
     }
 
     @Override
-    protected void deallocate() {
-      buffer.release();
-    }
+    protected void deallocate() {}
   }
 }

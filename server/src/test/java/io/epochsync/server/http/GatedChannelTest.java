@@ -2,6 +2,7 @@ package io.epochsync.server.http;
 
 import static io.epochsync.core.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -22,12 +23,14 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The contract of {@link ResponseChannel} on real sockets, with and without TLS. */
@@ -35,11 +38,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
 class GatedChannelTest {
-  /** More than the reader's receive buffer holds, and less than the sender's kernel accepts. */
+  /** More than the reader's receive buffer holds, and less than the sender's buffer. */
   private static final int QUEUED_PAGE_BYTES = 48 << 10;
 
+  private static final int SMALL_PAGE_BYTES = 1000;
   private static final int LARGE_PAGE_BYTES = 2 << 20;
   private static final int MAX_RECEIVED_BYTES = 3 * RawConnection.RECEIVE_BUFFER_BYTES;
+
+  /** How long a revoke waits for a lease holder that does not answer. */
+  private static final long FENCE_MILLIS = 1725;
 
   private final TestServer server;
   private final RawConnection reader;
@@ -74,13 +81,63 @@ class GatedChannelTest {
   @Test
   void pageInTheKernelIsUnfinishedAndAnAbortDiscardsIt() throws Exception {
     ResponseChannel channel = openStream();
-    TestTransmission page = sendPage(channel, QUEUED_PAGE_BYTES, true);
-    waitUntil("the page is written", page::isWritten);
+    TestTransmission page = writeUnacknowledgedPage(channel, true);
     deliverOnAnotherConnection();
     assertThat(page.getOutcomes()).isEmpty();
     channel.abort(page, 50);
     page.awaitOutcome(Outcome.RESET);
-    assertThat(reader.countBytesUntilClosed()).isLessThan(MAX_RECEIVED_BYTES);
+    assertThat(countBytesAfterRestoringLink()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {Frame.MEDIA_TYPE, "application/json"})
+  void frozenServerDoesNotCompleteThePageOfAStalledReader(String mediaType) throws Exception {
+    TestTransmission page =
+        mediaType.equals(Frame.MEDIA_TYPE)
+            ? TestTransmission.createPage(QUEUED_PAGE_BYTES, true)
+            : createStates("patient", 2);
+    server.openChannel(reader, mediaType).send(page);
+    deliverOnAnotherConnection();
+    assertThat(page.callWhileFrozen(() -> reader.countBytesUntilIdle(200)))
+        .isLessThan(MAX_RECEIVED_BYTES);
+  }
+
+  @Test
+  void frozenServerStopsRetransmittingBeforeTheFenceEnds() throws Exception {
+    long byteCount =
+        writeUnacknowledgedPage(openStream(), true)
+            .callWhileFrozen(
+                () -> {
+                  Thread.sleep(FENCE_MILLIS);
+                  return countBytesAfterRestoringLink();
+                });
+    assertThat(byteCount).isZero();
+  }
+
+  @Test
+  void runningServerRetransmitsAfterAnInterruptionOfTheLink() throws Exception {
+    TestTransmission page = writeUnacknowledgedPage(openStream(), true);
+    Thread.sleep(FENCE_MILLIS);
+    reader.setLinkCut(false);
+    assertThat(reader.readChunkedBody()).isEqualTo(page.encodeFrames());
+    page.awaitOutcome(Outcome.DELIVERED);
+  }
+
+  @Test
+  void pageWhoseTailCrossesTheReceiveWindowContinuesWhenItOpens() throws Exception {
+    assumeFalse(reader.getSocket() instanceof SSLSocket, "TLS hides the received byte count");
+    int pageBytes;
+    try (RawConnection stalled = server.connect("stalled")) {
+      sendPage(server.openChannel(stalled, Frame.MEDIA_TYPE), LARGE_PAGE_BYTES, true);
+      deliverOnAnotherConnection();
+      pageBytes = stalled.getSocket().getInputStream().available() - stalled.readHead().length();
+    }
+    // Only the framing and the end of this page exceed the window.
+    TestTransmission page = sendPage(openStream(), pageBytes, true);
+    deliverOnAnotherConnection();
+    assertThat(page.isWritten()).isFalse();
+    assertThat(page.getCheckCount()).as("attempts to write").isLessThan(100);
+    assertThat(reader.readChunkedBody()).isEqualTo(page.encodeFrames());
   }
 
   @Test
@@ -157,8 +214,7 @@ class GatedChannelTest {
   @Test
   void closedConnectionFinishesEveryTransmission() throws Exception {
     ResponseChannel channel = openStream();
-    TestTransmission written = sendPage(channel, QUEUED_PAGE_BYTES, false);
-    waitUntil("the first page is written", written::isWritten);
+    TestTransmission written = writeUnacknowledgedPage(channel, false);
     TestTransmission started = sendPage(channel, LARGE_PAGE_BYTES, false);
     waitUntil("the second page has started", () -> started.getCheckCount() > 0);
     reader.close();
@@ -171,6 +227,21 @@ class GatedChannelTest {
 
   private ResponseChannel openStream() throws Exception {
     return server.openChannel(reader, Frame.MEDIA_TYPE);
+  }
+
+  private TestTransmission writeUnacknowledgedPage(ResponseChannel channel, boolean isLast)
+      throws Exception {
+    reader.setLinkCut(true);
+    TestTransmission page = sendPage(channel, SMALL_PAGE_BYTES, isLast);
+    waitUntil("the page is written", page::isWritten);
+    return page;
+  }
+
+  /** Sends a byte, which the server's kernel answers with a reset if it has dropped the socket. */
+  private long countBytesAfterRestoringLink() throws IOException {
+    reader.setLinkCut(false);
+    reader.sendText("\n");
+    return reader.countBytesUntilIdle((int) (2 * FENCE_MILLIS));
   }
 
   /** Takes at least one interval at which the server inspects send queues. */

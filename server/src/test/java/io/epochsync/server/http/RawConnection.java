@@ -1,14 +1,18 @@
 package io.epochsync.server.http;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.testing.Conditions;
+import io.netty.channel.ChannelException;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -17,6 +21,9 @@ import java.util.stream.Collectors;
 final class RawConnection implements AutoCloseable {
   /** The requested size of the receive buffer, which the kernel doubles. */
   static final int RECEIVE_BUFFER_BYTES = 8 << 10;
+
+  private static final int IPPROTO_IP = 0;
+  private static final int IP_MINTTL = 21;
 
   private final Socket socket;
   private final String token;
@@ -98,6 +105,39 @@ final class RawConnection implements AutoCloseable {
       return socket.getInputStream().transferTo(received);
     } catch (SocketException reset) {
       return received.size();
+    }
+  }
+
+  /** Returns the number of bytes that arrive before {@code idleMillis} pass without one. */
+  long countBytesUntilIdle(int idleMillis) throws IOException {
+    ByteArrayOutputStream received = new ByteArrayOutputStream();
+    socket.setSoTimeout(idleMillis);
+    try {
+      return socket.getInputStream().transferTo(received);
+    } catch (SocketException | SocketTimeoutException end) {
+      return received.size();
+    }
+  }
+
+  /** Makes this socket drop or accept its incoming packets, by the TTL that it requires of them. */
+  void setLinkCut(boolean isCut) throws IOException {
+    int descriptor =
+        Arrays.stream(requireNonNull(new File("/proc/self/fd").list()))
+            .mapToInt(Integer::parseInt)
+            .filter(this::hasDescriptor)
+            .findAny()
+            .orElseThrow();
+    new io.netty.channel.unix.Socket(descriptor).setIntOpt(IPPROTO_IP, IP_MINTTL, isCut ? 255 : 0);
+  }
+
+  private boolean hasDescriptor(int descriptor) {
+    try {
+      var candidate = new io.netty.channel.unix.Socket(descriptor);
+      // Only an IP socket has this option.
+      candidate.getIntOpt(IPPROTO_IP, IP_MINTTL);
+      return socket.getLocalSocketAddress().equals(candidate.localAddress());
+    } catch (IOException | ChannelException error) {
+      return false;
     }
   }
 

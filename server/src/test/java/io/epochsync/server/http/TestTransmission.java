@@ -8,10 +8,14 @@ import io.epochsync.core.testing.Conditions;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
+import io.netty.util.internal.ThreadExecutorMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
@@ -20,6 +24,7 @@ final class TestTransmission implements Transmission {
   private final GatedResponse.Frames page;
   private final AtomicInteger checkCount = new AtomicInteger();
   private final Queue<Outcome> outcomes = new ConcurrentLinkedQueue<>();
+  private final CompletableFuture<Executor> ioThread = new CompletableFuture<>();
   private volatile boolean hasLease = true;
   private volatile boolean isWritten;
 
@@ -45,6 +50,7 @@ final class TestTransmission implements Transmission {
 
   @Override
   public boolean mayWrite() {
+    ioThread.complete(ThreadExecutorMap.currentExecutor());
     checkCount.incrementAndGet();
     return hasLease;
   }
@@ -61,6 +67,25 @@ final class TestTransmission implements Transmission {
 
   void endLease() {
     hasLease = false;
+  }
+
+  /** Returns the result of {@code action}, during which the connection's I/O thread is blocked. */
+  <T> T callWhileFrozen(Callable<T> action) throws Exception {
+    CompletableFuture<Boolean> frozen = new CompletableFuture<>();
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    ioThread
+        .join()
+        .execute(
+            () -> {
+              frozen.complete(true);
+              resumed.join();
+            });
+    frozen.join();
+    try {
+      return action.call();
+    } finally {
+      resumed.complete(true);
+    }
   }
 
   boolean isWritten() {
