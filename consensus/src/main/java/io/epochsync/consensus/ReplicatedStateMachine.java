@@ -1,6 +1,7 @@
 package io.epochsync.consensus;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic state of one replica. All methods and futures run on the event loop. An
@@ -49,6 +50,14 @@ public interface ReplicatedStateMachine {
 
   /** Returns the index up to which the state survives a power loss without the log. */
   long getDurableIndex();
+
+  /**
+   * Returns null if the next entry, which has {@code payload}, can be applied without waiting for a
+   * disk. Otherwise returns a future after which the caller asks again.
+   */
+  default @Nullable CompletableFuture<?> prefetchEntry(byte[] payload) {
+    return null;
+  }
 
   /**
    * Applies a committed entry and returns the result for its proposer. Indexes have no gaps: an

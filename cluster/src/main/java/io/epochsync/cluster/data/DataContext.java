@@ -17,6 +17,7 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.store.StateCaches;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class DataContext {
   public final AdminRouter adminRouter;
   public final Directories directories;
   public final SharedBuilds builds;
+  public final StateCaches caches;
   public final PageMemory pageMemory;
   public final WriteWindows windows;
 
@@ -88,6 +90,7 @@ public final class DataContext {
             view.getPartitionCount(),
             config.requestTimeoutMillis());
     builds = new SharedBuilds(config.cacheBytes());
+    caches = new StateCaches(config.rosterBytes(), config.indexBytes(), config.imageBytes());
     pageMemory = new PageMemory(config.pageBytes());
     windows = new WriteWindows(loop::getMonotonicMillis);
     bulkPushes =

@@ -10,7 +10,9 @@ import java.time.Duration;
  * @param retentionMillis how long feeds keep their changes
  * @param cacheBytes the budget for built blocks and states
  * @param pageBytes the budget for pages that readers have not accepted yet
+ * @param rosterBytes the budget for the pages of rosters and directories
  * @param indexBytes the budget for patient indexes
+ * @param imageBytes the budget for decoded patients
  * @param checkpointBytes the buffered changes of all partitions above which checkpoints start
  * @param pushBytes the unanswered pushes above which further ones are refused
  */
@@ -20,7 +22,9 @@ public record DataPlaneConfig(
     long retentionMillis,
     long cacheBytes,
     long pageBytes,
+    long rosterBytes,
     long indexBytes,
+    long imageBytes,
     long checkpointBytes,
     long pushBytes) {
   /** Returns the settings for production on a heap of {@code heapBytes}. */
@@ -31,7 +35,9 @@ public record DataPlaneConfig(
         Duration.ofDays(14).toMillis(),
         heapBytes / 5,
         heapBytes / 8,
-        heapBytes / 3,
+        heapBytes / 7,
+        heapBytes / 5,
+        heapBytes / 64,
         heapBytes / 12,
         heapBytes / 16);
   }
@@ -43,7 +49,9 @@ public record DataPlaneConfig(
         millis,
         cacheBytes,
         pageBytes,
+        rosterBytes,
         indexBytes,
+        imageBytes,
         checkpointBytes,
         pushBytes);
   }

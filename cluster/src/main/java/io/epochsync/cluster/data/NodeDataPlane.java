@@ -20,8 +20,8 @@ import io.epochsync.cluster.data.fence.GateRequest;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.maintenance.CacheWarmer;
 import io.epochsync.cluster.data.maintenance.CheckpointScheduler;
-import io.epochsync.cluster.data.maintenance.PatientIndexLoader;
 import io.epochsync.cluster.data.maintenance.Retention;
+import io.epochsync.cluster.data.maintenance.StateWarmer;
 import io.epochsync.cluster.data.replica.AccessDriver;
 import io.epochsync.cluster.data.replica.DigestChecker;
 import io.epochsync.cluster.data.replica.PartitionLeader;
@@ -82,7 +82,7 @@ public final class NodeDataPlane implements DataPlane {
     CALLS.forEach(context.router::register);
     GateRequest.registerHandler(context);
     new CheckpointScheduler(context).schedule();
-    new PatientIndexLoader(context).schedule();
+    new StateWarmer(context).schedule();
     new CacheWarmer(context).schedule();
     new DigestChecker(context).schedule();
     Retention.schedule(context);

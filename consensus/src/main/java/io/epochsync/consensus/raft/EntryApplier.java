@@ -9,6 +9,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Feeds a state machine with the entries that are committed and on this node's disk, in order. It
@@ -22,6 +23,7 @@ final class EntryApplier {
   private static final byte[] EMPTY_PAYLOAD = new byte[0];
   private static final int TURN_BYTES = 16 << 10;
   private static final int READ_BYTES = 256 << 10;
+  private static final long PREFETCH_RETRY_MILLIS = 50;
 
   /** A new leader applies this many postponed bytes in about 130 ms. */
   private static final int MAX_POSTPONED_BYTES = 4 << 20;
@@ -164,6 +166,9 @@ final class EntryApplier {
     }
     int bytes = 0;
     while (bytes < TURN_BYTES && !isPaused && !loadedEntries.isEmpty()) {
+      if (!prefetchEntry(loadedEntries.getFirst())) {
+        return;
+      }
       Entry entry = loadedEntries.remove();
       bytes += Entry.HEADER_BYTES + entry.payload().length;
       applyEntry(entry);
@@ -172,13 +177,34 @@ final class EntryApplier {
     scheduleTurn();
   }
 
+  /** Returns whether {@code entry} can be applied now. Otherwise the turn continues later. */
+  private boolean prefetchEntry(Entry entry) {
+    CompletableFuture<?> loads;
+    try {
+      loads = stateMachine.prefetchEntry(getPayload(entry));
+    } catch (RuntimeException e) {
+      listener.onApplyFailure("the state machine failed to read entry " + (appliedIndex + 1), e);
+      return false;
+    }
+    if (loads != null) {
+      Futures.onComplete(
+          loop,
+          loads,
+          _ -> scheduler.scheduleApply(turn, listener.getApplyUrgency() == ApplyUrgency.AWAITED),
+          _ -> loop.schedule(PREFETCH_RETRY_MILLIS, turn));
+    }
+    return loads == null;
+  }
+
+  private static byte[] getPayload(Entry entry) {
+    return entry.kind() == Entry.Kind.CONFIGURATION ? EMPTY_PAYLOAD : entry.payload();
+  }
+
   private void applyEntry(Entry entry) {
     long index = appliedIndex + 1;
     Object result;
     try {
-      result =
-          stateMachine.applyEntry(
-              index, entry.kind() == Entry.Kind.CONFIGURATION ? EMPTY_PAYLOAD : entry.payload());
+      result = stateMachine.applyEntry(index, getPayload(entry));
     } catch (RuntimeException e) {
       listener.onApplyFailure("the state machine failed to apply entry " + index, e);
       return;

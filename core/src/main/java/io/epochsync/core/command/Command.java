@@ -24,6 +24,13 @@ public sealed interface Command {
       implements Command {}
 
   /**
+   * A push with the decision for each mutation, which the leader made at {@code timeMillis} and its
+   * {@code appliedIndex}. Its result is {@link CommandResult.Written}.
+   */
+  record DecidedPush(Push push, List<Decision> decisions, long appliedIndex, long timeMillis)
+      implements Command {}
+
+  /**
    * Discards a held write or, at feature level 1, releases it without a check. Its result is {@link
    * CommandResult.Written}.
    */

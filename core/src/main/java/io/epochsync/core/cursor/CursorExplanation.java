@@ -84,7 +84,7 @@ public record CursorExplanation(
             ? Backlog.EMPTY
             : new Backlog(
                 team.getAccessLog().getRemovalsAfter(cursor.accessEpoch()).size(),
-                team.getCopiesAdmittedAfter(cursor.gainEpoch()).size(),
+                team.countAdmissionsAfter(cursor.gainEpoch()),
                 resync == null ? team.getFeed().getHeadOffset() - cursor.offset() : 0);
     if (resync != null) {
       return new NextPull(Action.RESYNC, resync.reason().getWireName(), resync.detail(), backlog);

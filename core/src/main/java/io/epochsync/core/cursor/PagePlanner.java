@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class PagePlanner {
   private static final int NOTICE_RAW_BYTES = 40;
 
+  /** Bounds the time and the memory of planning one page. */
+  private static final int MAX_VISITED_COPIES = 4096;
+
   private final Partition partition;
   private final Team team;
   private final Author reader;
@@ -46,6 +49,7 @@ public final class PagePlanner {
   private Cursor.@Nullable PartialState partialState;
   private PagePlan.@Nullable StateChunk chunk;
   private long plannedBytes;
+  private int visitedCopyCount;
   private long firstChangeOffset;
   private boolean hasRecordData;
   private boolean isResync;
@@ -69,17 +73,12 @@ public final class PagePlanner {
 
   /** Returns the states of the patients that cursors from the horizon on have gained. */
   public static List<SharedBuild<byte[]>> listGainedStates(Team team) {
-    List<SharedBuild<byte[]>> builds = new ArrayList<>();
-    for (PatientCopy copy : team.getCopiesAdmittedAfter(0).reversed()) {
-      long admissionOffset = copy.getAdmission().offset();
-      if (admissionOffset <= team.getFeed().getHorizon()) {
-        break;
-      }
-      if (copy.getRecordBytesBound() <= Limits.DEFAULT_PAGE_BYTES) {
-        builds.add(new StateBuild(team, copy, admissionOffset));
-      }
-    }
-    return builds;
+    return team.streamLoadedAdmissions()
+        .takeWhile(copy -> copy.getAdmission().offset() > team.getFeed().getHorizon())
+        .filter(copy -> copy.getRecordBytesBound() <= Limits.DEFAULT_PAGE_BYTES)
+        .limit(MAX_VISITED_COPIES)
+        .<SharedBuild<byte[]>>map(copy -> new StateBuild(team, copy, copy.getAdmission().offset()))
+        .toList();
   }
 
   public PagePlan planPage(StartPosition start) {
@@ -232,13 +231,18 @@ public final class PagePlanner {
     }
     isResync = true;
     Long baseline = scan.baseline();
-    for (PatientCopy copy : team.getCopiesAfter(scan.afterPatient())) {
+    for (var copies = team.streamCopiesAfter(scan.afterPatient()).iterator(); copies.hasNext(); ) {
+      PatientCopy copy = copies.next();
+      Cursor.Scan next = new Cursor.Scan(baseline, copy.getPatient());
       // A patient that was admitted after the scan started is sent as a gain.
       boolean isIncluded =
           copy.getAdmission().epoch() <= gainEpoch
               && (baseline == null || copy.getChangeEndOffset() > baseline);
-      if (isIncluded
-          && !planState(copy, null, () -> scan = new Cursor.Scan(baseline, copy.getPatient()))) {
+      if (isIncluded && !planState(copy, null, () -> scan = next)) {
+        return false;
+      }
+      if (++visitedCopyCount >= MAX_VISITED_COPIES) {
+        scan = next;
         return false;
       }
     }
@@ -248,14 +252,16 @@ public final class PagePlanner {
 
   private boolean planGains() {
     if (gainEpoch < accessEpoch) {
-      for (PatientCopy copy : team.getCopiesAdmittedAfter(gainEpoch)) {
+      for (var copies = team.streamCopiesAdmittedAfter(gainEpoch).iterator(); copies.hasNext(); ) {
+        PatientCopy copy = copies.next();
         long epoch = copy.getAdmission().epoch();
         Event.Resync resync =
             new Event.Resync(
                 ResyncReason.ACCESS_GAINED,
                 copy.getPatient(),
                 "admitted at access epoch " + epoch + ", after the cursor's " + gainEpoch);
-        if (!planState(copy, resync, () -> gainEpoch = epoch)) {
+        if (!planState(copy, resync, () -> gainEpoch = epoch)
+            || ++visitedCopyCount >= MAX_VISITED_COPIES) {
           return false;
         }
       }

@@ -6,11 +6,14 @@ import io.epochsync.core.message.Message;
 import io.epochsync.core.message.MessageSender;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Lists;
+import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.AssignmentInterner;
+import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.PagedMap;
 import io.epochsync.core.store.Store;
-import java.util.HashMap;
+import io.epochsync.core.store.Table;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +31,14 @@ public final class Directory {
   /** A delayed copy of a submission is recognized until this many later ones have started. */
   private static final int REMEMBERED_REQUEST_COUNT = 32;
 
+  private static final RecordCodec<PendingFence> FENCE_CODEC = RecordCodec.of(PendingFence.class);
+
   private final ChangeTracker changes;
   private final MessageSender sender;
   private final Listener listener;
   private final AccessRules rules;
-  private final Map<Target, DirectoryEntry> entries = new HashMap<>();
+  private final PagedMap<DirectoryEntry.Row, DirectoryEntry> patients;
+  private final PagedMap<DirectoryEntry.Row, DirectoryEntry> users;
   private final Map<Target, PendingFence> pendingFences = new LinkedHashMap<>();
   private final AssignmentInterner assignments = new AssignmentInterner();
   private final PurgeLedger purges;
@@ -52,12 +58,14 @@ public final class Directory {
 
   public Directory(
       int partition,
-      ChangeTracker changes,
+      CachedStore store,
       MessageSender sender,
       Listener listener,
       AuditLog auditLog,
       IntSupplier featureLevel) {
-    this.changes = changes;
+    changes = store.changes;
+    patients = createEntries(store, Target.Kind.PATIENT);
+    users = createEntries(store, Target.Kind.USER);
     this.sender = sender;
     this.listener = listener;
     this.auditLog = auditLog;
@@ -73,30 +81,28 @@ public final class Directory {
 
   public void load(Store store) {
     for (Target.Kind kind : Target.Kind.values()) {
-      DirectoryEntry.getTable(kind)
-          .loadRows(
-              store,
-              DirectoryEntry.ROW_CODEC,
-              row -> {
-                DirectoryEntry entry = new DirectoryEntry(row);
-                internAssignment(entry);
-                entries.put(entry.target, entry);
-                if (entry.progress != null && entry.progress.awaitedReports() == 0) {
-                  addPendingFence(entry, entry.progress);
-                }
-              });
+      Table table = DirectoryEntry.getTable(kind);
+      PagedMap.loadBoundaries(store, table, _ -> getEntries(kind));
+      table.migrateRows(store, DirectoryEntry.ROW_CODEC, changes, this::migrateEntry);
     }
+    Table.PENDING_FENCE.loadRows(
+        store, FENCE_CODEC, fence -> pendingFences.put(fence.target, fence));
     purges.load(store);
     calls.load(store);
   }
 
+  /** Returns whether {@code target} has had an operation. Like every lookup, it can miss. */
+  public boolean hasEntry(Target target) {
+    return findEntry(target) != null;
+  }
+
   public @Nullable PatientEntry findPatient(String patient) {
-    DirectoryEntry entry = entries.get(Target.ofPatient(patient));
+    DirectoryEntry entry = findEntry(Target.ofPatient(patient));
     return entry == null ? null : entry.patient;
   }
 
   public UserEntry getUser(String user) {
-    DirectoryEntry entry = entries.get(Target.ofUser(user));
+    DirectoryEntry entry = findEntry(Target.ofUser(user));
     return entry == null ? UserEntry.EMPTY : entry.user;
   }
 
@@ -123,7 +129,11 @@ public final class Directory {
 
   /** Queues {@code request}, unless it is queued already, and starts it if it is the first. */
   public void submit(Target target, AccessRequest request, long timeMillis) {
-    DirectoryEntry entry = entries.computeIfAbsent(target, DirectoryEntry::new);
+    DirectoryEntry entry = findEntry(target);
+    if (entry == null) {
+      entry = new DirectoryEntry(target);
+      getEntries(target.kind()).add(entry);
+    }
     if (entry.queue.stream().noneMatch(queued -> queued.id() == request.id())) {
       entry.queue = Lists.append(entry.queue, request);
       advance(entry, timeMillis);
@@ -147,13 +157,13 @@ public final class Directory {
    * Takes the findings of the running purge of {@code patient}, which precede the home's report.
    */
   public void receiveFindings(String patient, PurgeFindings findings) {
-    DirectoryEntry entry = Objects.requireNonNull(entries.get(Target.ofPatient(patient)));
+    DirectoryEntry entry = Objects.requireNonNull(findEntry(Target.ofPatient(patient)));
     entry.findings = findings;
-    changes.markDirty(entry);
+    entry.markDirty();
   }
 
   public void receiveReport(Target target, long timeMillis) {
-    DirectoryEntry entry = Objects.requireNonNull(entries.get(target));
+    DirectoryEntry entry = Objects.requireNonNull(findEntry(target));
     Progress progress =
         Objects.requireNonNull(entry.progress, () -> target + " has a report but no operation");
     int awaitedReports = progress.awaitedReports() - 1;
@@ -173,7 +183,8 @@ public final class Directory {
   /** Finishes a request whose fences the leader has awaited. Does nothing if it has finished. */
   public void completeFence(PendingFence fence, long timeMillis) {
     if (pendingFences.remove(fence.target, fence)) {
-      DirectoryEntry entry = Objects.requireNonNull(entries.get(fence.target));
+      changes.getNextCheckpoint().deleteRow(createFenceKey(fence.target));
+      DirectoryEntry entry = Objects.requireNonNull(findEntry(fence.target));
       entry.progress = Progress.finish(Objects.requireNonNull(entry.progress).outcome());
       advance(entry, timeMillis);
     }
@@ -181,7 +192,7 @@ public final class Directory {
 
   /** Runs the queue of {@code entry} until it is empty or its head has to wait. */
   private void advance(DirectoryEntry entry, long timeMillis) {
-    changes.markDirty(entry);
+    entry.markDirty();
     while (!entry.queue.isEmpty()) {
       Progress progress = entry.progress == null ? startHead(entry, timeMillis) : entry.progress;
       entry.progress = progress;
@@ -277,6 +288,48 @@ public final class Directory {
     PendingFence fence =
         new PendingFence(entry.target, entry.queue.getFirst().id(), progress.fencePartitions());
     pendingFences.put(entry.target, fence);
+    changes.getNextCheckpoint().putRow(createFenceKey(entry.target), FENCE_CODEC, fence);
     return fence;
+  }
+
+  private @Nullable DirectoryEntry findEntry(Target target) {
+    return getEntries(target.kind()).find(target.id());
+  }
+
+  private PagedMap<DirectoryEntry.Row, DirectoryEntry> getEntries(Target.Kind kind) {
+    return kind == Target.Kind.PATIENT ? patients : users;
+  }
+
+  private PagedMap<DirectoryEntry.Row, DirectoryEntry> createEntries(
+      CachedStore store, Target.Kind kind) {
+    return new PagedMap<>(
+        store,
+        DirectoryEntry.getTable(kind),
+        "",
+        DirectoryEntry.ROW_CODEC,
+        this::createEntry,
+        _ -> {});
+  }
+
+  private DirectoryEntry createEntry(DirectoryEntry.Row row) {
+    DirectoryEntry entry = new DirectoryEntry(row);
+    internAssignment(entry);
+    return entry;
+  }
+
+  private void migrateEntry(DirectoryEntry.Row row) {
+    DirectoryEntry entry = createEntry(row);
+    getEntries(entry.target.kind()).add(entry);
+    if (entry.progress != null && entry.progress.awaitedReports() == 0) {
+      addPendingFence(entry, entry.progress);
+    }
+  }
+
+  private static byte[] createFenceKey(Target target) {
+    return Table.PENDING_FENCE
+        .startKey()
+        .writeEnum(target.kind())
+        .writeString(target.id())
+        .toByteArray();
   }
 }

@@ -3,13 +3,13 @@ package io.epochsync.core.directory;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.store.Checkpoint;
-import io.epochsync.core.store.Persistent;
+import io.epochsync.core.store.PagedValue;
 import io.epochsync.core.store.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One target in a directory: its value, its queue, and the progress of the queue's head. */
-final class DirectoryEntry extends Persistent {
+final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
   static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
 
   final Target target;
@@ -54,11 +54,22 @@ final class DirectoryEntry extends Persistent {
   }
 
   @Override
-  protected void captureRows(Checkpoint checkpoint) {
-    checkpoint.putRow(
-        getTable(target.kind()).createKey(target.id()),
-        ROW_CODEC,
-        new Row(target, patient, user, queue, progress, recentRequestIds, findings));
+  public String getKey() {
+    return target.id();
+  }
+
+  @Override
+  protected Row captureRow(Checkpoint checkpoint) {
+    return new Row(target, patient, user, queue, progress, recentRequestIds, findings);
+  }
+
+  @Override
+  protected long estimateBytes() {
+    long teamCount =
+        user.teams().size()
+            + user.formerTeams().size()
+            + (patient == null ? 0 : patient.formerTeams().size());
+    return 180 + target.id().length() + 24L * recentRequestIds.size() + 100 * teamCount;
   }
 
   static Table getTable(Target.Kind kind) {

@@ -8,6 +8,7 @@ import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -42,6 +43,25 @@ public final class Inbox extends Persistent {
 
   public long getAppliedSequence() {
     return appliedSequence;
+  }
+
+  /**
+   * Returns the messages that {@link #receive} would pass on, except those of several fragments.
+   */
+  public List<Message> peekMessages(long firstSequence, List<byte[]> fragments) {
+    List<Message> messages = new ArrayList<>();
+    boolean startsMessage = partialMessage.size() == 0;
+    for (long index = appliedSequence + 1 - firstSequence;
+        index >= 0 && index < fragments.size();
+        index++) {
+      ByteReader reader = new ByteReader(fragments.get((int) index));
+      boolean endsMessage = reader.readBoolean();
+      if (startsMessage && endsMessage) {
+        messages.add(Message.CODEC.read(reader));
+      }
+      startsMessage = endsMessage;
+    }
+    return messages;
   }
 
   /** Applies the fragments that are next in sequence, and returns the last applied sequence. */

@@ -6,13 +6,13 @@ import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -68,9 +68,7 @@ public final class CommandRedaction {
     Team team = state.findTeam(push.team());
     List<Mutation> redacted = null;
     @Nullable PatientCopy[] copies =
-        team == null
-            ? new PatientCopy[push.mutations().size()]
-            : Team.findCopies(Collections.nCopies(push.mutations().size(), team), push.mutations());
+        team == null ? new PatientCopy[push.mutations().size()] : team.findCopies(push.mutations());
     for (int index = 0; index < push.mutations().size(); index++) {
       Mutation mutation = push.mutations().get(index);
       Operations replacement =
@@ -102,8 +100,13 @@ public final class CommandRedaction {
     }
     // The home will refuse this import, whatever its operations are.
     if (authority instanceof Authority.AsImporter
-        && copy.getIndex().hasRecords()
-        && copy.findOutcome(mutation.key(), hashes.hashText(mutation.key())) == null) {
+        && copy.getView().getIndex().hasRecords()
+        && copy.getView()
+                .findOutcome(
+                    mutation.key(),
+                    hashes.hashText(mutation.key()),
+                    IdempotencyKeys.getTimestamp(mutation.key()))
+            == null) {
       return Operations.of(Operation.delete(mutation.key()));
     }
     Operations operations = mutation.operations();

@@ -6,7 +6,6 @@ import io.epochsync.core.command.Command.ReleaseHeld.OnConflict;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
-import io.epochsync.core.patient.HashedOperations;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.HomeLedger.HeldMutation;
 import io.epochsync.core.patient.JournalEntry;
@@ -51,6 +50,7 @@ final class HeldDecision {
     this.copy = copy;
     this.actor = actor;
     this.timeMillis = timeMillis;
+    copy.cancelDecisions();
     image = copy.getImage();
     hashes = partition.config.hashes();
   }
@@ -151,10 +151,11 @@ final class HeldDecision {
   private void applyReleases(
       List<Release> releases, boolean isCopy, Map<String, WriteOutcome> outcomes) {
     String exceededLimit =
-        HomeWriter.findExceededLimit(
-            copy,
-            Operations.encode(
-                releases.stream().flatMap(release -> release.operations.stream()).toList()));
+        image
+            .getRecords()
+            .findExceededLimit(
+                Operations.encode(
+                    releases.stream().flatMap(release -> release.operations.stream()).toList()));
     for (Release release : releases) {
       outcomes.put(
           release.write.key(),
@@ -171,16 +172,20 @@ final class HeldDecision {
     Operations operations = Operations.encode(release.operations);
     HomeWriter writer =
         new HomeWriter(
-            partition, team, isCopy ? new Author(actor, "") : write.author(), timeMillis);
+            partition,
+            team,
+            isCopy ? new Author(actor, "") : write.author(),
+            partition.getFeatureLevel(),
+            timeMillis);
     writer.commitChange(
         copy,
         writer.createChange(
-            copy,
+            copy.getVersion() + 1,
             isCopy ? JournalEntry.Kind.APPLIED : JournalEntry.Kind.RELEASED,
             key,
             operations,
             JournalEntry.NO_CONFLICTS),
-        new HashedOperations(operations, hashes));
+        timeMillis);
     if (isCopy) {
       appendDiscard(write);
     }
@@ -200,7 +205,7 @@ final class HeldDecision {
         .getAuditLog()
         .append(
             AuditEvent.ofDecision(actor, copy.getPatient(), write.key(), isRelease, timeMillis));
-    partition.updateHeldListing(copy);
+    partition.getHeldListing().updateCopy(copy);
     partition.listener.onTeamChanged(team);
   }
 }

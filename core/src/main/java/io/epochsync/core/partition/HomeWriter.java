@@ -1,77 +1,98 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.command.Decision;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.TeamRef;
-import io.epochsync.core.patient.HashedOperations;
+import io.epochsync.core.patient.ConflictBits;
 import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientCopy;
-import io.epochsync.core.patient.RecordSet;
 import io.epochsync.core.team.Team;
-import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Stores the decided writes of one author in the home copies of one team. */
-record HomeWriter(Partition partition, Team team, Author author, long authorHash, long timeMillis) {
-  /** The index keeps versions in 32 bits. */
-  private static final long MAX_VERSION = Integer.MAX_VALUE;
-
-  HomeWriter(Partition partition, Team team, Author author, long timeMillis) {
-    this(partition, team, author, partition.config.hashes().hashAuthor(author), timeMillis);
+/**
+ * Stores, in the home copies of one team, one author's writes that were decided at {@code
+ * timeMillis}.
+ */
+record HomeWriter(
+    Partition partition,
+    Team team,
+    Author author,
+    long authorHash,
+    int featureLevel,
+    long timeMillis) {
+  HomeWriter(Partition partition, Team team, Author author, int featureLevel, long timeMillis) {
+    this(
+        partition,
+        team,
+        author,
+        partition.config.hashes().hashAuthor(author),
+        featureLevel,
+        timeMillis);
   }
 
-  /** Returns which limit applying {@code operations} would exceed, or null if none. */
-  static @Nullable String findExceededLimit(PatientCopy copy, Operations operations) {
-    if (copy.getVersion() >= MAX_VERSION) {
-      return "the patient has reached the highest version, " + MAX_VERSION;
-    }
-    if (!copy.getIndex().mayExceedLimit(operations)) {
-      return null;
-    }
-    RecordSet records = copy.getImage().getRecords();
-    copy.getIndex().tightenBounds(records);
-    return records.findExceededLimit(operations);
-  }
-
-  /** Returns which limit holding {@code operations} would exceed, or null if none. */
-  static @Nullable String findExceededHeldLimit(PatientCopy copy, Operations operations) {
-    if (copy.getHeldWrites().size() >= Limits.MAX_HELD_WRITES_PER_PATIENT) {
-      return "the patient has " + Limits.MAX_HELD_WRITES_PER_PATIENT + " held writes, the limit";
-    }
-    return copy.getHeldBytes() + operations.getByteCount() > Limits.MAX_PATIENT_BYTES
-        ? "the patient's held writes would exceed " + Limits.MAX_PATIENT_BYTES + " bytes"
-        : null;
-  }
-
-  /** Returns the entry of a change that takes the next version of {@code copy}. */
+  /** Returns the entry of a change that takes {@code version}. */
   JournalEntry createChange(
-      PatientCopy copy,
-      JournalEntry.Kind kind,
-      String key,
-      Operations operations,
-      byte[] conflicts) {
+      long version, JournalEntry.Kind kind, String key, Operations operations, byte[] conflicts) {
     return new JournalEntry(
-        kind,
-        key,
-        copy.getVersion() + 1,
-        authorHash,
-        conflicts,
-        operations,
-        null,
-        getJournalMillis(),
-        0);
+        kind, key, version, authorHash, conflicts, operations, null, getJournalMillis(), 0);
   }
 
-  void commitChange(PatientCopy copy, JournalEntry entry, HashedOperations operations) {
-    if (!copy.getIndex().applyEntry(entry, operations)) {
-      copy.releaseIndex();
+  /**
+   * Returns what {@code decision} appends to {@code copy} at {@code version}, or null if nothing.
+   */
+  @Nullable JournalEntry createEntry(
+      PatientCopy copy, long version, Mutation mutation, Decision decision) {
+    return switch (decision) {
+      case Decision.Apply apply ->
+          createChange(
+              version + 1,
+              JournalEntry.Kind.APPLIED,
+              mutation.key(),
+              mutation.operations(),
+              apply.conflicts());
+      case Decision.Hold hold -> createHold(copy, version, mutation, hold.reason());
+      case Decision.Respond _, Decision.Skip _ -> null;
+    };
+  }
+
+  /** Carries out {@code decision}, which must hold for {@code copy}, and returns its result. */
+  MutationResult storeDecision(
+      PatientCopy copy, Mutation mutation, Decision decision, long commitMillis) {
+    JournalEntry entry = createEntry(copy, copy.getVersion(), mutation, decision);
+    MutationResult result;
+    if (entry == null) {
+      result = ((Decision.Respond) decision).result();
+    } else if (entry.held() != null) {
+      copy.appendEntry(entry);
+      partition.getHeldListing().updateCopy(copy);
+      result = MutationResult.refused(entry.held().reason());
+    } else {
+      commitChange(copy, entry, commitMillis);
+      if (hasInitialRules()) {
+        copy.advanceKeyHorizon(
+            IdempotencyKeys.computeHorizon(IdempotencyKeys.getTimestamp(entry.key()), timeMillis));
+      }
+      result =
+          MutationResult.applied(
+              entry.version(),
+              false,
+              ConflictBits.listConflicts(entry.operations(), entry.conflicts()));
     }
-    team.appendChange(copy, entry, author.user(), timeMillis);
+    Set<String> purgedRecords = copy.findPurgedRecords(mutation.operations());
+    return purgedRecords.isEmpty() ? result : result.withPurgedRecords(List.copyOf(purgedRecords));
+  }
+
+  void commitChange(PatientCopy copy, JournalEntry entry, long commitMillis) {
+    team.appendChange(copy, entry, author.user(), commitMillis);
     for (TeamRef mirror : copy.getMirrors()) {
       partition.sendMessage(
           mirror.partition(),
@@ -80,39 +101,36 @@ record HomeWriter(Partition partition, Team team, Author author, long authorHash
               copy.getPatient(),
               entry.version(),
               author.user(),
-              timeMillis,
+              commitMillis,
               entry.operations()));
     }
   }
 
-  /** Holds {@code operations}, which are all or part of {@code mutation}. */
-  void holdMutation(
-      PatientCopy copy, Mutation mutation, Operations operations, MutationResult.Reason reason) {
+  boolean hasInitialRules() {
+    return featureLevel == FeatureLevel.INITIAL;
+  }
+
+  private JournalEntry createHold(
+      PatientCopy copy, long version, Mutation mutation, MutationResult.Reason reason) {
+    Operations operations =
+        mutation.operations().excludeRecords(copy.findPurgedRecords(mutation.operations()));
     // Increasing times keep the order of arrival within an entry, and across leaders' clocks.
     long heldAtMillis =
         hasInitialRules() || copy.getHeldWrites().isEmpty()
             ? timeMillis
             : Math.max(timeMillis, copy.getHeldWrites().getLast().heldAtMillis() + 1);
     long statedVersion =
-        mutation.baseVersion() == Mutation.NO_BASE_VERSION
-            ? copy.getVersion()
-            : mutation.baseVersion();
-    copy.appendEntry(
-        new JournalEntry(
-            JournalEntry.Kind.HELD,
-            mutation.key(),
-            copy.getVersion(),
-            authorHash,
-            JournalEntry.NO_CONFLICTS,
-            operations,
-            new HeldWrite(mutation.key(), author, reason, heldAtMillis, operations.getByteCount()),
-            getJournalMillis(),
-            statedVersion > copy.getVersion() ? 0 : statedVersion));
-    partition.updateHeldListing(copy);
-  }
-
-  boolean hasInitialRules() {
-    return partition.getFeatureLevel() == FeatureLevel.INITIAL;
+        mutation.baseVersion() == Mutation.NO_BASE_VERSION ? version : mutation.baseVersion();
+    return new JournalEntry(
+        JournalEntry.Kind.HELD,
+        mutation.key(),
+        version,
+        authorHash,
+        JournalEntry.NO_CONFLICTS,
+        operations,
+        new HeldWrite(mutation.key(), author, reason, heldAtMillis, operations.getByteCount()),
+        getJournalMillis(),
+        statedVersion > version ? 0 : statedVersion);
   }
 
   private long getJournalMillis() {

@@ -125,7 +125,7 @@ final class MessageApplier {
     } else {
       copy.takeOver(partition.allocateContentId(), admit.transfer());
     }
-    partition.updateHeldListing(copy);
+    partition.getHeldListing().updateCopy(copy);
   }
 
   /** Sends one message to each other old or new team. It follows all earlier changes. */
@@ -165,7 +165,7 @@ final class MessageApplier {
   }
 
   private void evictPatient(Team team, PatientCopy copy, boolean isPurge) {
-    partition.removeFromHeldListing(copy);
+    partition.getHeldListing().removeCopy(copy);
     partition.listener.onRemoval(team, team.evictPatient(copy, isPurge));
   }
 
@@ -174,10 +174,7 @@ final class MessageApplier {
         copy.getRole() == PatientCopy.Role.MIRROR
             ? purge.records()
             : purge.records().stream()
-                .filter(
-                    record ->
-                        copy.getIndex().getStatus(partition.config.hashes().hashText(record))
-                            != RecordStatus.PURGED)
+                .filter(record -> !copy.getPurgedRecords().contains(record))
                 .toList();
     if (copy.getRole() != PatientCopy.Role.MIRROR
         && partition.getFeatureLevel() != FeatureLevel.INITIAL) {
@@ -190,7 +187,7 @@ final class MessageApplier {
           team, team.purgeRecord(copy, record, purge.actor(), purge.timeMillis()));
     }
     copy.dropPurgedHeldWrites();
-    partition.updateHeldListing(copy);
+    partition.getHeldListing().updateCopy(copy);
     sendToMirrors(
         copy,
         mirror ->
@@ -202,8 +199,7 @@ final class MessageApplier {
   private PurgeFindings inspectRecords(PatientCopy home, List<String> unpurgedRecords) {
     Hashes hashes = partition.config.hashes();
     List<String> missingRecords = new ArrayList<>(unpurgedRecords);
-    missingRecords.removeIf(
-        record -> home.getIndex().getStatus(hashes.hashText(record)) != RecordStatus.MISSING);
+    missingRecords.removeIf(record -> home.getImage().getStatus(record) != RecordStatus.MISSING);
     if (!missingRecords.isEmpty()) {
       Set<Long> heldRecordHashes = home.getImage().getLedger().collectHeldRecordHashes(hashes);
       missingRecords.removeIf(record -> heldRecordHashes.contains(hashes.hashText(record)));

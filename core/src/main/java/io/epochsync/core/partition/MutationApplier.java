@@ -3,6 +3,7 @@ package io.epochsync.core.partition;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.Decision;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxPosition;
@@ -11,11 +12,10 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Mutation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,71 +27,55 @@ final class MutationApplier {
   private static final WriteOutcome REROUTE = new WriteOutcome.Reroute();
 
   private final Partition partition;
-  private final WriteRules rules;
+  private final PushDecider decider;
 
   /** The mirrors' outboxes on which the result of the current command depends. */
   private final Set<Outbox> dependencies = new LinkedHashSet<>();
 
-  private final MutationResolver resolver;
-
-  MutationApplier(Partition partition) {
+  MutationApplier(Partition partition, PushDecider decider) {
     this.partition = partition;
-    rules = new WriteRules(partition.config.hashes());
-    resolver = new MutationResolver(partition.config.hashes());
+    this.decider = decider;
   }
 
-  /**
-   * Applies {@code pushes} in order, and appends the result of each to {@code results}. A push
-   * changes neither the members nor the set of copies of a team, so all are resolved first.
-   */
-  void applyPushes(List<Command.Push> pushes, long timeMillis, List<CommandResult> results) {
-    @Nullable Team[] pushTeams = new Team[pushes.size()];
-    List<Team> mutationTeams = new ArrayList<>();
-    List<Mutation> mutations = new ArrayList<>();
-    for (int index = 0; index < pushTeams.length; index++) {
-      Team team = findPermittedTeam(pushes.get(index));
-      pushTeams[index] = team;
-      if (team != null) {
-        for (Mutation mutation : pushes.get(index).mutations()) {
-          mutationTeams.add(team);
-          mutations.add(mutation);
+  /** Applies {@code push}. Without the leader's {@code decided} form, this replica decides it. */
+  CommandResult applyPush(
+      Command.Push push, Command.@Nullable DecidedPush decided, long timeMillis) {
+    List<Mutation> mutations = push.mutations();
+    Team team = partition.findTeam(push.team());
+    if (team == null) {
+      return createResult(Collections.nCopies(mutations.size(), REROUTE));
+    }
+    boolean isPermitted = WriteAccess.findPermittedTeam(partition, push) != null;
+    HomeWriter writer =
+        new HomeWriter(
+            partition,
+            team,
+            push.author(),
+            partition.getFeatureLevel(),
+            decided == null ? timeMillis : decided.timeMillis());
+    @Nullable PatientCopy[] copies = team.findCopies(mutations);
+    List<WriteOutcome> outcomes = new ArrayList<>(copies.length);
+    for (int index = 0; index < copies.length; index++) {
+      PatientCopy copy = copies[index];
+      Mutation mutation = mutations.get(index);
+      Decision decision = null;
+      if (copy != null) {
+        boolean mayWrite =
+            isPermitted
+                && WriteAccess.maySequence(push.authority(), copy, mutation)
+                && prepareWrite(copy);
+        if (decided != null) {
+          decision = confirmDecision(copy, decided, index, mayWrite);
+        } else if (mayWrite) {
+          decision = decider.decideLogged(writer, push.authority(), copy, mutation);
         }
       }
-    }
-    Iterator<MutationResolver.Resolved> resolved =
-        Arrays.asList(resolver.resolveMutations(mutationTeams, mutations)).iterator();
-    for (int index = 0; index < pushTeams.length; index++) {
-      Command.Push push = pushes.get(index);
-      Team team = pushTeams[index];
-      results.add(
-          team == null
-              ? createResult(Collections.nCopies(push.mutations().size(), REROUTE))
-              : applyPush(push, team, resolved, timeMillis));
-    }
-  }
-
-  private CommandResult applyPush(
-      Command.Push push,
-      Team team,
-      Iterator<MutationResolver.Resolved> remaining,
-      long timeMillis) {
-    HomeWriter writer = new HomeWriter(partition, team, push.author(), timeMillis);
-    List<WriteOutcome> outcomes = new ArrayList<>(push.mutations().size());
-    while (outcomes.size() < push.mutations().size()) {
-      MutationResolver.Resolved resolved = remaining.next();
-      PatientCopy copy = resolved.copy();
-      WriteOutcome forward = findForward(push, copy);
-      if (forward != null) {
-        outcomes.add(forward);
-      } else if (copy != null
-          && !CommandRedaction.isWithheld(resolved.mutation())
-          && isAuthorityCurrent(push.authority(), copy)
-          && prepareWrite(copy)) {
+      if (copy != null && decision != null) {
         outcomes.add(
-            new WriteOutcome.Decided(
-                rules.applyMutation(writer, push.authority(), copy, resolved)));
+            new WriteOutcome.Decided(writer.storeDecision(copy, mutation, decision, timeMillis)));
       } else {
-        outcomes.add(REROUTE);
+        outcomes.add(
+            Objects.requireNonNullElse(isPermitted ? findForward(push, copy) : null, REROUTE));
       }
     }
     partition.listener.onTeamChanged(team);
@@ -110,7 +94,7 @@ final class MutationApplier {
       }
       outcomes.add(forward);
     }
-    return findPermittedTeam(push) == null ? null : createResult(outcomes);
+    return WriteAccess.findPermittedTeam(partition, push) == null ? null : createResult(outcomes);
   }
 
   CommandResult resolveHeldWrite(Command.ResolveHeld resolve, long timeMillis) {
@@ -150,13 +134,21 @@ final class MutationApplier {
         : new HeldDecision(partition, team, copy, actor, timeMillis);
   }
 
-  private @Nullable Team findPermittedTeam(Command.Push push) {
-    Team team = partition.findTeam(push.team());
-    return team != null
-            && push.authority() instanceof Authority.AsMember
-            && team.findDenial(push.author()) != null
-        ? null
-        : team;
+  /**
+   * Returns the decision at {@code index} if it holds. Otherwise cancels those that depend on it.
+   */
+  private static @Nullable Decision confirmDecision(
+      PatientCopy copy, Command.DecidedPush decided, int index, boolean mayWrite) {
+    Decision decision = decided.decisions().get(index);
+    // A canceled decision cancels no newer ones, or a busy patient would never get a write.
+    if (decision instanceof Decision.Skip || copy.hasCanceledDecisions(decided.appliedIndex())) {
+      return null;
+    }
+    if (mayWrite && decision.entryCount() == copy.getEntryCount()) {
+      return decision;
+    }
+    copy.cancelDecisions();
+    return null;
   }
 
   private static @Nullable WriteOutcome findForward(Command.Push push, @Nullable PatientCopy copy) {
@@ -165,14 +157,6 @@ final class MutationApplier {
             && push.authority() instanceof Authority.AsMember
         ? new WriteOutcome.Forward(push.team(), copy.getAssignment().home())
         : null;
-  }
-
-  private static boolean isAuthorityCurrent(Authority authority, PatientCopy copy) {
-    return switch (authority) {
-      case Authority.AsMember _, Authority.AsAdministrator _, Authority.AsImporter _ -> true;
-      case Authority.ViaMirror mirror -> copy.getAssignment().includesTeam(mirror.team());
-      case Authority.Denied denied -> copy.getAssignment().epoch() == denied.assignmentEpoch();
-    };
   }
 
   /** Returns whether {@code copy} can sequence a write now, and notes its mirrors' outboxes. */

@@ -5,9 +5,9 @@ import io.epochsync.core.patient.ConflictBits;
 import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.HashedOperations;
 import io.epochsync.core.patient.JournalEntry;
-import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientIndex;
 import io.epochsync.core.patient.RecordStatus;
+import io.epochsync.core.patient.WriteView;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
@@ -78,36 +78,33 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, 
         refusal, conflicts == null ? JournalEntry.NO_CONFLICTS : conflicts.toByteArray(), isExact);
   }
 
-  /** Checks {@code resolved} against the index of {@code copy}, and its image if that is needed. */
+  /** Checks {@code mutation} against the index of {@code view}, and its image if that is needed. */
   static MutationCheck checkPatient(
-      MutationResolver.Resolved resolved, PatientCopy copy, long ownHash, Hashes hashes) {
-    long statedVersion = resolved.mutation().baseVersion();
+      Mutation mutation, HashedOperations operations, WriteView view, long ownHash, Hashes hashes) {
+    long statedVersion = mutation.baseVersion();
     // A version above the patient's is from a history that a restore has lost.
-    long baseVersion = statedVersion > copy.getVersion() ? 0 : statedVersion;
+    long baseVersion = statedVersion > view.getVersion() ? 0 : statedVersion;
     boolean mayConflict =
-        baseVersion != Mutation.NO_BASE_VERSION && baseVersion < copy.getVersion();
-    PatientIndex index = copy.getIndex();
+        baseVersion != Mutation.NO_BASE_VERSION && baseVersion < view.getVersion();
+    PatientIndex index = view.getIndex();
     MutationCheck check =
         checkIndex(
-            resolved.operations(),
+            operations,
             mayConflict ? baseVersion : Mutation.NO_BASE_VERSION,
             index,
             ownHash,
             _ -> false);
-    if (check.isExact) {
+    if (check.isExact && (!mayConflict || index.hasStampsAfter(baseVersion))) {
       return check;
     }
-    ConflictFinder finder = new ConflictFinder(copy.getImage(), hashes, baseVersion, ownHash);
+    ConflictFinder finder = new ConflictFinder(view.getImage(), hashes, baseVersion, ownHash);
     LongPredicate mayRecreate =
         recordHash ->
             index.getStatus(recordHash) != RecordStatus.DELETED
                 || finder.hasSeenDeletion(recordHash);
     return new MutationCheck(
-        checkIndex(resolved.operations(), Mutation.NO_BASE_VERSION, index, ownHash, mayRecreate)
-            .refusal,
-        mayConflict
-            ? finder.findPushConflicts(resolved.mutation().operations())
-            : JournalEntry.NO_CONFLICTS,
+        checkIndex(operations, Mutation.NO_BASE_VERSION, index, ownHash, mayRecreate).refusal,
+        mayConflict ? finder.findPushConflicts(mutation.operations()) : JournalEntry.NO_CONFLICTS,
         true);
   }
 

@@ -14,14 +14,17 @@ import io.epochsync.core.model.Invariants;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientStorage;
+import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
 import io.epochsync.core.team.BuildCache;
 import io.epochsync.core.team.Team;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -30,13 +33,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The deterministic state machine of one partition: teams, directories, outboxes and inboxes.
  *
- * <p>Leaders, followers and recovery change it only through {@link #applyEntry}. Everything except
- * record content and sealed feed blocks is in memory; {@link #captureCheckpoint} hands the changes
- * to the store. It is loaded on any thread and then owned by the state thread.
+ * <p>Leaders, followers and recovery change it only through {@link #applyEntry}. Rosters,
+ * directories and patients are read through {@link #store}. {@link #captureCheckpoint} hands the
+ * changes to the store. It is loaded on any thread and then owned by the state thread.
  */
 public final class Partition {
 
   private static final CommandResult DONE = new CommandResult.Done();
+
+  public final CachedStore store;
 
   final PartitionConfig config;
   final PartitionListener listener;
@@ -47,9 +52,10 @@ public final class Partition {
   private final AuditLog auditLog = new AuditLog(changes);
   private final Directory directory;
   private final NavigableMap<String, Team> teams = new TreeMap<>();
-  private final NavigableMap<String, PatientCopy> homesWithHeldWrites = new TreeMap<>();
+  private final HeldListing heldListing;
   private final PartitionTable<Outbox> outboxes = new PartitionTable<>();
   private final PartitionTable<Inbox> inboxes = new PartitionTable<>();
+  private final PushDecider decider;
   private final MutationApplier mutationApplier;
   private final MessageApplier messageApplier;
   private long appliedIndex;
@@ -58,27 +64,41 @@ public final class Partition {
   private int highestFeatureLevel = FeatureLevel.INITIAL;
 
   private Partition(
-      PartitionConfig config, Store store, BuildCache cache, PartitionListener listener) {
+      PartitionConfig config,
+      Store rows,
+      StateCaches caches,
+      BuildCache cache,
+      PartitionListener listener) {
     this.config = config;
     this.cache = cache;
     this.listener = listener;
-    storage = new PatientStorage(store, config.hashes(), changes);
+    store = new CachedStore(rows, caches, changes);
+    storage = new PatientStorage(store, config.hashes(), this::getAppliedIndex);
+    heldListing = new HeldListing(this);
     directory =
         new Directory(
             config.partition(),
-            changes,
+            store,
             this::sendMessage,
             listener,
             auditLog,
             this::getFeatureLevel);
-    mutationApplier = new MutationApplier(this);
+    decider = new PushDecider(this);
+    mutationApplier = new MutationApplier(this, decider);
     messageApplier = new MessageApplier(this);
   }
 
-  /** Returns the state as of the last checkpoint in {@code store}, which may be empty. */
+  /**
+   * Returns the state as of the last checkpoint in {@code store}, which may be empty. The state
+   * thread must then call {@link CachedStore#attachCaches}.
+   */
   public static Partition load(
-      PartitionConfig config, Store store, BuildCache cache, PartitionListener listener) {
-    Partition partition = new Partition(config, store, cache, listener);
+      PartitionConfig config,
+      Store store,
+      StateCaches caches,
+      BuildCache cache,
+      PartitionListener listener) {
+    Partition partition = new Partition(config, store, caches, cache, listener);
     PartitionHeader header = PartitionHeader.load(store);
     partition.highestFeatureLevel = header.featureLevel();
     partition.appliedIndex = header.appliedIndex();
@@ -89,11 +109,10 @@ public final class Partition {
     partition.auditLog.load(store);
     Outbox.loadOutboxes(store, partition::getOutbox);
     Inbox.loadInboxes(store, partition::getInbox);
-    Team.loadTeams(store, partition.storage, partition::getOrCreateTeam);
-    partition
-        .teams
-        .values()
-        .forEach(team -> team.getCopiesAfter("").forEach(partition::updateHeldListing));
+    partition.heldListing.load(store);
+    Team.loadTeams(store, partition::getOrCreateTeam);
+    Table.PATIENT_HEADER.migrateRows(
+        store, PatientCopy.ROW_CODEC, partition.changes, partition::migrateCopy);
     return partition;
   }
 
@@ -136,6 +155,12 @@ public final class Partition {
     return teams.get(name);
   }
 
+  /** Returns the copy or null. It can miss; see {@link CachedStore}. */
+  public @Nullable PatientCopy findCopy(String teamName, String patient) {
+    Team team = teams.get(teamName);
+    return team == null ? null : team.findCopy(patient);
+  }
+
   public Collection<Team> getTeams() {
     return teams.values();
   }
@@ -144,9 +169,8 @@ public final class Partition {
     return outboxes.values();
   }
 
-  /** Returns, by patient, the copies that have held writes. */
-  public NavigableMap<String, PatientCopy> getHomesWithHeldWrites() {
-    return Collections.unmodifiableNavigableMap(homesWithHeldWrites);
+  public HeldListing getHeldListing() {
+    return heldListing;
   }
 
   /** Returns the approximate memory that the next checkpoint releases. */
@@ -154,12 +178,46 @@ public final class Partition {
     return changes.getBufferedBytes();
   }
 
-  /** Applies the entry after the applied index, and returns one result for each command. */
-  public List<CommandResult> applyEntry(long index, byte[] payload) {
+  /**
+   * Returns what a leader proposes for {@code command}, before any command that it prepares later.
+   * Returns null if {@code prefetch} has got loads, after which the caller tries again. A long load
+   * thus delays one command, and not every entry behind it.
+   */
+  public @Nullable Command prepareCommand(Command command, long timeMillis, Prefetch prefetch) {
+    new CommandPrefetcher(this, prefetch).prefetchCommand(command);
+    Command redacted = store.attempt(prefetch, () -> CommandRedaction.redactCommand(this, command));
+    if (prefetch.hasLoads()) {
+      return null;
+    }
+    return redacted instanceof Command.Push push
+        ? decider.decidePush(push, timeMillis, prefetch)
+        : redacted;
+  }
+
+  /** Forgets what {@link #prepareCommand} has decided. Call it when a leader's term ends. */
+  public void discardPendingDecisions() {
+    storage.discardPendingDecisions();
+  }
+
+  /** Adds what applying {@code entry} would miss to {@code prefetch}. */
+  public void prefetchEntry(LogEntry entry, Prefetch prefetch) {
+    CommandPrefetcher prefetcher = new CommandPrefetcher(this, prefetch);
+    for (Command command : entry.commands()) {
+      prefetcher.prefetchCommand(command);
+    }
+    if (!prefetch.hasLoads()) {
+      decider.prefetchUndecided(entry, prefetch);
+    }
+  }
+
+  /**
+   * Applies the entry after the applied index, and returns one result for each command. A null
+   * {@code entry} is one of the consensus layer.
+   */
+  public List<CommandResult> applyEntry(long index, @Nullable LogEntry entry) {
     Invariants.checkEqual(appliedIndex + 1, index, "entry index", config);
     appliedIndex = index;
-    List<CommandResult> results =
-        payload.length == 0 ? List.of() : applyCommands(LogEntry.decode(payload));
+    List<CommandResult> results = entry == null ? List.of() : applyCommands(entry);
     changes.getDigest().finishEntry(index);
     return results;
   }
@@ -172,26 +230,19 @@ public final class Partition {
     highestFeatureLevel = Math.max(highestFeatureLevel, featureLevel);
     directory.getCallLedger().advanceClock(entry.timeMillis());
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
-    List<Command.Push> adjacentPushes = new ArrayList<>();
     for (Command command : entry.commands()) {
-      if (command instanceof Command.Push push) {
-        adjacentPushes.add(push);
-      } else {
-        drainPushes(adjacentPushes, entry.timeMillis(), results);
-        results.add(applyCommand(command, entry.timeMillis()));
-      }
+      results.add(applyCommand(command, entry.timeMillis()));
     }
-    drainPushes(adjacentPushes, entry.timeMillis(), results);
     OutcomeDigest.addEntry(changes.getDigest(), entry, results);
     return results;
   }
 
   /**
    * Returns the result of applying {@code push} now if that only forwards its mutations to their
-   * homes, which changes nothing. Otherwise returns null.
+   * homes, which changes nothing. Otherwise, or on a miss, returns null.
    */
   public @Nullable CommandResult previewForwards(Command.Push push) {
-    return mutationApplier.previewForwards(push);
+    return store.findLoaded(() -> mutationApplier.previewForwards(push));
   }
 
   /** Returns the changes since the previous checkpoint, which must have finished. */
@@ -205,18 +256,13 @@ public final class Partition {
     return checkpoint;
   }
 
-  /** Drops the decoded patients that recent commands have needed. */
-  public void releaseImages() {
-    storage.releaseImages();
-  }
-
   /** Returns the feature level of the entry that is being applied. */
   int getFeatureLevel() {
     return featureLevel;
   }
 
   Team getOrCreateTeam(String name) {
-    return teams.computeIfAbsent(name, _ -> new Team(name, changes, cache, config.hashes()));
+    return teams.computeIfAbsent(name, _ -> new Team(name, storage, cache));
   }
 
   Outbox getOutbox(int destination) {
@@ -238,33 +284,24 @@ public final class Partition {
     listener.onMessageQueued(outbox);
   }
 
-  void updateHeldListing(PatientCopy copy) {
-    if (copy.getHeldWrites().isEmpty()) {
-      removeFromHeldListing(copy);
-    } else {
-      homesWithHeldWrites.put(copy.getPatient(), copy);
-    }
-  }
-
-  void removeFromHeldListing(PatientCopy copy) {
-    homesWithHeldWrites.remove(copy.getPatient(), copy);
-  }
-
-  private Inbox getInbox(int source) {
+  Inbox getInbox(int source) {
     return inboxes.computeIfAbsent(source, _ -> new Inbox(source, changes));
   }
 
-  private void drainPushes(
-      List<Command.Push> pushes, long timeMillis, List<CommandResult> results) {
-    if (!pushes.isEmpty()) {
-      mutationApplier.applyPushes(pushes, timeMillis, results);
-      pushes.clear();
-    }
+  private void migrateCopy(PatientCopy.Row row) {
+    PatientCopy copy = new PatientCopy(storage, row);
+    getOrCreateTeam(row.admission().team()).addCopy(copy);
+    heldListing.updateCopy(copy);
   }
 
   private CommandResult applyCommand(Command command, long timeMillis) {
     switch (command) {
-      case Command.Push _ -> throw new IllegalArgumentException("command must not be a push");
+      case Command.Push push -> {
+        return mutationApplier.applyPush(push, null, timeMillis);
+      }
+      case Command.DecidedPush decided -> {
+        return mutationApplier.applyPush(decided.push(), decided, timeMillis);
+      }
       case Command.ResolveHeld resolve -> {
         return mutationApplier.resolveHeldWrite(resolve, timeMillis);
       }

@@ -1,153 +1,159 @@
 package io.epochsync.core.partition;
 
 import io.epochsync.core.command.Authority;
+import io.epochsync.core.command.Decision;
 import io.epochsync.core.model.Hashes;
-import io.epochsync.core.patient.ConflictBits;
 import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.HashedEntry;
 import io.epochsync.core.patient.IdempotencyKeys;
-import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.KeyOutcome;
-import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.RecordSet;
+import io.epochsync.core.patient.WriteView;
+import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operations;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a pushed mutation is applied, held, rejected or a duplicate, and stores it. */
+/**
+ * Decides whether a pushed mutation is applied, held, rejected or a duplicate. It stores nothing.
+ */
 final class WriteRules {
+  /** The index keeps versions in 32 bits. */
+  private static final long MAX_VERSION = Integer.MAX_VALUE;
+
   private final Hashes hashes;
 
   WriteRules(Hashes hashes) {
     this.hashes = hashes;
   }
 
-  MutationResult applyMutation(
+  Decision decideMutation(
       HomeWriter writer,
       Authority authority,
-      PatientCopy copy,
-      MutationResolver.Resolved resolved) {
+      WriteView view,
+      Mutation mutation,
+      HashedEntry hashed) {
     Reason denial = authority instanceof Authority.Denied denied ? denied.reason() : null;
     if (writer.hasInitialRules()) {
-      return applyWithInitialRules(writer, denial, copy, resolved);
+      return decideWithInitialRules(writer, denial, view, mutation, hashed);
     }
-    Mutation mutation = resolved.mutation();
-    Set<String> purgedRecords = copy.findPurgedRecords(mutation.operations());
+    Set<String> purgedRecords = view.getCopy().findPurgedRecords(mutation.operations());
     Operations operations = mutation.operations().excludeRecords(purgedRecords);
-    KeyOutcome previous = copy.findOutcome(mutation.key(), resolved.keyHash());
-    MutationResult result;
+    KeyOutcome previous = view.findOutcome(mutation.key(), hashed.keyHash(), hashed.keyMillis());
     if (previous != null) {
-      result =
-          previous.matchesContent(operations, hashes)
-              ? previous.toResult(operations)
-              : MutationResult.refused(Reason.KEY_REUSED);
-    } else if (authority instanceof Authority.AsImporter && copy.getIndex().hasRecords()) {
-      result = MutationResult.refused(Reason.CONFLICT);
-    } else if (operations.isEmpty()) {
-      result = MutationResult.refused(Reason.PURGED);
-    } else if (copy.mayHaveExpired(
-        IdempotencyKeys.getTimestamp(mutation.key()), writer.authorHash())) {
-      result = holdMutation(writer, copy, resolved, operations, Reason.KEY_EXPIRED);
-    } else if (denial != null || !purgedRecords.isEmpty()) {
-      result =
-          holdMutation(
-              writer, copy, resolved, operations, denial == null ? Reason.RECORD_PURGED : denial);
-    } else {
-      // Administrators' programs share subjects, so they have seen only what they state.
-      long ownHash =
-          writer.author().isAdministrator() ? ConflictFinder.NO_AUTHOR : writer.authorHash();
-      result =
-          storeChecked(
-              writer, copy, resolved, MutationCheck.checkPatient(resolved, copy, ownHash, hashes));
+      return describeRepeat(
+          view, previous, operations, previous.matchesContent(operations, hashes));
     }
-    return purgedRecords.isEmpty() ? result : result.withPurgedRecords(List.copyOf(purgedRecords));
+    if (authority instanceof Authority.AsImporter && view.getIndex().hasRecords()) {
+      return refuseMutation(view, Reason.CONFLICT, null);
+    }
+    if (operations.isEmpty()) {
+      return refuseMutation(view, Reason.PURGED, null);
+    }
+    if (view.mayHaveExpired(hashed.keyMillis(), writer.authorHash())) {
+      return holdOperations(view, operations, Reason.KEY_EXPIRED);
+    }
+    if (denial != null || !purgedRecords.isEmpty()) {
+      return holdOperations(view, operations, denial == null ? Reason.RECORD_PURGED : denial);
+    }
+    // Administrators' programs share subjects, so they have seen only what they state.
+    long ownHash =
+        writer.author().isAdministrator() ? ConflictFinder.NO_AUTHOR : writer.authorHash();
+    return decideChecked(
+        view,
+        mutation,
+        MutationCheck.checkPatient(mutation, hashed.operations(), view, ownHash, hashes));
   }
 
-  /** Replays a mutation that was logged at feature level 1. */
-  private MutationResult applyWithInitialRules(
+  /** Decides a mutation that was logged at feature level 1. The index must have every stamp. */
+  private Decision decideWithInitialRules(
       HomeWriter writer,
       @Nullable Reason denial,
-      PatientCopy copy,
-      MutationResolver.Resolved resolved) {
-    Mutation mutation = resolved.mutation();
+      WriteView view,
+      Mutation mutation,
+      HashedEntry hashed) {
     Operations operations = mutation.operations();
     MutationCheck check =
         MutationCheck.checkIndex(
-            resolved.operations(),
+            hashed.operations(),
             mutation.baseVersion(),
-            copy.getIndex(),
+            view.getIndex(),
             writer.authorHash(),
             _ -> false);
     if (check.refusal() == Reason.PURGED) {
-      return MutationResult.refused(Reason.PURGED);
+      return refuseMutation(view, Reason.PURGED, null);
     }
-    KeyOutcome previous = copy.findOutcome(mutation.key(), resolved.keyHash());
+    KeyOutcome previous = view.findOutcome(mutation.key(), hashed.keyHash(), hashed.keyMillis());
     if (previous != null) {
-      return previous.contentHash() == KeyOutcome.hashContent(operations, hashes)
-          ? previous.toResult(operations)
-          : MutationResult.refused(Reason.KEY_REUSED);
+      return describeRepeat(
+          view,
+          previous,
+          operations,
+          previous.contentHash() == KeyOutcome.hashContent(operations, hashes));
     }
-    long keyMillis = IdempotencyKeys.getTimestamp(mutation.key());
-    if (keyMillis
+    if (hashed.keyMillis()
         < Math.max(
-            copy.getKeyHorizonMillis(), writer.timeMillis() - IdempotencyKeys.RETENTION_MILLIS)) {
-      return holdMutation(writer, copy, resolved, operations, Reason.KEY_EXPIRED);
+            view.getCopy().getKeyHorizonMillis(),
+            writer.timeMillis() - IdempotencyKeys.RETENTION_MILLIS)) {
+      return holdOperations(view, operations, Reason.KEY_EXPIRED);
     }
-    MutationResult result =
-        denial == null
-            ? storeChecked(writer, copy, resolved, check)
-            : holdMutation(writer, copy, resolved, operations, denial);
-    if (result.reason() == null && keyMillis != IdempotencyKeys.NO_TIMESTAMP) {
-      copy.advanceKeyHorizon(
-          Math.min(keyMillis, writer.timeMillis()) - IdempotencyKeys.RETENTION_MILLIS);
-    }
-    return result;
+    return denial == null
+        ? decideChecked(view, mutation, check)
+        : holdOperations(view, operations, denial);
   }
 
-  private static MutationResult storeChecked(
-      HomeWriter writer,
-      PatientCopy copy,
-      MutationResolver.Resolved resolved,
-      MutationCheck check) {
-    Mutation mutation = resolved.mutation();
-    Operations operations = mutation.operations();
+  private static Decision decideChecked(WriteView view, Mutation mutation, MutationCheck check) {
     if (check.refusal() != null || (mutation.holdOnConflict() && check.conflicts().length > 0)) {
-      return holdMutation(
-          writer,
-          copy,
-          resolved,
-          operations,
+      return holdOperations(
+          view,
+          mutation.operations(),
           Objects.requireNonNullElse(check.refusal(), Reason.CONFLICT));
     }
-    String exceededLimit = HomeWriter.findExceededLimit(copy, operations);
-    if (exceededLimit != null) {
-      return MutationResult.refused(Reason.TOO_LARGE, exceededLimit);
-    }
-    copy.getIndex().addKey(resolved.keyHash());
-    writer.commitChange(
-        copy,
-        writer.createChange(
-            copy, JournalEntry.Kind.APPLIED, mutation.key(), operations, check.conflicts()),
-        resolved.operations());
-    return MutationResult.applied(
-        copy.getVersion(), false, ConflictBits.listConflicts(operations, check.conflicts()));
+    String exceededLimit = findExceededLimit(view, mutation.operations());
+    return exceededLimit == null
+        ? new Decision.Apply(view.getEntryCount(), check.conflicts())
+        : refuseMutation(view, Reason.TOO_LARGE, exceededLimit);
   }
 
-  private static MutationResult holdMutation(
-      HomeWriter writer,
-      PatientCopy copy,
-      MutationResolver.Resolved resolved,
-      Operations operations,
-      Reason reason) {
-    String exceededLimit = HomeWriter.findExceededHeldLimit(copy, operations);
-    if (exceededLimit != null) {
-      return MutationResult.refused(Reason.TOO_LARGE, exceededLimit);
+  private static @Nullable String findExceededLimit(WriteView view, Operations operations) {
+    if (view.getVersion() >= MAX_VERSION) {
+      return "the patient has reached the highest version, " + MAX_VERSION;
     }
-    copy.getIndex().addKey(resolved.keyHash());
-    writer.holdMutation(copy, resolved.mutation(), operations, reason);
-    return MutationResult.refused(reason);
+    if (!view.getIndex().mayExceedLimit(operations)) {
+      return null;
+    }
+    RecordSet records = view.getImage().getRecords();
+    view.getIndex().tightenBounds(records);
+    return records.findExceededLimit(operations);
+  }
+
+  private static Decision holdOperations(WriteView view, Operations operations, Reason reason) {
+    if (view.getHeldCount() >= Limits.MAX_HELD_WRITES_PER_PATIENT) {
+      return refuseMutation(
+          view,
+          Reason.TOO_LARGE,
+          "the patient has " + Limits.MAX_HELD_WRITES_PER_PATIENT + " held writes, the limit");
+    }
+    return view.getHeldBytes() + operations.getByteCount() > Limits.MAX_PATIENT_BYTES
+        ? refuseMutation(
+            view,
+            Reason.TOO_LARGE,
+            "the patient's held writes would exceed " + Limits.MAX_PATIENT_BYTES + " bytes")
+        : new Decision.Hold(view.getEntryCount(), reason);
+  }
+
+  private static Decision describeRepeat(
+      WriteView view, KeyOutcome previous, Operations operations, boolean hasSameContent) {
+    return hasSameContent
+        ? new Decision.Respond(view.getEntryCount(), previous.toResult(operations))
+        : refuseMutation(view, Reason.KEY_REUSED, null);
+  }
+
+  private static Decision refuseMutation(WriteView view, Reason reason, @Nullable String detail) {
+    return new Decision.Respond(view.getEntryCount(), MutationResult.refused(reason, detail));
   }
 }

@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unstoredImage the first image, or null if the store has an image row
  * @param chunks the journal entries that the store may lack, oldest first
+ * @param lastEntry the number of the newest entry
  */
 public record ContentSnapshot(
     long contentId,
     byte @Nullable [] unstoredImage,
     List<JournalBuffer.Chunk> chunks,
+    long lastEntry,
     Hashes hashes) {
   /** The position in the key of the image row. Journal entries are numbered from 1. */
   static final long IMAGE_POSITION = 0;
@@ -36,26 +38,35 @@ public record ContentSnapshot(
   /** Also reports the key of each row that was read. */
   @Nullable PatientImage loadImage(
       Store store, PatientImage.Scope scope, Consumer<byte[]> keyConsumer) {
-    Loader loader = new Loader(hashes);
-    if (unstoredImage != null) {
-      loader.image = PatientImage.decode(unstoredImage, scope);
-    } else {
+    @Nullable PatientImage[] stored = {null};
+    if (unstoredImage == null) {
       store.scanPrefix(
           Table.PATIENT_CONTENT.createKey(contentId),
           (key, value) -> {
             keyConsumer.accept(key);
-            long position = new ByteReader(key, key.length - Long.BYTES, Long.BYTES).readLong();
-            ByteReader reader = new ByteReader(value);
-            if (position == IMAGE_POSITION) {
-              loader.entryCount = reader.readVarint();
-              loader.image = PatientImage.decode(reader.readBytes(), scope);
-            } else {
-              loader.applyEntries(position, value);
-            }
+            stored[0] = applyRow(stored[0], key, value, scope);
           });
     }
-    chunks.forEach(chunk -> loader.applyEntries(chunk.firstEntry(), chunk.gatherEntries()));
-    return loader.image;
+    PatientImage image =
+        unstoredImage == null ? stored[0] : PatientImage.decode(unstoredImage, scope);
+    if (image != null
+        && !visitEntriesAfter(image.entryCount, entry -> image.apply(entry, hashes))) {
+      throw new IllegalStateException(
+          "the journal of content " + contentId + " lacks entry " + (image.entryCount + 1));
+    }
+    return image;
+  }
+
+  /** Visits the buffered entries after {@code entryCount}. Returns false if there is a gap. */
+  boolean visitEntriesAfter(long entryCount, Consumer<JournalEntry> visitor) {
+    if (entryCount + 1 < (chunks.isEmpty() ? lastEntry + 1 : chunks.getFirst().firstEntry())) {
+      return false;
+    }
+    if (entryCount < lastEntry) {
+      chunks.forEach(
+          chunk -> visitEntries(chunk.firstEntry(), chunk.gatherEntries(), entryCount, visitor));
+    }
+    return true;
   }
 
   static byte[] encodeImageRow(long entryCount, byte[] image) {
@@ -65,23 +76,30 @@ public record ContentSnapshot(
         .toByteArray();
   }
 
-  private static final class Loader {
-    private final Hashes hashes;
-    private @Nullable PatientImage image;
-    private long entryCount;
-
-    Loader(Hashes hashes) {
-      this.hashes = hashes;
+  private @Nullable PatientImage applyRow(
+      @Nullable PatientImage image, byte[] key, byte[] value, PatientImage.Scope scope) {
+    long position = new ByteReader(key, key.length - Long.BYTES, Long.BYTES).readLong();
+    if (position == IMAGE_POSITION) {
+      ByteReader reader = new ByteReader(value);
+      long entryCount = reader.readVarint();
+      PatientImage decoded = PatientImage.decode(reader.readBytes(), scope);
+      decoded.entryCount = entryCount;
+      return decoded;
     }
+    if (image != null) {
+      Invariants.checkEqual(image.entryCount + 1, position, "entry number", "a patient journal");
+      visitEntries(position, value, image.entryCount, entry -> image.apply(entry, hashes));
+    }
+    return image;
+  }
 
-    void applyEntries(long firstEntry, byte[] entries) {
-      ByteReader reader = new ByteReader(entries);
-      for (long number = firstEntry; image != null && reader.hasRemaining(); number++) {
-        JournalEntry entry = JournalEntry.read(reader);
-        if (number > entryCount) {
-          Invariants.checkEqual(++entryCount, number, "entry number", "a patient journal");
-          image.apply(entry, hashes);
-        }
+  private static void visitEntries(
+      long firstEntry, byte[] entries, long skippedCount, Consumer<JournalEntry> visitor) {
+    ByteReader reader = new ByteReader(entries);
+    for (long number = firstEntry; reader.hasRemaining(); number++) {
+      JournalEntry entry = JournalEntry.read(reader);
+      if (number > skippedCount) {
+        visitor.accept(entry);
       }
     }
   }

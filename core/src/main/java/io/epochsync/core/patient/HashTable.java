@@ -1,5 +1,8 @@
 package io.epochsync.core.patient;
 
+import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+
 /**
  * An open-addressing table from 64-bit hashes to a fixed number of {@code long} values. It is a
  * view of {@code capacity} entries of {@code width} words, from {@code start} in an array that it
@@ -45,6 +48,37 @@ record HashTable(long[] words, int start, int capacity, int width) {
         }
       }
     }
+  }
+
+  /**
+   * Returns about the lower quartile of {@code measure} over the entries, or -1 if there are none.
+   */
+  long estimateLowerQuartile(IntToLongFunction measure) {
+    // Entries are in hash order, so the first ones are a random sample.
+    long[] sample = new long[32];
+    int count = 0;
+    for (int index = start; index < getEnd() && count < sample.length; index += width) {
+      if (words[index] != 0) {
+        sample[count++] = measure.applyAsLong(index);
+      }
+    }
+    Arrays.sort(sample, 0, count);
+    return count == 0 ? -1 : sample[count / 4];
+  }
+
+  /**
+   * Clears the entries whose {@code measure} is at most {@code limit}, and returns their number.
+   * Only {@link #copyEntries} is valid after any was cleared.
+   */
+  int clearEntries(IntToLongFunction measure, long limit) {
+    int count = 0;
+    for (int index = start; index < getEnd(); index += width) {
+      if (words[index] != 0 && measure.applyAsLong(index) <= limit) {
+        words[index] = 0;
+        count++;
+      }
+    }
+    return count;
   }
 
   private int getEnd() {

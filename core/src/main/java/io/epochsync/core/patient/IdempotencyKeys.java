@@ -34,6 +34,14 @@ public final class IdempotencyKeys {
     return (high | low | rest) < 0 ? NO_TIMESTAMP : high << 16 | low;
   }
 
+  /**
+   * Returns the time before which an applied write lets keys expire. A horizon never goes back, so
+   * it advances only as far as the clocks of the device and of the server agree.
+   */
+  public static long computeHorizon(long keyMillis, long commitMillis) {
+    return keyMillis == NO_TIMESTAMP ? 0 : Math.min(keyMillis, commitMillis) - RETENTION_MILLIS;
+  }
+
   /** Returns the value of at most 15 digits, or a negative number if one is not hexadecimal. */
   private static long parseHex(String text, int start, int end) {
     long value = 0;

@@ -49,17 +49,6 @@ public record JournalEntry(
     return new JournalEntry(kind, key, version, 0, NO_CONFLICTS, operations, null, 0, 0);
   }
 
-  /**
-   * Returns the time before which this entry lets keys expire. A horizon never goes back, so it
-   * advances only as far as the clocks of the device and of the server agree.
-   */
-  long getKeyHorizonMillis() {
-    long keyMillis = kind == Kind.APPLIED ? IdempotencyKeys.getTimestamp(key) : 0;
-    return keyMillis == IdempotencyKeys.NO_TIMESTAMP
-        ? 0
-        : Math.min(keyMillis, timeMillis) - IdempotencyKeys.RETENTION_MILLIS;
-  }
-
   static JournalEntry read(ByteReader reader) {
     int header = reader.readByte();
     boolean hasTime = (header & HAS_TIME_FLAG) != 0;

@@ -74,7 +74,13 @@ public final class KeyTable {
             ? Origin.UNKNOWN
             : new Origin(entry.authorHash(), entry.timeMillis());
     entries.put(entry.key(), new Entry(KeyOutcome.of(entry, hashes), origin));
-    horizonMillis = Math.max(horizonMillis, entry.getKeyHorizonMillis());
+    if (entry.held() == null) {
+      horizonMillis =
+          Math.max(
+              horizonMillis,
+              IdempotencyKeys.computeHorizon(
+                  IdempotencyKeys.getTimestamp(entry.key()), entry.timeMillis()));
+    }
   }
 
   void resolveKey(String key, MutationResult.@Nullable Reason refusal, long version) {

@@ -87,7 +87,7 @@ public final class PatientContent {
       chunks.add(
           storage.journal.createChunk(lastBufferedPosition, firstBufferedEntry, bufferedBytes));
     }
-    return new ContentSnapshot(id, unstoredImage, chunks, storage.hashes);
+    return new ContentSnapshot(id, unstoredImage, chunks, entryCount, storage.hashes);
   }
 
   /**
@@ -114,6 +114,14 @@ public final class PatientContent {
 
   /** Adds the buffered content to {@code checkpoint} and returns the matching header. */
   Header captureRows(Checkpoint checkpoint, long keyHorizonMillis, PatientStorage storage) {
+    if (bufferedBytes > 0 || unstoredImage != null) {
+      captureChanges(checkpoint, keyHorizonMillis, storage);
+    }
+    return new Header(id, entryCount, storedRowCount, storedJournalBytes, recordBytesBound);
+  }
+
+  private void captureChanges(
+      Checkpoint checkpoint, long keyHorizonMillis, PatientStorage storage) {
     ContentSnapshot snapshot = createSnapshot(storage);
     flushingChunk = bufferedBytes == 0 ? null : snapshot.chunks().getLast();
     bufferedBytes = 0;
@@ -135,7 +143,6 @@ public final class PatientContent {
           flushingChunk = null;
           unstoredImage = null;
         });
-    return new Header(id, entryCount, storedRowCount, storedJournalBytes, recordBytesBound);
   }
 
   /** Adds the deletion of every row of this content to {@code checkpoint}. */

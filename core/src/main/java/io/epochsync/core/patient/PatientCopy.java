@@ -3,9 +3,10 @@ package io.epochsync.core.patient;
 import io.epochsync.core.model.Invariants;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.Checkpoint;
-import io.epochsync.core.store.Persistent;
-import io.epochsync.core.store.Table;
+import io.epochsync.core.store.PagedValue;
+import io.epochsync.core.store.Prefetch;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.Collections;
@@ -15,6 +16,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * new patient, {@code HOME}. A {@code MIRROR} becomes {@code PENDING_HOME} when the old home hands
  * over its ledger, and a {@code PENDING_HOME} becomes {@code HOME} when the directory activates it.
  */
-public final class PatientCopy extends Persistent {
+public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   public static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
 
   private final PatientStorage storage;
@@ -33,7 +36,8 @@ public final class PatientCopy extends Persistent {
   /** That of {@link #admission}, which a lookup then need not load. */
   private final String patient;
 
-  private PatientContent content;
+  PatientContent content;
+  @Nullable WriteView view;
   private Role role;
   private Assignment assignment;
   private List<TeamRef> mirrors;
@@ -44,9 +48,11 @@ public final class PatientCopy extends Persistent {
   private @Nullable NavigableSet<HeldWrite> heldWrites;
   private long heldBytes;
   private @Nullable Set<String> purgedRecords;
-  private @Nullable PatientIndex index;
-  private @Nullable PatientImage image;
-  private boolean wasIndexUsed;
+  private @Nullable CachedImage image;
+
+  /** Decisions that were made before this log index are void. */
+  private long cancellationIndex;
+
   private boolean isEvicted;
 
   /** The order of the constants is part of the storage format. */
@@ -73,7 +79,10 @@ public final class PatientCopy extends Persistent {
       long purgeEndOffset,
       long keyHorizonMillis,
       List<HeldWrite> heldWrites,
-      List<String> purgedRecords) {}
+      List<String> purgedRecords,
+      @Nullable Long cancellationIndex) {}
+
+  private record ViewLoadKey(PatientCopy copy) {}
 
   public PatientCopy(PatientStorage storage, Row row) {
     this.storage = storage;
@@ -85,6 +94,7 @@ public final class PatientCopy extends Persistent {
     changeEndOffset = row.changeEndOffset;
     purgeEndOffset = row.purgeEndOffset;
     keyHorizonMillis = row.keyHorizonMillis;
+    cancellationIndex = Objects.requireNonNullElse(row.cancellationIndex, 0L);
     setHeldWrites(row.heldWrites);
     row.purgedRecords.forEach(this::addPurgedRecord);
   }
@@ -96,6 +106,11 @@ public final class PatientCopy extends Persistent {
     patient = admission.patient;
     updateAssignment(transfer.role, transfer.assignment);
     content = receiveContent(contentId, transfer);
+  }
+
+  @Override
+  public String getKey() {
+    return patient;
   }
 
   public String getPatient() {
@@ -178,81 +193,55 @@ public final class PatientCopy extends Persistent {
     return content.createSnapshot(storage);
   }
 
-  /** Reads the objects that a write needs, and returns a number without meaning. */
+  /** Loads the objects of a write into the CPU cache. The caller must consume the result. */
   public long prefetchMembers() {
-    return content.getEntryCount() + (index == null ? 0 : index.getMemoryBytes());
+    return content.getEntryCount() + (view == null ? 0 : view.getIndex().getMemoryBytes());
   }
 
-  /** Reads the index entries of the hashes, and returns a number without meaning. */
-  public long prefetchEntries(long keyHash, HashedOperations operations) {
-    return index == null ? 0 : index.prefetchEntries(keyHash, operations);
+  /** As {@link #prefetchMembers}, for the index entries of {@code write}. */
+  public long prefetchEntries(HashedEntry write) {
+    return view == null ? 0 : view.getIndex().prefetchEntries(write);
   }
 
-  /** Returns the index of a home, reading the store if it is not in memory. */
-  public PatientIndex getIndex() {
-    wasIndexUsed = true;
-    if (index == null) {
-      index = new PatientIndex(getImage(), storage.hashes, storage.indexArena);
+  public boolean hasView() {
+    return view != null;
+  }
+
+  /** Returns the view of a home. It can miss; see {@link CachedStore}. */
+  public WriteView getView() {
+    if (view == null) {
+      storage.store.handleMiss(createViewLoad());
     }
-    return index;
+    Objects.requireNonNull(view).markUsed();
+    return view;
   }
 
-  /** Returns the memory of the index, or 0 if it is not loaded. */
-  public long getIndexBytes() {
-    return index == null ? 0 : index.getMemoryBytes();
-  }
-
-  /**
-   * Accepts an index, with an arena of its own, that was built from a snapshot with {@code
-   * entryCount} entries.
-   */
-  public void offerIndex(PatientIndex loaded, ContentSnapshot source, long entryCount) {
-    if (index == null
-        && !isEvicted
-        && source.contentId() == content.getId()
-        && entryCount == content.getEntryCount()) {
-      loaded.moveToArena(storage.indexArena);
-      index = loaded;
+  /** Drops the view, which must have no pending entry that can still be applied. */
+  public void discardView() {
+    if (view != null) {
+      view.discard();
     }
   }
 
-  /** Drops the index unless it was used since the previous call. */
-  public void releaseIdleIndex() {
-    if (!wasIndexUsed) {
-      releaseIndex();
-    }
-    wasIndexUsed = false;
-  }
-
-  /** Returns the current content, reading the store unless it was used recently. */
+  /** Returns the applied content. It can miss; see {@link CachedStore}. */
   public PatientImage getImage() {
-    if (image == null) {
-      storage.registerImage(this);
-      image =
-          Objects.requireNonNull(
-              createSnapshot().loadImage(storage.store, PatientImage.Scope.RECORDS_AND_LEDGER),
-              () -> "the store lacks the image of " + admission);
+    if (CachedImage.findImage(image) == null) {
+      storage.store.handleMiss(createImageLoad(this, this::installImage));
     }
-    return image;
+    return Objects.requireNonNull(CachedImage.findImage(image));
   }
 
-  /** Returns the outcome of {@code key}, or null if the key is unknown or forgotten. */
-  public @Nullable KeyOutcome findOutcome(String key, long keyHash) {
-    if (!getIndex().mayContainKey(keyHash)) {
-      return null;
-    }
-    KeyOutcome outcome =
-        image == null && !isBeforeKeyHorizon(IdempotencyKeys.getTimestamp(key))
-            ? content.findBufferedOutcome(key, storage)
-            : null;
-    return outcome == null ? getImage().getLedger().findOutcome(key, keyHorizonMillis) : outcome;
+  /** Returns whether the decisions that were made at {@code appliedIndex} have been canceled. */
+  public boolean hasCanceledDecisions(long appliedIndex) {
+    return appliedIndex < cancellationIndex;
   }
 
-  /** Returns whether an unknown key with the timestamp {@code keyMillis} may have been applied. */
-  public boolean mayHaveExpired(long keyMillis, long authorHash) {
-    return keyMillis < keyHorizonMillis
-        || (isBeforeKeyHorizon(keyMillis)
-            && getImage().getLedger().getKeyTable().mayHaveExpired(keyMillis, authorHash));
+  /** Voids the decisions that are not applied yet, because they assume another state. */
+  public void cancelDecisions() {
+    cancellationIndex = storage.appliedIndex.getAsLong();
+    if (isPinned()) {
+      discardView();
+    }
   }
 
   /** Returns what a team with {@code newRole} receives. */
@@ -277,17 +266,14 @@ public final class PatientCopy extends Persistent {
 
   public void setAssignment(Role newRole, Assignment newAssignment) {
     updateAssignment(newRole, newAssignment);
-    storage.changes.markDirty(this);
+    markDirty();
   }
 
   public void advanceKeyHorizon(long timeMillis) {
     keyHorizonMillis = Math.max(keyHorizonMillis, timeMillis);
   }
 
-  /**
-   * Appends an entry that takes the next version and has the feed position {@code offset}. A home
-   * must have applied a write to its index; a mirror has none.
-   */
+  /** Appends an entry that takes the next version and has the feed position {@code offset}. */
   public void appendChange(JournalEntry entry, long offset) {
     Invariants.checkEqual(version + 1, entry.version(), "next version", admission);
     version++;
@@ -296,7 +282,6 @@ public final class PatientCopy extends Persistent {
     if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
       purgeEndOffset = changeEndOffset;
       addPurgedRecord(entry.key());
-      releaseIndex();
     }
   }
 
@@ -309,10 +294,14 @@ public final class PatientCopy extends Persistent {
 
   /** Appends {@code entry} to the journal, and lists its held write if it has one. */
   public void appendEntry(JournalEntry entry) {
+    if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
+      cancelDecisions();
+    }
     storage.changes.addBufferedBytes(content.append(entry, storage.journal));
-    storage.changes.markDirty(this);
-    if (image != null) {
-      image.apply(entry, storage.hashes);
+    markDirty();
+    CachedImage.applyEntry(image, entry);
+    if (view != null) {
+      view.followEntry(entry);
     }
     if (entry.held() != null) {
       addHeldWrite(entry.held());
@@ -331,29 +320,107 @@ public final class PatientCopy extends Persistent {
     deleteContent();
   }
 
-  void releaseImage() {
-    image = null;
+  /** Releases the cached content of a copy that leaves memory. */
+  public void unload() {
+    isEvicted = true;
+    CachedImage.dropImage(image);
+    discardView();
   }
 
   @Override
-  protected void captureRows(Checkpoint checkpoint) {
-    if (!isEvicted) {
-      PatientContent.Header header = content.captureRows(checkpoint, keyHorizonMillis, storage);
-      checkpoint.putRow(
-          Table.PATIENT_HEADER.createKey(header.id()),
-          ROW_CODEC,
-          new Row(
-              admission,
-              header,
-              role,
-              assignment,
-              version,
-              changeEndOffset,
-              purgeEndOffset,
-              keyHorizonMillis,
-              List.copyOf(getHeldWrites()),
-              List.copyOf(getPurgedRecords())));
+  protected Row captureRow(Checkpoint checkpoint) {
+    return new Row(
+        admission,
+        content.captureRows(checkpoint, keyHorizonMillis, storage),
+        role,
+        assignment,
+        version,
+        changeEndOffset,
+        purgeEndOffset,
+        keyHorizonMillis,
+        List.copyOf(getHeldWrites()),
+        List.copyOf(getPurgedRecords()),
+        cancellationIndex);
+  }
+
+  @Override
+  protected long estimateBytes() {
+    return 340
+        + patient.length()
+        + 300L * getHeldWrites().size()
+        + 100L * getPurgedRecords().size();
+  }
+
+  @Override
+  protected boolean isPinned() {
+    return view != null && view.hasPendingEntries();
+  }
+
+  /** Returns a load that passes the applied content to {@code installer}. */
+  Prefetch.Load createImageLoad(
+      Object key, Function<PatientImage, @Nullable CachedImage> installer) {
+    return createLoad(
+        key,
+        loaded ->
+            () ->
+                catchUp(loaded.entryCount, entry -> loaded.apply(entry, storage.hashes))
+                    ? installer.apply(loaded)
+                    : null);
+  }
+
+  private Prefetch.Load createViewLoad() {
+    return createLoad(
+        new ViewLoadKey(this),
+        loaded -> {
+          PatientIndex index = new PatientIndex(loaded, storage.hashes);
+          long entryCount = loaded.entryCount;
+          return () -> installView(index, entryCount);
+        });
+  }
+
+  /** Returns a load that runs {@code preparer} on the worker that has read the content. */
+  private Prefetch.Load createLoad(
+      Object key, Function<PatientImage, Prefetch.Installation> preparer) {
+    ContentSnapshot snapshot = createSnapshot();
+    return new Prefetch.Load(
+        key,
+        getRecordBytesBound(),
+        store -> {
+          PatientImage loaded = snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER);
+          Prefetch.Installation prepared = loaded == null ? null : preparer.apply(loaded);
+          return () ->
+              isEvicted || snapshot.contentId() != content.getId()
+                  ? null
+                  : Objects.requireNonNull(
+                          prepared, () -> "the store lacks the image of " + admission)
+                      .install();
+        });
+  }
+
+  /**
+   * Visits the entries that were appended during a load. Returns false if some have left memory.
+   */
+  private boolean catchUp(long loadedEntryCount, Consumer<JournalEntry> visitor) {
+    return createSnapshot().visitEntriesAfter(loadedEntryCount, visitor);
+  }
+
+  private @Nullable WriteView installView(PatientIndex index, long entryCount) {
+    if (view == null
+        && catchUp(
+            entryCount,
+            entry ->
+                index.applyEntry(
+                    entry, new HashedEntry(entry.key(), entry.operations(), storage.hashes)))) {
+      view = new WriteView(this, storage, index);
     }
+    return view;
+  }
+
+  private @Nullable CachedImage installImage(PatientImage loaded) {
+    if (CachedImage.findImage(image) == null) {
+      image = new CachedImage(storage, loaded);
+    }
+    return image;
   }
 
   private PatientContent receiveContent(long contentId, Transfer transfer) {
@@ -361,14 +428,11 @@ public final class PatientCopy extends Persistent {
         PatientImage.decode(transfer.image, PatientImage.Scope.RECORDS_AND_LEDGER);
     version = received.getVersion();
     keyHorizonMillis = transfer.keyHorizonMillis;
-    index =
-        transfer.role == Role.MIRROR
-            ? null
-            : new PatientIndex(received, storage.hashes, storage.indexArena);
+    cancelDecisions();
     setHeldWrites(received.getLedger().listHeldWrites());
     received.getLedger().listPurgedRecords().forEach(this::addPurgedRecord);
     storage.changes.addBufferedBytes(transfer.image.length);
-    storage.changes.markDirty(this);
+    markDirty();
     return new PatientContent(contentId, transfer.image, received.getRecords().getByteCount());
   }
 
@@ -378,23 +442,10 @@ public final class PatientCopy extends Persistent {
     mirrors = assignment.getMirrors();
   }
 
-  private boolean isBeforeKeyHorizon(long keyMillis) {
-    return keyMillis < Math.max(keyHorizonMillis, getIndex().getKeyHorizonMillis());
-  }
-
-  public void releaseIndex() {
-    if (index != null) {
-      index.releaseWords();
-      index = null;
-    }
-  }
-
   private void deleteContent() {
-    Checkpoint checkpoint = storage.changes.getNextCheckpoint();
-    content.captureDeletion(checkpoint);
-    checkpoint.deleteRow(Table.PATIENT_HEADER.createKey(content.getId()));
-    image = null;
-    releaseIndex();
+    content.captureDeletion(storage.changes.getNextCheckpoint());
+    CachedImage.dropImage(image);
+    discardView();
   }
 
   private void setHeldWrites(List<HeldWrite> writes) {

@@ -24,6 +24,10 @@ public final class PatientImage {
   private final HomeLedger ledger = new HomeLedger();
   private final Scope scope;
   private long version;
+  private long encodedBytes;
+
+  /** The number of the last journal entry that the image includes. */
+  long entryCount;
 
   /** How much of an image is decoded or encoded. */
   public enum Scope {
@@ -46,9 +50,9 @@ public final class PatientImage {
     reader.readFormatVersion("patient image", FORMAT_VERSION);
     boolean isCompressed = reader.readBoolean();
     image.version = reader.readVarint();
-    image.records.load(Operations.read(readSection(reader, isCompressed)));
+    image.records.load(Operations.read(image.readSection(reader, isCompressed)));
     if (scope == Scope.RECORDS_AND_LEDGER) {
-      image.ledger.read(readSection(reader, isCompressed));
+      image.ledger.read(image.readSection(reader, isCompressed));
     }
     return image;
   }
@@ -59,6 +63,11 @@ public final class PatientImage {
 
   public long getVersion() {
     return version;
+  }
+
+  /** Returns about the memory of the decoded content. */
+  public long estimateBytes() {
+    return 1024 + 3 * encodedBytes;
   }
 
   public RecordSet getRecords() {
@@ -96,6 +105,8 @@ public final class PatientImage {
       ledger.recordEntry(entry, version, hashes);
     }
     version = entry.version();
+    entryCount++;
+    encodedBytes += entry.key().length() + entry.operations().getByteCount();
     if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
       records.removeRecord(entry.key());
     } else if (entry.kind() != JournalEntry.Kind.HELD) {
@@ -135,9 +146,12 @@ public final class PatientImage {
     }
   }
 
-  private static ByteReader readSection(ByteReader reader, boolean isCompressed) {
-    return isCompressed
-        ? Compression.readSection(reader, Integer.MAX_VALUE, SECTION::acquireArray)
-        : reader;
+  private ByteReader readSection(ByteReader reader, boolean isCompressed) {
+    ByteReader section =
+        isCompressed
+            ? Compression.readSection(reader, Integer.MAX_VALUE, SECTION::acquireArray)
+            : reader;
+    encodedBytes += section.getRemaining();
+    return section;
   }
 }

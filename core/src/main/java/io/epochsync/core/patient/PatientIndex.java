@@ -6,16 +6,18 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 
 /**
- * What a home needs in memory to apply a mutation without reading the store: about 3 KiB for a
- * typical patient. It is derived from the {@link PatientImage}, so it can be dropped and rebuilt.
+ * What decides a typical write without the patient's {@link PatientImage}, from which it is
+ * derived.
  *
  * <p>Records and fields are identified by seeded hashes of at least 62 bits, and authors by 52.
- * Keys, values and sizes are conservative: a possible match or excess is decided against the exact
- * content. The three tables share one block, so that a write misses the cache less often.
+ * Keys, values and sizes are conservative: a possible match or excess is decided against the image.
+ * So is a write from before the history that the index still has. The three tables share one array,
+ * so that a write misses the CPU cache less often.
  */
-public final class PatientIndex extends IndexArena.Block {
+public final class PatientIndex {
   private static final RecordStatus[] STATUSES = RecordStatus.values();
   private static final long STATUS_MASK = 3;
   private static final int STAMP_WIDTH = 3;
@@ -24,6 +26,12 @@ public final class PatientIndex extends IndexArena.Block {
   /** The writes that any index takes before it grows again. */
   private static final int MIN_SPARE_ENTRIES = 6;
 
+  /** An index with fewer keys and stamps than this is not trimmed. */
+  private static final int MIN_ENTRIES_TO_TRIM = 32;
+
+  private static final long MAX_KEY_SECONDS = 0xFFFFFFFFL;
+
+  private long[] words;
   private int recordCapacity;
   private int keyCapacity;
   private int stampCapacity;
@@ -34,8 +42,13 @@ public final class PatientIndex extends IndexArena.Block {
   private long recordBytesBound;
   private long keyHorizonMillis;
 
-  public PatientIndex(PatientImage image, Hashes hashes, IndexArena arena) {
-    super(arena);
+  /** Stamps up to this version can be missing or outdated. */
+  private long trimmedVersion;
+
+  /** Keys with timestamps up to this second can be missing. */
+  private long trimmedKeySeconds = -1;
+
+  PatientIndex(PatientImage image, Hashes hashes) {
     HomeLedger ledger = image.getLedger();
     List<FieldStamp> stamps = ledger.listFieldStamps();
     Set<String> keys = ledger.getKeyTable().getKeys();
@@ -44,7 +57,7 @@ public final class PatientIndex extends IndexArena.Block {
         image.getRecords().getRecordIds().size() + ledger.removedRecords.size(),
         keys.size() + MIN_SPARE_ENTRIES,
         stamps.size() + MIN_SPARE_ENTRIES);
-    keys.forEach(key -> addKey(hashes.hashText(key)));
+    keys.forEach(key -> addKey(hashes.hashText(key), IdempotencyKeys.getTimestamp(key)));
     image
         .getRecords()
         .getRecordIds()
@@ -65,14 +78,13 @@ public final class PatientIndex extends IndexArena.Block {
   }
 
   public long getMemoryBytes() {
-    return 80 + 8L * getLength();
+    return 80 + 8L * words.length;
   }
 
-  /**
-   * Reads the entries at which a mutation's lookups start, and returns a number without meaning.
-   */
-  long prefetchEntries(long keyHash, HashedOperations operations) {
-    long sum = getKeys().prefetch(keyHash);
+  /** Loads the entries of {@code write} into the CPU cache. The caller must consume the result. */
+  long prefetchEntries(HashedEntry write) {
+    HashedOperations operations = write.operations();
+    long sum = getKeys().prefetch(write.keyHash());
     if (operations.getEndPosition() > 0 && operations.getFieldCount(0) > 0) {
       sum +=
           getRecords().prefetch(operations.getRecordHash(0))
@@ -82,16 +94,50 @@ public final class PatientIndex extends IndexArena.Block {
   }
 
   /** Returns false if the patient has never seen the key. */
-  public boolean mayContainKey(long keyHash) {
-    return getWords()[getKeys().findEntry(keyHash | 1, -1)] != 0;
+  boolean mayContainKey(long keyHash, long keyMillis) {
+    long word = encodeKey(keyHash, keyMillis);
+    return (word & MAX_KEY_SECONDS) <= trimmedKeySeconds
+        || words[getKeys().findEntry(word, -1)] != 0;
   }
 
-  public void addKey(long keyHash) {
+  /** Returns whether the stamps show every change after {@code version}. */
+  public boolean hasStampsAfter(long version) {
+    return version >= trimmedVersion;
+  }
+
+  /** Drops about the oldest quarter of the stamps and keys. Returns false if too few remain. */
+  boolean trimHistory() {
+    int previousCount = keyCount + stampCount;
+    if (previousCount < MIN_ENTRIES_TO_TRIM) {
+      return false;
+    }
+    IntToLongFunction getVersion = index -> words[index + 2] >>> 32;
+    IntToLongFunction getSeconds = index -> words[index] & MAX_KEY_SECONDS;
+    trimmedVersion = Math.max(trimmedVersion, getStamps().estimateLowerQuartile(getVersion));
+    // A key without a timestamp can be repeated at any time.
+    long keySeconds = getKeys().estimateLowerQuartile(getSeconds);
+    trimmedKeySeconds =
+        Math.max(trimmedKeySeconds, keySeconds == MAX_KEY_SECONDS ? -1 : keySeconds);
+    stampCount -= getStamps().clearEntries(getVersion, trimmedVersion);
+    keyCount -= getKeys().clearEntries(getSeconds, trimmedKeySeconds);
+    if (keyCount + stampCount == previousCount) {
+      return false;
+    }
+    resizeTables(recordCount + 1, keyCount + MIN_SPARE_ENTRIES, stampCount + MIN_SPARE_ENTRIES);
+    return true;
+  }
+
+  /** Returns 31 bits of the hash, a set bit and the timestamp in seconds. */
+  private static long encodeKey(long keyHash, long keyMillis) {
+    return (keyHash & ~MAX_KEY_SECONDS) | (1L << 32) | Math.min(keyMillis / 1000, MAX_KEY_SECONDS);
+  }
+
+  private void addKey(long keyHash, long keyMillis) {
     HashTable keys = getKeys();
-    long[] words = keys.words();
-    int index = keys.findEntry(keyHash | 1, -1);
+    long word = encodeKey(keyHash, keyMillis);
+    int index = keys.findEntry(word, -1);
     if (words[index] == 0) {
-      words[index] = keyHash | 1;
+      words[index] = word;
       if (keys.isFull(++keyCount)) {
         growTables();
       }
@@ -99,8 +145,7 @@ public final class PatientIndex extends IndexArena.Block {
   }
 
   public RecordStatus getStatus(long recordHash) {
-    return STATUSES[
-        (int) (getWords()[getRecords().findEntry(recordHash, ~STATUS_MASK)] & STATUS_MASK)];
+    return STATUSES[(int) (words[getRecords().findEntry(recordHash, ~STATUS_MASK)] & STATUS_MASK)];
   }
 
   /** Returns the last version in which another device than the author changed the field, or 0. */
@@ -111,7 +156,7 @@ public final class PatientIndex extends IndexArena.Block {
   /** Returns false if the stamped field certainly has another value than {@code valueHash}. */
   public boolean mayHaveValue(long fieldHash, long valueHash) {
     return valueHash == HashedOperations.UNSET_HASH
-        || ((getWords()[findStamp(fieldHash) + 1] ^ valueHash) & VALUE_MASK) == 0;
+        || ((words[findStamp(fieldHash) + 1] ^ valueHash) & VALUE_MASK) == 0;
   }
 
   /** Returns whether the patient has a live, deleted or purged record. */
@@ -138,14 +183,25 @@ public final class PatientIndex extends IndexArena.Block {
     recordBytesBound = actual.getLargestRecordBytes();
   }
 
-  /**
-   * Applies {@code entry}, whose operations have the hashes {@code operations}. Returns false if
-   * the index must be rebuilt, because a recreated record would inherit the stamps of the deleted
-   * one.
-   */
-  public boolean applyEntry(JournalEntry entry, HashedOperations operations) {
-    boolean isValid = true;
-    keyHorizonMillis = Math.max(keyHorizonMillis, entry.getKeyHorizonMillis());
+  /** Applies {@code entry}, which has {@code hashes}. */
+  void applyEntry(JournalEntry entry, HashedEntry hashes) {
+    switch (entry.kind()) {
+      case APPLIED -> {
+        addKey(hashes.keyHash(), hashes.keyMillis());
+        keyHorizonMillis =
+            Math.max(
+                keyHorizonMillis,
+                IdempotencyKeys.computeHorizon(hashes.keyMillis(), entry.timeMillis()));
+        applyOperations(entry, hashes.operations());
+      }
+      case HELD -> addKey(hashes.keyHash(), hashes.keyMillis());
+      case RELEASED -> applyOperations(entry, hashes.operations());
+      case RECORD_PURGED -> setStatus(hashes.keyHash(), RecordStatus.PURGED);
+      case MIRRORED, DISCARDED -> {}
+    }
+  }
+
+  private void applyOperations(JournalEntry entry, HashedOperations operations) {
     patientBytesBound += entry.operations().getByteCount();
     recordBytesBound += entry.operations().getByteCount();
     for (int position = 0;
@@ -155,7 +211,12 @@ public final class PatientIndex extends IndexArena.Block {
         long recordHash = operations.getRecordHash(position);
         RecordStatus previous = getStatus(recordHash);
         RecordStatus status = previous.apply(operations.getKind(position));
-        isValid &= previous != RecordStatus.DELETED || status != RecordStatus.LIVE;
+        if (previous == RecordStatus.DELETED
+            && status == RecordStatus.LIVE
+            && entry.timeMillis() != 0) {
+          // The stamps of the deleted record's fields no longer count.
+          trimmedVersion = entry.version();
+        }
         if (status != RecordStatus.MISSING) {
           setStatus(recordHash, status);
         }
@@ -172,16 +233,15 @@ public final class PatientIndex extends IndexArena.Block {
             readForeignVersion(index, entry.authorHash()));
       }
     }
-    return isValid;
   }
 
   /** Returns the hashes of record IDs, with the status in the low two bits. */
   private HashTable getRecords() {
-    return new HashTable(getWords(), getStart(), recordCapacity, 1);
+    return new HashTable(words, 0, recordCapacity, 1);
   }
 
   private HashTable getKeys() {
-    return new HashTable(getWords(), getStart() + recordCapacity, keyCapacity, 1);
+    return new HashTable(words, recordCapacity, keyCapacity, 1);
   }
 
   /**
@@ -189,27 +249,30 @@ public final class PatientIndex extends IndexArena.Block {
    * version in one word.
    */
   private HashTable getStamps() {
-    return new HashTable(
-        getWords(), getStart() + recordCapacity + keyCapacity, stampCapacity, STAMP_WIDTH);
+    return new HashTable(words, recordCapacity + keyCapacity, stampCapacity, STAMP_WIDTH);
   }
 
   private void allocateTables(int expectedRecords, int expectedKeys, int expectedStamps) {
     recordCapacity = HashTable.selectCapacity(expectedRecords);
     keyCapacity = HashTable.selectCapacity(expectedKeys);
     stampCapacity = HashTable.selectCapacity(expectedStamps);
-    allocateWords(recordCapacity + keyCapacity + stampCapacity * STAMP_WIDTH);
+    words = new long[recordCapacity + keyCapacity + stampCapacity * STAMP_WIDTH];
   }
 
   private void growTables() {
+    // Every table grows in proportion to all of them, so copying takes amortized constant time.
+    int spareCount = (recordCount + keyCount + stampCount) / 32;
+    resizeTables(
+        recordCount * 9 / 8 + spareCount,
+        keyCount * 5 / 4 + spareCount + MIN_SPARE_ENTRIES,
+        stampCount * 9 / 8 + spareCount + MIN_SPARE_ENTRIES);
+  }
+
+  private void resizeTables(int expectedRecords, int expectedKeys, int expectedStamps) {
     HashTable records = getRecords();
     HashTable keys = getKeys();
     HashTable stamps = getStamps();
-    // Every table gets room in proportion to all of them, so copying takes amortized constant time.
-    int spareCount = (recordCount + keyCount + stampCount) / 32;
-    allocateTables(
-        recordCount * 9 / 8 + spareCount,
-        keyCount * 4 / 3 + spareCount + MIN_SPARE_ENTRIES,
-        stampCount * 5 / 4 + spareCount + MIN_SPARE_ENTRIES);
+    allocateTables(expectedRecords, expectedKeys, expectedStamps);
     records.copyEntries(getRecords());
     keys.copyEntries(getKeys());
     stamps.copyEntries(getStamps());
@@ -218,7 +281,6 @@ public final class PatientIndex extends IndexArena.Block {
   /** Sets any status but {@code MISSING}. */
   private void setStatus(long recordHash, RecordStatus status) {
     HashTable records = getRecords();
-    long[] words = records.words();
     int index = records.findEntry(recordHash, ~STATUS_MASK);
     boolean isNew = words[index] == 0;
     words[index] = (recordHash & ~STATUS_MASK) | status.ordinal();
@@ -229,7 +291,6 @@ public final class PatientIndex extends IndexArena.Block {
 
   /** Completes the stamps of the fields that {@code records} create. */
   private void addValueHashes(HashedOperations records) {
-    long[] words = getWords();
     for (int position = 0;
         position < records.getEndPosition();
         position = records.getNextPosition(position)) {
@@ -247,7 +308,6 @@ public final class PatientIndex extends IndexArena.Block {
   }
 
   private long readForeignVersion(int index, long authorHash) {
-    long[] words = getWords();
     return FieldStamp.getForeignVersion(
         authorHash & ~VALUE_MASK,
         words[index + 1] & ~VALUE_MASK,
@@ -257,7 +317,6 @@ public final class PatientIndex extends IndexArena.Block {
 
   private void putStamp(
       int index, long fieldHash, long authorAndValue, long version, long otherVersion) {
-    long[] words = getWords();
     boolean isNew = words[index] == 0;
     words[index] = fieldHash | 1;
     words[index + 1] = authorAndValue;

@@ -1,30 +1,31 @@
 package io.epochsync.core.patient;
 
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
-import io.epochsync.core.store.Store;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
 
-/**
- * What the patient copies of one partition share: the store, the hashes, the change tracker and the
- * few images that were used last. Owned by the state thread.
- */
+/** What the patient copies of one partition share. Owned by the state thread. */
 public final class PatientStorage {
-  private static final int CACHED_IMAGE_COUNT = 4;
-
-  final Store store;
-  final Hashes hashes;
+  public final CachedStore store;
+  public final Hashes hashes;
   final ChangeTracker changes;
+  final LongSupplier appliedIndex;
   final AssignmentInterner assignments = new AssignmentInterner();
-  final IndexArena indexArena = new IndexArena();
-  JournalBuffer journal = new JournalBuffer();
-  private final Deque<PatientCopy> copiesWithImage = new ArrayDeque<>();
 
-  public PatientStorage(Store store, Hashes hashes, ChangeTracker changes) {
+  /** The views that are ahead of their copies. */
+  final Set<WriteView> pendingViews = new LinkedHashSet<>();
+
+  JournalBuffer journal = new JournalBuffer();
+
+  public PatientStorage(CachedStore store, Hashes hashes, LongSupplier appliedIndex) {
     this.store = store;
     this.hashes = hashes;
-    this.changes = changes;
+    this.appliedIndex = appliedIndex;
+    changes = store.changes;
   }
 
   /** Starts a new buffer. A checkpoint must have captured every entry of the current one. */
@@ -32,15 +33,8 @@ public final class PatientStorage {
     journal = new JournalBuffer();
   }
 
-  public void releaseImages() {
-    copiesWithImage.forEach(PatientCopy::releaseImage);
-    copiesWithImage.clear();
-  }
-
-  void registerImage(PatientCopy copy) {
-    if (copiesWithImage.size() == CACHED_IMAGE_COUNT) {
-      copiesWithImage.remove().releaseImage();
-    }
-    copiesWithImage.add(copy);
+  /** Forgets the decisions that have not been applied, because they may never commit. */
+  public void discardPendingDecisions() {
+    List.copyOf(pendingViews).forEach(WriteView::discard);
   }
 }

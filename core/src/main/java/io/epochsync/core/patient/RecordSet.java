@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordSet {
   private final NavigableMap<String, RecordContent> records = new TreeMap<>();
   private long byteCount;
+  private int largestRecordBytes;
 
   /** Consecutive records, as {@code CREATE} operations, and the ID after which more follow. */
   public record Chunk(Operations records, @Nullable String resumeAfter) {}
@@ -48,8 +49,9 @@ public final class RecordSet {
     return byteCount;
   }
 
+  /** Returns the largest size that any record has had in this set. */
   public int getLargestRecordBytes() {
-    return records.values().stream().mapToInt(RecordContent::getByteCount).max().orElse(0);
+    return largestRecordBytes;
   }
 
   /** Fills an empty set from {@code creations}, which names each record and field once. */
@@ -59,7 +61,12 @@ public final class RecordSet {
 
   private void addRecord(RecordContent content) {
     records.put(content.getRecord(), content);
+    addBytes(content);
+  }
+
+  private void addBytes(RecordContent content) {
     byteCount += content.getByteCount();
+    largestRecordBytes = Math.max(largestRecordBytes, content.getByteCount());
   }
 
   void removeRecord(String record) {
@@ -79,7 +86,7 @@ public final class RecordSet {
       if (content != null) {
         byteCount -= content.getByteCount();
         content.applyFields(scanner);
-        byteCount += content.getByteCount();
+        addBytes(content);
       }
     }
   }
@@ -95,9 +102,11 @@ public final class RecordSet {
     }
     long untouchedBytes = byteCount - touched.byteCount;
     touched.applyOperations(operations);
-    if (touched.getLargestRecordBytes() > Limits.MAX_RECORD_BYTES) {
+    int recordBytes =
+        touched.records.values().stream().mapToInt(RecordContent::getByteCount).max().orElse(0);
+    if (recordBytes > Limits.MAX_RECORD_BYTES) {
       return "a record would have "
-          + touched.getLargestRecordBytes()
+          + recordBytes
           + " bytes; the limit is "
           + Limits.MAX_RECORD_BYTES;
     }

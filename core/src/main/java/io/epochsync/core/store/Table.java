@@ -27,7 +27,12 @@ public enum Table {
   AUDIT_ENTRY,
   AUDIT_INDEX,
   CALL,
-  CALL_HEAD;
+  CALL_HEAD,
+  MAP_BOUNDARY,
+  MAP_PAGE,
+  ADMISSION,
+  HELD_PATIENT,
+  PENDING_FENCE;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {
@@ -52,6 +57,18 @@ public enum Table {
 
   public byte[] createKey(String id, long position) {
     return startKey().writeString(id).writeLong(position).toByteArray();
+  }
+
+  /** Visits the single rows of store format 1, which the next checkpoint then deletes. */
+  public <T> void migrateRows(
+      Store store, RecordCodec<T> codec, ChangeTracker changes, Consumer<T> consumer) {
+    store.scanPrefix(
+        getPrefix(),
+        (key, value) -> {
+          changes.getNextCheckpoint().deleteRow(key);
+          changes.addBufferedBytes(key.length + value.length);
+          consumer.accept(codec.decode(value));
+        });
   }
 
   /** Visits this table's rows in key order. */

@@ -4,11 +4,10 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.Mutation;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A team's patient copies by patient ID, with open addressing. A lookup in a {@code HashMap}
+ * A team's loaded patient copies by patient ID, with open addressing. A lookup in a {@code HashMap}
  * follows five pointers in sequence, which was a third of the cost of a write. Owned by the state
  * thread.
  */
@@ -23,18 +22,15 @@ final class CopyTable {
     this.hasher = hasher;
   }
 
-  /**
-   * Returns the copy of each mutation's patient in the table with the same index. Separate loops
-   * let the cache misses overlap.
-   */
-  static @Nullable PatientCopy[] findAll(IntFunction<CopyTable> tables, List<Mutation> mutations) {
+  /** Returns the copy of each mutation's patient. Separate loops let the cache misses overlap. */
+  @Nullable PatientCopy[] findAll(List<Mutation> mutations) {
     long[] patientHashes = new long[mutations.size()];
     @Nullable PatientCopy[] results = new PatientCopy[patientHashes.length];
     for (int index = 0; index < results.length; index++) {
-      patientHashes[index] = tables.apply(index).hasher.hashText(mutations.get(index).patient());
+      patientHashes[index] = hasher.hashText(mutations.get(index).patient());
     }
     for (int index = 0; index < results.length; index++) {
-      results[index] = tables.apply(index).findCandidate(patientHashes[index]);
+      results[index] = findCandidate(patientHashes[index]);
     }
     int[] lengths = new int[results.length];
     for (int index = 0; index < results.length; index++) {
@@ -46,7 +42,7 @@ final class CopyTable {
       String patient = mutations.get(index).patient();
       if (candidate != null
           && !(lengths[index] == patient.length() && candidate.getPatient().equals(patient))) {
-        results[index] = tables.apply(index).find(patient);
+        results[index] = find(patient);
       }
     }
     return results;

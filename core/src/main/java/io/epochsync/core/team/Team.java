@@ -1,13 +1,13 @@
 package io.epochsync.core.team;
 
 import io.epochsync.core.model.Author;
-import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientStorage;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.PagedMap;
 import io.epochsync.core.store.Persistent;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
@@ -19,11 +19,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SequencedCollection;
-import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,27 +44,27 @@ public final class Team extends Persistent {
   private final Feed feed;
   private final DeviceRegistry deviceRegistry;
   private final Map<String, Member> members = new HashMap<>();
-  private final CopyTable copies;
-  private final NavigableMap<String, PatientCopy> copiesById = new TreeMap<>();
-  private final NavigableMap<Long, PatientCopy> copiesByAdmission = new TreeMap<>();
+  private final Roster roster;
+  private long patientCount;
   private long accessEpoch;
   private long membershipEpoch;
 
   /** The offset at which a recent resync started. It is local to this replica. */
   private long recentScanOffset = -1;
 
-  private record Row(String name, long accessEpoch, long membershipEpoch) {}
+  private record Row(
+      String name, long accessEpoch, long membershipEpoch, @Nullable Long patientCount) {}
 
-  public Team(String name, ChangeTracker changes, BuildCache cache, Hashes hashes) {
-    copies = new CopyTable(hashes);
+  public Team(String name, PatientStorage storage, BuildCache cache) {
+    roster = new Roster(name, storage);
     this.name = name;
-    this.changes = changes;
+    changes = storage.store.changes;
     feed = new Feed(name, accessLog, changes, cache);
     deviceRegistry = new DeviceRegistry(name, changes);
   }
 
   /** Loads the rows of every team into the object that {@code teams} returns for its name. */
-  public static void loadTeams(Store store, PatientStorage storage, Function<String, Team> teams) {
+  public static void loadTeams(Store store, Function<String, Team> teams) {
     Table.TEAM.loadRows(
         store,
         ROW_CODEC,
@@ -74,6 +72,7 @@ public final class Team extends Persistent {
           Team team = teams.apply(row.name);
           team.accessEpoch = row.accessEpoch;
           team.membershipEpoch = row.membershipEpoch;
+          team.patientCount = Objects.requireNonNullElse(row.patientCount, 0L);
         });
     Table.MEMBER.loadRows(
         store,
@@ -81,10 +80,8 @@ public final class Team extends Persistent {
         member -> teams.apply(member.team()).members.put(member.user(), member));
     Table.REMOVAL.loadRows(
         store, REMOVAL_CODEC, removal -> teams.apply(removal.team()).accessLog.add(removal));
-    Table.PATIENT_HEADER.loadRows(
-        store,
-        PatientCopy.ROW_CODEC,
-        row -> teams.apply(row.admission().team()).addCopy(new PatientCopy(storage, row)));
+    PagedMap.loadBoundaries(store, Table.PATIENT_HEADER, owner -> teams.apply(owner).roster.copies);
+    PagedMap.loadBoundaries(store, Table.ADMISSION, owner -> teams.apply(owner).roster.admissions);
     Feed.loadFeeds(store, teamName -> teams.apply(teamName).feed);
     DeviceRegistry.loadRegistries(store, teamName -> teams.apply(teamName).deviceRegistry);
   }
@@ -134,23 +131,45 @@ public final class Team extends Persistent {
         : null;
   }
 
+  /** Returns the copy or null. Every lookup of a copy can miss; see {@link PagedMap}. */
   public @Nullable PatientCopy findCopy(String patient) {
-    return copies.find(patient);
+    return roster.findCopy(patient);
   }
 
-  /** As {@link #findCopy}, for the patient of each mutation in the team with the same index. */
-  public static @Nullable PatientCopy[] findCopies(List<Team> teams, List<Mutation> mutations) {
-    return CopyTable.findAll(index -> teams.get(index).copies, mutations);
+  /** As {@link #findCopy}, for the patient of each mutation. */
+  public @Nullable PatientCopy[] findCopies(List<Mutation> mutations) {
+    return roster.findCopies(mutations);
   }
 
   /** Returns the copies whose patient IDs follow {@code patient}, in ID order. */
-  public Collection<PatientCopy> getCopiesAfter(String patient) {
-    return copiesById.tailMap(patient, false).values();
+  public Stream<PatientCopy> streamCopiesAfter(String patient) {
+    return roster.copies.streamValuesAfter(patient);
   }
 
   /** Returns the copies that were admitted after {@code epoch}, in order of admission. */
-  public SequencedCollection<PatientCopy> getCopiesAdmittedAfter(long epoch) {
-    return copiesByAdmission.tailMap(epoch, false).sequencedValues();
+  public Stream<PatientCopy> streamCopiesAdmittedAfter(long epoch) {
+    return roster.streamAdmittedAfter(epoch);
+  }
+
+  /** Returns the newest admissions that are in memory, newest first. */
+  public Stream<PatientCopy> streamLoadedAdmissions() {
+    return roster.streamLoadedAdmissions();
+  }
+
+  public long countAdmissionsAfter(long epoch) {
+    return roster.admissions.streamValuesAfter(PagedMap.formatKey(epoch)).count();
+  }
+
+  /** Returns whether a current copy was admitted at {@code epoch}. */
+  public boolean hasAdmission(long epoch) {
+    return roster.admissions.find(PagedMap.formatKey(epoch)) != null;
+  }
+
+  /** Adds an admitted copy, or one that is migrated from store format 1. */
+  public void addCopy(PatientCopy copy) {
+    roster.addCopy(copy);
+    patientCount++;
+    changes.markDirty(this);
   }
 
   /**
@@ -160,9 +179,9 @@ public final class Team extends Persistent {
    */
   public long selectScanOffset(Member member) {
     long head = feed.getHeadOffset();
-    if (copiesById.size() < MIN_PATIENTS_TO_SHARE_SCANS
+    if (patientCount < MIN_PATIENTS_TO_SHARE_SCANS
         || recentScanOffset < Math.max(member.joinOffset(), feed.getHorizon())
-        || head - recentScanOffset > (long) MAX_REPLAYED_CHANGES_PER_PATIENT * copiesById.size()) {
+        || head - recentScanOffset > MAX_REPLAYED_CHANGES_PER_PATIENT * patientCount) {
       recentScanOffset = head;
     }
     return recentScanOffset;
@@ -195,14 +214,12 @@ public final class Team extends Persistent {
             transfer);
     addCopy(copy);
     changes.getDigest().add(accessEpoch, copy.getVersion());
-    changes.markDirty(this);
     return copy;
   }
 
   public Removal evictPatient(PatientCopy copy, boolean isPurge) {
-    copies.remove(copy.getPatient());
-    copiesById.remove(copy.getPatient());
-    copiesByAdmission.remove(copy.getAdmission().epoch());
+    roster.removeCopy(copy);
+    patientCount--;
     copy.evict();
     return logRemoval(copy, null, isPurge);
   }
@@ -238,15 +255,9 @@ public final class Team extends Persistent {
   @Override
   protected void captureRows(Checkpoint checkpoint) {
     checkpoint.putRow(
-        Table.TEAM.createKey(name), ROW_CODEC, new Row(name, accessEpoch, membershipEpoch));
-  }
-
-  private void addCopy(PatientCopy copy) {
-    if (copiesById.put(copy.getPatient(), copy) != null) {
-      throw new IllegalStateException("team " + name + " already has patient " + copy.getPatient());
-    }
-    copies.add(copy);
-    copiesByAdmission.put(copy.getAdmission().epoch(), copy);
+        Table.TEAM.createKey(name),
+        ROW_CODEC,
+        new Row(name, accessEpoch, membershipEpoch, patientCount));
   }
 
   private Removal logRemoval(PatientCopy copy, @Nullable String record, boolean isPurge) {

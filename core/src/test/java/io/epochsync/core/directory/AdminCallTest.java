@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
+import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.directory.AccessOutcome.Status;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.TeamRef;
@@ -14,7 +15,6 @@ import io.epochsync.core.partition.Partition;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReplica;
-import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
@@ -169,14 +169,10 @@ final class AdminCallTest {
 
   private void applyAtInitialLevel(Target target, AccessOperation operation) {
     Command submit = new Command.Submit(target, new AccessRequest(++lastId, "admin", operation));
-    byte[] payload =
-        new ByteWriter()
-            .writeByte(FeatureLevel.INITIAL)
-            .writeVarint(cluster.getTimeMillis())
-            .writeList(List.of(submit), Command.CODEC::write)
-            .toByteArray();
     Partition partition = getReplica(target).getPartition();
-    partition.applyEntry(partition.getAppliedIndex() + 1, payload);
+    partition.applyEntry(
+        partition.getAppliedIndex() + 1,
+        new LogEntry(FeatureLevel.INITIAL, cluster.getTimeMillis(), List.of(submit)));
   }
 
   private void restartDirectory(Target target) {

@@ -33,6 +33,7 @@ abstract class PatientFixture {
   enum Interruption {
     NONE,
     RESTART,
+    EVICTION,
     HANDOFF
   }
 
@@ -86,6 +87,10 @@ abstract class PatientFixture {
       case RESTART -> {
         cluster.getLeader(home).writeCheckpoint();
         cluster.getLeader(home).reloadPartition();
+      }
+      case EVICTION -> {
+        cluster.getLeader(home).writeCheckpoint();
+        cluster.getLeader(home).trimCaches();
       }
       case HANDOFF -> {
         home = home.equals(NORTH) ? SOUTH : NORTH;

@@ -168,6 +168,8 @@ final class RandomHistoryTest {
                   team.name(), patient.id, mutation.key(), random.nextInt(4) > 0, "admin")
               : new Command.Push(
                   team.name(), author, new Authority.AsAdministrator(), List.of(mutation));
+      cluster.getLeader(team).trimCaches();
+      command = cluster.getLeader(team).prepareCommand(command, cluster.getTimeMillis());
       var written = (CommandResult.Written) cluster.commitCommand(team.partition(), command);
       if (written.outcomes().getFirst() instanceof WriteOutcome.Decided(MutationResult result)
           && result.status() == MutationResult.Status.APPLIED) {

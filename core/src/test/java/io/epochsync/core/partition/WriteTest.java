@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.model.Author;
 import io.epochsync.core.patient.IdempotencyKeys;
+import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -102,13 +103,26 @@ final class WriteTest extends PatientFixture {
   @Test
   void discardedWriteIsNeverApplied() {
     writeOperations("a", Operation.update("missing"));
-    assertThat(cluster.getLeader(home).getPartition().getHomesWithHeldWrites())
-        .containsOnlyKeys("p1");
+    assertThat(
+            cluster
+                .getLeader(home)
+                .getPartition()
+                .getHeldListing()
+                .streamHomesFrom("")
+                .map(PatientCopy::getPatient))
+        .containsExactly("p1");
     assertThat(resolveHeldWrite("a", false).reason()).isEqualTo(Reason.DISCARDED);
     assertThat(resolveHeldWrite("a", true).reason()).isEqualTo(Reason.DISCARDED);
     assertThat(writeOperations("a", Operation.update("missing")).reason())
         .isEqualTo(Reason.DISCARDED);
-    assertThat(cluster.getLeader(home).getPartition().getHomesWithHeldWrites()).isEmpty();
+    assertThat(
+            cluster
+                .getLeader(home)
+                .getPartition()
+                .getHeldListing()
+                .streamHomesFrom("")
+                .map(PatientCopy::getPatient))
+        .isEmpty();
   }
 
   @Test

@@ -8,8 +8,10 @@ import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.PatientStorage;
+import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.InMemoryStore;
+import io.epochsync.core.store.StateCaches;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +30,10 @@ final class CopyTableTest {
           PatientImage.encodeNewPatient(Operations.EMPTY));
 
   private final PatientStorage storage =
-      new PatientStorage(new InMemoryStore(), HASHES, new ChangeTracker());
+      new PatientStorage(
+          new CachedStore(new InMemoryStore(), new StateCaches(0, 0, 0), new ChangeTracker()),
+          HASHES,
+          () -> 0);
 
   /** In the small tables, probe sequences often wrap around the end of the array. */
   @ParameterizedTest

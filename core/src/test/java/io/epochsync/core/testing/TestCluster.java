@@ -209,9 +209,13 @@ public final class TestCluster {
 
   public CommandResult.Written pushMutation(
       TeamRef team, Author author, Authority authority, Mutation mutation) {
+    Command push = new Command.Push(team.name(), author, authority, List.of(mutation));
     return (CommandResult.Written)
         commitCommand(
-            team.partition(), new Command.Push(team.name(), author, authority, List.of(mutation)));
+            team.partition(),
+            featureLevel == FeatureLevel.INITIAL
+                ? push
+                : getLeader(team).prepareCommand(push, timeMillis));
   }
 
   /** Pushes to {@code home}, which must decide, with an administrator's authority. */

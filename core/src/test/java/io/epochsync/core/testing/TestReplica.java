@@ -2,7 +2,9 @@ package io.epochsync.core.testing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.PagePlan;
 import io.epochsync.core.cursor.PagePlanner;
@@ -17,6 +19,8 @@ import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.partition.PartitionListener;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.InMemoryStore;
+import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.team.BuildCache;
 import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.SharedBuild;
@@ -64,9 +68,26 @@ public final class TestReplica implements BuildCache, PartitionListener {
   public List<CommandResult> applyLog() {
     List<CommandResult> results = List.of();
     for (int index = (int) partition.getAppliedIndex(); index < log.size(); index++) {
-      results = partition.applyEntry(index + 1, log.get(index));
+      results = partition.applyEntry(index + 1, LogEntry.decode(log.get(index)));
     }
     return results;
+  }
+
+  /** Evicts everything that can leave memory, and trims the history of the other views. */
+  public void trimCaches() {
+    partition.store.caches.trimAll();
+  }
+
+  /** Returns what this replica would propose for {@code command}. */
+  public Command prepareCommand(Command command, long timeMillis) {
+    Prefetch prefetch = new Prefetch();
+    Command prepared = partition.prepareCommand(command, timeMillis, prefetch);
+    while (prepared == null) {
+      prefetch.takeLoads().forEach(load -> load.job().apply(store).install());
+      prepared = partition.prepareCommand(command, timeMillis, prefetch);
+    }
+    prefetch.releaseItems();
+    return prepared;
   }
 
   public void writeCheckpoint() {
@@ -78,7 +99,8 @@ public final class TestReplica implements BuildCache, PartitionListener {
   /** Restarts from the last checkpoint and the log. */
   public void reloadPartition() {
     cache.clear();
-    partition = Partition.load(config, store, this, this);
+    partition = Partition.load(config, store, new StateCaches(0, 0, 0), this, this);
+    partition.store.attachCaches();
     applyLog();
   }
 

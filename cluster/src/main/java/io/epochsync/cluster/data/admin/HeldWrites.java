@@ -269,11 +269,17 @@ public final class HeldWrites implements HeldWriteService {
     HeldWrite afterWrite =
         new HeldWrite(query.afterKey, new Author("", ""), Reason.CONFLICT, query.afterMillis, 0);
     List<HeldSummary> writes = new ArrayList<>();
-    for (PatientCopy copy :
-        state.getHomesWithHeldWrites().tailMap(query.afterPatient, true).values()) {
+    // A patient's ID is at or after the position of each page of its own listing.
+    String firstPatient =
+        query.patient == null || query.patient.compareTo(query.afterPatient) < 0
+            ? query.afterPatient
+            : query.patient;
+    for (var homes = state.getHeldListing().streamHomesFrom(firstPatient).iterator();
+        homes.hasNext(); ) {
+      PatientCopy copy = homes.next();
       String patient = copy.getPatient();
       if (query.patient != null && !query.patient.equals(patient)) {
-        continue;
+        break;
       }
       // The home of a patient without a team is in the partition of its directory entry.
       PatientEntry entry = state.getDirectory().findPatient(patient);

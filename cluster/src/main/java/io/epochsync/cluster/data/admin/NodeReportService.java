@@ -138,7 +138,7 @@ public final class NodeReportService implements ReportService {
   private static Patients readPatients(Partition state, TeamQuery query) {
     return new Patients(
         Stream.ofNullable(state.findTeam(query.team))
-            .flatMap(team -> team.getCopiesAfter(query.after).stream())
+            .flatMap(team -> team.streamCopiesAfter(query.after))
             .limit(query.limit)
             .map(
                 copy ->

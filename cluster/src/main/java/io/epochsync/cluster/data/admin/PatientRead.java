@@ -71,10 +71,11 @@ final class PatientRead implements GatedTransmission.Sender {
     return replica
         .leases
         .acquire()
+        .thenCompose(_ -> replica.loader.findCopy(home.name(), patient))
         .thenCompose(
-            _ -> {
+            found -> {
               Team team = state.findTeam(home.name());
-              PatientCopy copy = team == null ? null : team.findCopy(patient);
+              PatientCopy copy = found.orElse(null);
               if (team == null
                   || copy == null
                   || copy.getRole() == PatientCopy.Role.MIRROR

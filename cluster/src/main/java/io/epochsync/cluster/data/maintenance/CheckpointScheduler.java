@@ -4,6 +4,8 @@ import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.store.Cache;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the buffered changes of all partitions within their budget by checkpointing the largest
@@ -25,9 +27,14 @@ public final class CheckpointScheduler {
     context.loop.schedule(
         INTERVAL_MILLIS,
         () -> {
+          context.caches.trimAll();
           startCheckpoint();
           schedule();
         });
+  }
+
+  private static int countDirtyPages(@Nullable PartitionStateMachine machine) {
+    return machine == null ? 0 : machine.getState().store.getDirtyPageCount();
   }
 
   /** Starts at most one, because capturing a checkpoint occupies the event loop. */
@@ -35,7 +42,9 @@ public final class CheckpointScheduler {
     long budgetBytes = context.config.checkpointBytes();
     long bufferedBytes = 0;
     long checkpointingBytes = 0;
+    long dirtyPageCount = 0;
     PartitionStateMachine largest = null;
+    PartitionStateMachine dirtiest = null;
     for (PartitionReplica replica : context.replicas.values()) {
       PartitionStateMachine machine = replica.getStateMachine();
       long byteCount = machine.getState().getBufferedBytes();
@@ -45,10 +54,22 @@ public final class CheckpointScheduler {
           && byteCount > (largest == null ? 0 : largest.getState().getBufferedBytes())) {
         largest = machine;
       }
+      dirtyPageCount += countDirtyPages(machine);
+      if (machine.isIdle() && countDirtyPages(machine) > countDirtyPages(dirtiest)) {
+        dirtiest = machine;
+      }
     }
-    context.bulkWrites.setPaused(bufferedBytes + checkpointingBytes > budgetBytes * 3 / 2);
+    // Changed pages cannot leave their cache before a checkpoint.
+    Cache pages = context.caches.pages();
+    boolean lacksPages =
+        pages.getUsedBytes() > pages.getBudgetBytes() * 15 / 16
+            && dirtyPageCount > pages.getItemCount() * 2L / 3;
+    largest = lacksPages && bufferedBytes <= budgetBytes ? dirtiest : largest;
+    context.bulkWrites.setPaused(
+        bufferedBytes + checkpointingBytes > budgetBytes * 3 / 2
+            || (lacksPages && pages.getUsedBytes() > pages.getBudgetBytes() * 5 / 4));
     int maxRunningCount =
-        bufferedBytes > budgetBytes
+        bufferedBytes > budgetBytes || lacksPages
             ? MAX_RUNNING_CHECKPOINTS
             : bufferedBytes > budgetBytes / 2 && !context.isUnderBulkLoad() ? 1 : 0;
     if (largest != null && runningCount < maxRunningCount) {

@@ -6,13 +6,13 @@ import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.partition.CommandRedaction;
 import io.epochsync.protocol.Mutation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -65,8 +65,9 @@ public final class CommandQueue {
   public CompletableFuture<CommandResult> commit(Command command, CommandDeadline deadline) {
     int bulkBytes = estimateBulkBytes(command);
     return bulkBytes > 0
-        ? context.bulkWrites.submit(bulkBytes, () -> enqueue(command, deadline))
-        : enqueue(command, deadline);
+        ? context.bulkWrites.submit(
+            bulkBytes, () -> enqueue(command, deadline, EventLoop.Priority.READ))
+        : enqueue(command, deadline, EventLoop.Priority.URGENT);
   }
 
   void close(UnavailableException failure) {
@@ -96,13 +97,24 @@ public final class CommandQueue {
     return byteCount;
   }
 
-  /** Redaction happens here, because a purge can overtake a command that awaits admission. */
-  private CompletableFuture<CommandResult> enqueue(Command command, CommandDeadline deadline) {
+  /** The command is prepared here, because a purge can overtake a command that awaits admission. */
+  private CompletableFuture<CommandResult> enqueue(
+      Command command, CommandDeadline deadline, EventLoop.Priority priority) {
+    return replica.loader.runOperation(
+        priority,
+        prefetch ->
+            closure == null
+                ? replica.getState().prepareCommand(command, context.loop.getWallMillis(), prefetch)
+                : command,
+        prepared -> enqueuePrepared(prepared, deadline));
+  }
+
+  private CompletableFuture<CommandResult> enqueuePrepared(
+      Command command, CommandDeadline deadline) {
     if (closure != null) {
       return failedFuture(closure);
     }
-    byte[] encoded =
-        Command.CODEC.encode(CommandRedaction.redactCommand(replica.getState(), command));
+    byte[] encoded = Command.CODEC.encode(command);
     replica.addLoad(1 + encoded.length / 1024);
     Pending pending = new Pending(encoded, deadline, new CompletableFuture<>());
     queue.add(pending);

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionReplica implements DataPlane.Replica, PartitionListener {
   public final int partition;
   public final StoreJobs store;
+  public final StateLoader loader;
   public final AppliedIndexWaiters appliedIndex;
   public final LeaseHolder leases;
   public final SendGate gate;
@@ -47,6 +48,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     leases = new LeaseHolder(context, partition, appliedIndex);
     gate = new SendGate(context, leases, appliedIndex);
     watchers = new TeamWatchers(context);
+    loader = new StateLoader(context, this);
     stateMachine = new PartitionStateMachine(context, this, store);
   }
 
@@ -80,6 +82,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     setLeader(false);
     // The replica answers fences until its gate is empty.
     return CompletableFuture.allOf(store.close(), interruptReads())
+        .thenRun(stateMachine::releaseCaches)
         .thenRun(() -> context.replicas.remove(partition, this));
   }
 
@@ -178,6 +181,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     leadership = null;
     if (previous != null) {
       previous.close();
+      getState().discardPendingDecisions();
     }
     if (isLeader && group != null && !isClosed) {
       leadership = new PartitionLeader(context, this);

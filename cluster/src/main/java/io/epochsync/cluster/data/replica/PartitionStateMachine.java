@@ -16,6 +16,7 @@ import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.partition.PartitionHeader;
 import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.team.BuildCache;
 import java.util.List;
@@ -39,6 +40,12 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   private boolean isInstalling;
   private int openSinkCount;
   private int exportGeneration;
+
+  /** Pins what the next entry needs while its other loads run. */
+  private final Prefetch entryPrefetch = new Prefetch();
+
+  private byte @Nullable [] decodedPayload;
+  private @Nullable LogEntry decodedEntry;
 
   PartitionStateMachine(DataContext context, PartitionReplica replica, StoreJobs store) {
     this.context = context;
@@ -71,9 +78,12 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     BuildCache cache = context.builds.createView(replica);
     return store
         .runJob(
-            EventLoop.Priority.MAINTENANCE, rows -> Partition.load(config, rows, cache, replica))
+            EventLoop.Priority.MAINTENANCE,
+            rows -> Partition.load(config, rows, context.caches, cache, replica))
         .thenAccept(
             loaded -> {
+              releaseCaches();
+              loaded.store.attachCaches();
               state = loaded;
               durableIndex = loaded.getAppliedIndex();
               checkpointIndex = durableIndex;
@@ -131,15 +141,35 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   }
 
   @Override
+  public @Nullable CompletableFuture<?> prefetchEntry(byte[] payload) {
+    try {
+      LogEntry entry = decodeEntry(payload);
+      if (entry != null) {
+        getState().prefetchEntry(entry, entryPrefetch);
+      }
+    } catch (RuntimeException failure) {
+      store.stopReplica(failure);
+      throw failure;
+    }
+    return entryPrefetch.hasLoads()
+        ? replica.loader.runLoads(EventLoop.Priority.URGENT, entryPrefetch)
+        : null;
+  }
+
+  @Override
   public Object applyEntry(long index, byte[] payload) {
     List<CommandResult> results;
     try {
-      results = getState().applyEntry(index, payload);
+      results = getState().applyEntry(index, decodeEntry(payload));
     } catch (RuntimeException failure) {
       // The state holds a part of the entry, so no checkpoint may follow.
       store.stopReplica(failure);
       throw failure;
     }
+    decodedPayload = null;
+    decodedEntry = null;
+    entryPrefetch.releaseItems();
+    context.caches.trimAll();
     replica.appliedIndex.advance(index);
     return results;
   }
@@ -196,6 +226,21 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     openSinkCount++;
     context.eraser.invalidatePartition(replica.partition);
     return new Sink();
+  }
+
+  /** Removes the current state from the node's caches. */
+  void releaseCaches() {
+    if (state != null) {
+      state.store.detachCaches();
+    }
+  }
+
+  private @Nullable LogEntry decodeEntry(byte[] payload) {
+    if (payload != decodedPayload) {
+      decodedEntry = payload.length == 0 ? null : LogEntry.decode(payload);
+      decodedPayload = payload;
+    }
+    return decodedEntry;
   }
 
   private <T> CompletableFuture<T> runExclusively(Supplier<CompletableFuture<T>> operation) {

@@ -41,6 +41,6 @@ public record PartitionCall<Q, R>(
             replica
                 .getGroup()
                 .confirmLeadership()
-                .thenApply(_ -> query.apply(replica.getState(), argument)));
+                .thenCompose(_ -> replica.loader.runQuery(state -> query.apply(state, argument))));
   }
 }

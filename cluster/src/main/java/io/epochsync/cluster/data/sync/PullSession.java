@@ -140,7 +140,16 @@ final class PullSession implements GatedTransmission.Sender {
     if (team == null) {
       return;
     }
-    PagePlan plan = planNextPage(team);
+    PagePlan plan = state.store.findLoaded(() -> planNextPage(team));
+    if (plan == null) {
+      Futures.onComplete(
+          context.loop,
+          replica.loader.runQuery(
+              _ -> team.findDenial(reader) != null || planNextPage(team).hasMore()),
+          _ -> advance(),
+          pull::fail);
+      return;
+    }
     if (plan.isEmpty() && context.loop.getMonotonicMillis() < quietUntilMillis) {
       position = new StartPosition.At(plan.cursor());
       waitForNews();
@@ -235,7 +244,10 @@ final class PullSession implements GatedTransmission.Sender {
     if (!pull.channel().isOpen() || !replica.isServing(state) || team.findDenial(reader) != null) {
       return completedFuture(Optional.empty());
     }
-    return new PageBuilder(context, replica, createPlanner(team).planPage(position)).build();
+    PagePlan plan = state.store.findLoaded(() -> createPlanner(team).planPage(position));
+    return plan == null
+        ? completedFuture(Optional.empty())
+        : new PageBuilder(context, replica, plan).build();
   }
 
   private PagePlanner createPlanner(Team team) {

@@ -132,10 +132,15 @@ final class PushJob {
     return entry == null || entry.isPurged() ? null : entry.assignment().home();
   }
 
-  /** Returns the entry in this node's replica of the directory, which can be outdated. */
+  /** Returns the cached entry in this node's replica of the directory, which can be outdated. */
   private @Nullable PatientEntry findLocalEntry(String patient) {
     PartitionReplica replica = context.replicas.get(context.directories.getPartition(patient));
-    return replica == null ? null : replica.getState().getDirectory().findPatient(patient);
+    return replica == null
+        ? null
+        : replica
+            .getState()
+            .store
+            .findLoaded(() -> replica.getState().getDirectory().findPatient(patient));
   }
 
   private void dispatch(Collection<PatientQueue> queues) {

@@ -16,7 +16,6 @@ import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
-import io.epochsync.core.team.Team;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the outcomes of a tablet's writes from their patients' homes. Each read loads a patient, so
@@ -138,8 +138,14 @@ public final class StatusJob {
   }
 
   private static CompletableFuture<Answer> readAtHome(PartitionReplica replica, Query query) {
-    Team team = replica.getState().findTeam(query.home);
-    PatientCopy copy = team == null ? null : team.findCopy(query.patient);
+    return replica
+        .loader
+        .findCopy(query.home, query.patient)
+        .thenCompose(copy -> readCopy(replica, query, copy.orElse(null)));
+  }
+
+  private static CompletableFuture<Answer> readCopy(
+      PartitionReplica replica, Query query, @Nullable PatientCopy copy) {
     if (copy == null || copy.getRole() != PatientCopy.Role.HOME || !replica.isLeader()) {
       return CompletableFuture.completedFuture(MOVING);
     }

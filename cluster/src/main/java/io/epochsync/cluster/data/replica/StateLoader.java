@@ -1,0 +1,155 @@
+package io.epochsync.cluster.data.replica;
+
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.store.Cache;
+import io.epochsync.core.store.Prefetch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the loads that operations on one replica's state have missed. Owned by the event loop. */
+public final class StateLoader {
+  private static final int MAX_JOB_LOADS = 16;
+  private static final long MAX_JOB_BYTES = 1 << 20;
+
+  private final DataContext context;
+  private final PartitionReplica replica;
+  private final Map<LoadKey, CompletableFuture<Void>> runningLoads = new HashMap<>();
+
+  /** For each running load, the operations that will pin its item. */
+  private final Map<LoadKey, List<Prefetch>> waiters = new HashMap<>();
+
+  /** An urgent operation does not wait for a background job that loads the same item. */
+  private record LoadKey(Object item, EventLoop.Priority priority) {}
+
+  StateLoader(DataContext context, PartitionReplica replica) {
+    this.context = context;
+    this.replica = replica;
+  }
+
+  /** Returns the result of {@code query}, which changes nothing and runs again after each miss. */
+  public <T> CompletableFuture<T> runQuery(Function<Partition, T> query) {
+    return runOperation(
+        EventLoop.Priority.READ,
+        prefetch ->
+            replica.getState().store.attempt(prefetch, () -> query.apply(replica.getState())),
+        CompletableFuture::completedFuture);
+  }
+
+  /** Returns the copy, which is valid in the task that completes the result. */
+  public CompletableFuture<Optional<PatientCopy>> findCopy(String team, String patient) {
+    return runQuery(state -> Optional.ofNullable(state.findCopy(team, patient)));
+  }
+
+  /**
+   * Repeats {@code attempt} until it collects no loads, and then runs {@code continuation} with its
+   * result in the same task.
+   */
+  public <T, R> CompletableFuture<R> runOperation(
+      EventLoop.Priority priority,
+      Function<Prefetch, @Nullable T> attempt,
+      Function<T, CompletableFuture<R>> continuation) {
+    Prefetch prefetch = new Prefetch();
+    T value = attempt.apply(prefetch);
+    if (!prefetch.hasLoads()) {
+      return continuation.apply(Objects.requireNonNull(value));
+    }
+    CompletableFuture<T> loaded = new CompletableFuture<>();
+    repeatAttempt(priority, prefetch, attempt, loaded);
+    return loaded.whenComplete((_, _) -> prefetch.releaseItems()).thenCompose(continuation);
+  }
+
+  /** Runs the loads of {@code prefetch}, which pins their items. */
+  CompletableFuture<Void> runLoads(EventLoop.Priority priority, Prefetch prefetch) {
+    Set<CompletableFuture<Void>> awaited = new LinkedHashSet<>();
+    List<Prefetch.Load> batch = new ArrayList<>();
+    long batchBytes = 0;
+    for (Prefetch.Load load : prefetch.takeLoads()) {
+      LoadKey key = new LoadKey(load.key(), priority);
+      waiters.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(prefetch);
+      CompletableFuture<Void> running = runningLoads.get(key);
+      if (running != null) {
+        awaited.add(running);
+      } else if (load.byteCount() > MAX_JOB_BYTES) {
+        // A long job must not occupy one of the few threads that short ones need.
+        awaited.add(startJob(EventLoop.Priority.MAINTENANCE, priority, List.of(load)));
+      } else {
+        batch.add(load);
+        batchBytes += load.byteCount();
+        if (batch.size() == MAX_JOB_LOADS || batchBytes > MAX_JOB_BYTES) {
+          awaited.add(startJob(priority, priority, List.copyOf(batch)));
+          batch.clear();
+          batchBytes = 0;
+        }
+      }
+    }
+    if (!batch.isEmpty()) {
+      awaited.add(startJob(priority, priority, batch));
+    }
+    return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private <T> void repeatAttempt(
+      EventLoop.Priority priority,
+      Prefetch prefetch,
+      Function<Prefetch, @Nullable T> attempt,
+      CompletableFuture<T> result) {
+    Futures.onComplete(
+        context.loop,
+        runLoads(priority, prefetch).thenApply(_ -> Optional.ofNullable(attempt.apply(prefetch))),
+        value -> {
+          if (prefetch.hasLoads()) {
+            repeatAttempt(priority, prefetch, attempt, result);
+          } else {
+            result.complete(value.orElseThrow());
+          }
+        },
+        result::completeExceptionally);
+  }
+
+  private CompletableFuture<Void> startJob(
+      EventLoop.Priority jobPriority, EventLoop.Priority priority, List<Prefetch.Load> loads) {
+    List<LoadKey> keys = loads.stream().map(load -> new LoadKey(load.key(), priority)).toList();
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    keys.forEach(key -> runningLoads.put(key, completion));
+    CompletableFuture<List<Prefetch.Installation>> job =
+        replica.getStateMachine().isInstalling()
+            ? Failures.createUnavailable("the replica is installing a snapshot")
+            : replica.store.runJob(
+                jobPriority, store -> loads.stream().map(load -> load.job().apply(store)).toList());
+    Futures.onComplete(
+        context.loop,
+        job,
+        installations -> {
+          for (int index = 0; index < keys.size(); index++) {
+            Cache.Item item = installations.get(index).install();
+            finishLoad(keys.get(index)).forEach(prefetch -> prefetch.retainItem(item));
+          }
+          completion.complete(null);
+          context.caches.trimAll();
+        },
+        failure -> {
+          keys.forEach(this::finishLoad);
+          completion.completeExceptionally(failure);
+        });
+    return completion;
+  }
+
+  private List<Prefetch> finishLoad(LoadKey key) {
+    runningLoads.remove(key);
+    return Objects.requireNonNull(waiters.remove(key));
+  }
+}

@@ -1,0 +1,26 @@
+package io.epochsync.core.command;
+
+import io.epochsync.protocol.MutationResult;
+
+/** What a leader has decided for one mutation. */
+public sealed interface Decision {
+  /** Returns the number of journal entries that the patient's copy must have for it to hold. */
+  long entryCount();
+
+  /** The mutation takes the next version. {@code conflicts} has the bits of what it overwrites. */
+  record Apply(long entryCount, byte[] conflicts) implements Decision {}
+
+  /** The mutation is held, without its operations on purged records. */
+  record Hold(long entryCount, MutationResult.Reason reason) implements Decision {}
+
+  /** Nothing is stored, because the mutation is a duplicate or is rejected. */
+  record Respond(long entryCount, MutationResult result) implements Decision {}
+
+  /** The leader could not decide, so the mutation is forwarded or routed again. */
+  record Skip() implements Decision {
+    @Override
+    public long entryCount() {
+      return -1;
+    }
+  }
+}

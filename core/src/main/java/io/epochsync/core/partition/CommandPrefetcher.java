@@ -1,0 +1,84 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.message.Message;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.team.Team;
+import io.epochsync.protocol.Mutation;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up what applying a command will read, so that a worker can load what is missing. */
+record CommandPrefetcher(Partition partition, Prefetch prefetch) {
+  void prefetchCommand(Command command) {
+    switch (command) {
+      case Command.Push push -> prefetchCopies(push);
+      case Command.DecidedPush decided -> prefetchCopies(decided.push());
+      case Command.ResolveHeld resolve -> prefetchPatient(resolve.team(), resolve.patient(), true);
+      case Command.ReleaseHeld release -> prefetchPatient(release.team(), release.patient(), true);
+      case Command.Deliver deliver ->
+          partition
+              .getInbox(deliver.source())
+              .peekMessages(deliver.firstSequence(), deliver.fragments())
+              .forEach(this::prefetchMessage);
+      case Command.Submit submit -> prefetchTarget(submit.target());
+      case Command.SubmitCall call -> prefetchTarget(call.submit().target());
+      case Command.CompleteFence complete -> prefetchTarget(complete.fence().target());
+      case Command.StartTerm _,
+          Command.Trim _,
+          Command.RecordCall _,
+          Command.AdvancePurges _,
+          Command.RecordSyncs _,
+          Command.Truncate _ -> {}
+    }
+  }
+
+  private void prefetchMessage(Message message) {
+    switch (message) {
+      case Message.Mirror mirror -> findCopy(mirror.team(), mirror.patient());
+      case Message.Barrier barrier -> findCopy(barrier.team(), barrier.patient());
+      case Message.Activate activate -> findCopy(activate.team(), activate.patient());
+      case Message.Admit admit -> prefetchPatient(admit.team(), admit.patient(), false);
+      case Message.Evict evict -> prefetchPatient(evict.team(), evict.patient(), false);
+      case Message.Reassign reassign -> prefetchPatient(reassign.team(), reassign.patient(), true);
+      case Message.PurgeRecords purge -> prefetchPatient(purge.team(), purge.patient(), true);
+      case Message.Report report -> prefetchTarget(report.target());
+      case Message.ReportFindings report -> prefetchTarget(Target.ofPatient(report.patient()));
+      case Message.Grant _, Message.Revoke _, Message.RevokeDevices _ -> {}
+    }
+  }
+
+  private void prefetchCopies(Command.Push push) {
+    // Once a load is awaited, the pages must be pinned even if all are in memory.
+    if (partition.store.hasUnloadedPages() || prefetch.getRequestedBytes() > 0) {
+      for (Mutation mutation : push.mutations()) {
+        findCopy(push.team(), mutation.patient());
+        partition.store.attempt(
+            prefetch, () -> partition.getHeldListing().containsPatient(mutation.patient()));
+      }
+    }
+  }
+
+  private void prefetchPatient(String teamName, String patient, boolean needsHomeImage) {
+    Team team = partition.findTeam(teamName);
+    PatientCopy copy = findCopy(teamName, patient);
+    partition.store.attempt(prefetch, () -> partition.getHeldListing().containsPatient(patient));
+    if (team != null) {
+      partition.store.attempt(prefetch, () -> team.hasAdmission(team.getAccessEpoch() + 1));
+      partition.store.attempt(
+          prefetch, () -> copy != null && team.hasAdmission(copy.getAdmission().epoch()));
+    }
+    if (copy != null && needsHomeImage && copy.getRole() != PatientCopy.Role.MIRROR) {
+      partition.store.attempt(prefetch, copy::getImage);
+    }
+  }
+
+  private @Nullable PatientCopy findCopy(String team, String patient) {
+    return partition.store.attempt(prefetch, () -> partition.findCopy(team, patient));
+  }
+
+  private void prefetchTarget(Target target) {
+    partition.store.attempt(prefetch, () -> partition.getDirectory().hasEntry(target));
+  }
+}

@@ -1,0 +1,179 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.command.Authority;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.Decision;
+import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.patient.HashedEntry;
+import io.epochsync.core.patient.JournalEntry;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.WriteView;
+import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.team.Team;
+import io.epochsync.protocol.Mutation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the mutations of a push before it is proposed, so that applying it needs no index or
+ * image. A decision holds only if the earlier ones for its patient are applied first, and nothing
+ * else has changed the patient; {@link MutationApplier} checks that. Owned by the state thread.
+ */
+final class PushDecider {
+  /** One push loads about this much. The patients beyond it are skipped, and routed again. */
+  private static final long MAX_PREFETCH_BYTES = 32 << 20;
+
+  private static final Decision SKIP = new Decision.Skip();
+
+  private final Partition partition;
+  private final WriteRules rules;
+
+  /** Keeps the compiler from removing the reads that fill the CPU cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long sink;
+
+  PushDecider(Partition partition) {
+    this.partition = partition;
+    rules = new WriteRules(partition.config.hashes());
+  }
+
+  /**
+   * Returns {@code push} with its decisions, which must be proposed before any later ones. Returns
+   * null, and decides nothing, if {@code prefetch} has got loads. The copies must be in memory.
+   */
+  Command.@Nullable DecidedPush decidePush(Command.Push push, long timeMillis, Prefetch prefetch) {
+    Batch batch = new Batch(push, FeatureLevel.CHECKED_WRITES, timeMillis);
+    batch.decideSeparately(prefetch);
+    if (prefetch.hasLoads()) {
+      return null;
+    }
+    batch.chainDecisions();
+    return new Command.DecidedPush(
+        push, List.of(batch.decisions), partition.getAppliedIndex(), timeMillis);
+  }
+
+  /** Collects what the pushes that {@code entry} has without decisions will probably need. */
+  void prefetchUndecided(LogEntry entry, Prefetch prefetch) {
+    for (Command command : entry.commands()) {
+      if (command instanceof Command.Push push) {
+        new Batch(push, entry.featureLevel(), entry.timeMillis()).decideSeparately(prefetch);
+      }
+    }
+  }
+
+  /** Decides a mutation that was logged without a decision. */
+  Decision decideLogged(
+      HomeWriter writer, Authority authority, PatientCopy copy, Mutation mutation) {
+    copy.cancelDecisions();
+    if (writer.hasInitialRules() && !copy.getView().getIndex().hasStampsAfter(0)) {
+      copy.discardView();
+    }
+    return rules.decideMutation(
+        writer, authority, copy.getView(), mutation, hashMutation(mutation));
+  }
+
+  private HashedEntry hashMutation(Mutation mutation) {
+    return new HashedEntry(mutation.key(), mutation.operations(), partition.config.hashes());
+  }
+
+  /** A mutation whose home can decide it, and its index in the push. */
+  private record Candidate(int index, Mutation mutation, PatientCopy copy, HashedEntry hashed) {}
+
+  /** The decisions for one push. */
+  private final class Batch {
+    final Decision[] decisions;
+    private final Authority authority;
+    private final @Nullable HomeWriter writer;
+    private final List<Candidate> candidates;
+
+    /**
+     * Alone, a write misses the CPU cache about ten times in sequence. In short loops, the misses
+     * overlap.
+     */
+    Batch(Command.Push push, int featureLevel, long timeMillis) {
+      authority = push.authority();
+      decisions = new Decision[push.mutations().size()];
+      Arrays.fill(decisions, SKIP);
+      candidates = new ArrayList<>(decisions.length);
+      Team team = WriteAccess.findPermittedTeam(partition, push);
+      writer =
+          team == null
+              ? null
+              : new HomeWriter(partition, team, push.author(), featureLevel, timeMillis);
+      @Nullable PatientCopy[] copies =
+          team == null ? new PatientCopy[0] : team.findCopies(push.mutations());
+      for (PatientCopy copy : copies) {
+        sink += copy == null ? 0 : copy.prefetchMembers();
+      }
+      for (int index = 0; index < copies.length; index++) {
+        Mutation mutation = push.mutations().get(index);
+        PatientCopy copy = copies[index];
+        if (copy != null && WriteAccess.maySequence(authority, copy, mutation)) {
+          candidates.add(new Candidate(index, mutation, copy, hashMutation(mutation)));
+        }
+      }
+      for (Candidate candidate : candidates) {
+        sink += candidate.copy.prefetchEntries(candidate.hashed);
+      }
+    }
+
+    /** Decides each mutation as if it were the only one, which changes nothing. */
+    void decideSeparately(Prefetch prefetch) {
+      for (Candidate candidate : candidates) {
+        boolean mayLoad =
+            candidate.index == candidates.getFirst().index
+                || prefetch.getRequestedBytes() < MAX_PREFETCH_BYTES;
+        decisions[candidate.index] =
+            attemptDecision(candidate, mayLoad ? prefetch : new Prefetch());
+      }
+    }
+
+    /** Advances the views, and decides again what follows another write to the same patient. */
+    void chainDecisions() {
+      Set<PatientCopy> skippedCopies = new HashSet<>();
+      for (Candidate candidate : candidates) {
+        PatientCopy copy = candidate.copy;
+        Decision decision =
+            !skippedCopies.isEmpty() && skippedCopies.contains(copy)
+                ? SKIP
+                : decisions[candidate.index];
+        if (!(decision instanceof Decision.Skip)
+            && decision.entryCount() != copy.getView().getEntryCount()) {
+          decision = attemptDecision(candidate, new Prefetch());
+        }
+        decisions[candidate.index] = decision;
+        if (decision instanceof Decision.Skip) {
+          skippedCopies.add(copy);
+          continue;
+        }
+        WriteView view = copy.getView();
+        JournalEntry entry =
+            Objects.requireNonNull(writer)
+                .createEntry(copy, view.getVersion(), candidate.mutation, decision);
+        if (entry != null) {
+          view.addPendingEntry(entry, candidate.hashed);
+        }
+      }
+    }
+
+    private Decision attemptDecision(Candidate candidate, Prefetch prefetch) {
+      Decision decision =
+          partition.store.attempt(
+              prefetch,
+              () ->
+                  rules.decideMutation(
+                      Objects.requireNonNull(writer),
+                      authority,
+                      candidate.copy.getView(),
+                      candidate.mutation,
+                      candidate.hashed));
+      return decision == null ? SKIP : decision;
+    }
+  }
+}

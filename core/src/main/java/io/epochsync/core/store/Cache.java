@@ -1,0 +1,121 @@
+package io.epochsync.core.store;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps items of all partitions of a node within a byte budget, by the clock algorithm. Items
+ * shrink only in {@link #trim}, so whatever a task has looked up stays valid until the task ends.
+ * Owned by the state thread.
+ */
+public final class Cache {
+  private static final int MAX_VISITS_PER_TRIM = 256;
+
+  private final long budgetBytes;
+  private long usedBytes;
+  private int itemCount;
+
+  /** The next item to visit in a circular list. */
+  private @Nullable Item hand;
+
+  /** Memory that can be loaded again from a partition's store. */
+  public abstract static class Item {
+    final CachedStore store;
+    private final Cache cache;
+    private Item previous = this;
+    private Item next = this;
+    private long chargedBytes;
+    private boolean wasUsed = true;
+    int pinCount;
+
+    protected Item(CachedStore store, Cache cache) {
+      this.store = store;
+      this.cache = cache;
+    }
+
+    /** Notes a use, and pins the item if a {@link Prefetch} is running. */
+    public final void markUsed() {
+      wasUsed = true;
+      store.retainItem(this);
+    }
+
+    /** Sets the item's size. With 0, it leaves the cache. */
+    protected final void chargeBytes(long byteCount) {
+      if (store.isAttached()) {
+        cache.updateItem(this, byteCount);
+      } else {
+        store.deferCharge(this, byteCount);
+      }
+    }
+
+    /** Releases memory if the item can. {@code wasRecentlyUsed} refers to the previous call. */
+    protected abstract void shrink(boolean wasRecentlyUsed);
+  }
+
+  public Cache(long budgetBytes) {
+    this.budgetBytes = budgetBytes;
+  }
+
+  public long getUsedBytes() {
+    return usedBytes;
+  }
+
+  public int getItemCount() {
+    return itemCount;
+  }
+
+  public long getBudgetBytes() {
+    return budgetBytes;
+  }
+
+  /** Visits a bounded number of items, while the cache exceeds its budget. */
+  public void trim() {
+    for (long count = Math.min(MAX_VISITS_PER_TRIM, 2L * itemCount);
+        count > 0 && usedBytes > budgetBytes;
+        count--) {
+      Item item = advanceHand();
+      boolean wasUsed = item.wasUsed;
+      item.wasUsed = false;
+      if (item.pinCount == 0) {
+        item.shrink(wasUsed);
+      }
+    }
+  }
+
+  void removeItems(CachedStore store) {
+    for (int count = itemCount; count > 0; count--) {
+      Item item = advanceHand();
+      if (item.store.equals(store)) {
+        updateItem(item, 0);
+      }
+    }
+  }
+
+  private Item advanceHand() {
+    Item item = Objects.requireNonNull(hand);
+    hand = item.next;
+    return item;
+  }
+
+  private void updateItem(Item item, long byteCount) {
+    if (item.chargedBytes == 0 && byteCount > 0) {
+      hand = hand == null ? item : hand;
+      item.next = hand;
+      item.previous = hand.previous;
+      item.previous.next = item;
+      hand.previous = item;
+      itemCount++;
+    } else if (item.chargedBytes > 0 && byteCount == 0) {
+      if (item.equals(hand)) {
+        hand = itemCount == 1 ? null : item.next;
+      }
+      item.previous.next = item.next;
+      item.next.previous = item.previous;
+      item.previous = item;
+      item.next = item;
+      itemCount--;
+    }
+    usedBytes += byteCount - item.chargedBytes;
+    item.chargedBytes = byteCount;
+  }
+}

@@ -1,0 +1,219 @@
+package io.epochsync.core.store;
+
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Compression;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered map that lives in the store, in pages of consecutive keys. Only the first key of each
+ * page is always in memory. Every method can miss; see {@link CachedStore}. A value must not be
+ * kept beyond the current task, because its page can be unloaded. Owned by the state thread.
+ */
+public final class PagedMap<R, V extends PagedValue<R>> {
+  private static final RecordCodec<Boundary> BOUNDARY_CODEC = RecordCodec.of(Boundary.class);
+  private static final int MAX_PAGE_VALUES = 64;
+  private static final int READ_AHEAD_PAGES = 16;
+
+  final CachedStore store;
+  final Consumer<V> unloadListener;
+  private final Table table;
+  private final String owner;
+  private final RecordCodec<R> codec;
+  private final Function<R, V> valueFactory;
+  private final NavigableMap<String, MapPage<R, V>> pages = new TreeMap<>();
+
+  private record Boundary(String owner, String firstKey) {}
+
+  /** Creates the map that {@code table} and {@code owner} identify. */
+  public PagedMap(
+      CachedStore store,
+      Table table,
+      String owner,
+      RecordCodec<R> codec,
+      Function<R, V> valueFactory,
+      Consumer<V> unloadListener) {
+    this.store = store;
+    this.table = table;
+    this.owner = owner;
+    this.codec = codec;
+    this.valueFactory = valueFactory;
+    this.unloadListener = unloadListener;
+  }
+
+  /** Returns a key that sorts like the non-negative {@code number}. */
+  public static String formatKey(long number) {
+    return HexFormat.of().toHexDigits(number);
+  }
+
+  /**
+   * Registers the stored pages of {@code table} in the map that {@code maps} returns for their
+   * owner.
+   */
+  public static void loadBoundaries(
+      Store store, Table table, Function<String, PagedMap<?, ?>> maps) {
+    store.scanPrefix(
+        Table.MAP_BOUNDARY.startKey().writeEnum(table).toByteArray(),
+        (_, value) -> {
+          Boundary boundary = BOUNDARY_CODEC.decode(value);
+          maps.apply(boundary.owner).registerPage(boundary.firstKey);
+        });
+  }
+
+  public @Nullable V find(String key) {
+    MapPage<R, V> page = findPage(key);
+    int index = page == null ? -1 : page.findIndex(key);
+    return page == null || index < 0 ? null : page.getValues().get(index);
+  }
+
+  /** Adds {@code value}, whose key must be absent. */
+  public void add(V value) {
+    MapPage<R, V> page = findPage(value.getKey());
+    page = page == null ? createPage("", new ArrayList<>()) : page;
+    int index = -page.findIndex(value.getKey()) - 1;
+    if (index < 0) {
+      throw new IllegalStateException(
+          table + " of '" + owner + "' already has key " + value.getKey());
+    }
+    page.insertValue(index, value);
+    if (page.getValues().size() > MAX_PAGE_VALUES) {
+      // Ascending keys fill the last page completely.
+      boolean isAppend = index == MAX_PAGE_VALUES && page.firstKey.equals(pages.lastKey());
+      List<V> upper =
+          page.removeValues(isAppend ? index : MAX_PAGE_VALUES / 2, MAX_PAGE_VALUES + 1);
+      createPage(upper.getFirst().getKey(), upper);
+    }
+  }
+
+  /** Removes the value of {@code key}, which must be present. */
+  public void remove(String key) {
+    MapPage<R, V> page = Objects.requireNonNull(findPage(key));
+    int index = page.findIndex(key);
+    page.removeValues(index, index + 1);
+    // The previous page takes over the range, so it must be loaded for prefetched keys to stay so.
+    Map.Entry<String, MapPage<R, V>> previous = pages.lowerEntry(page.firstKey);
+    if (page.getValues().isEmpty() && previous != null && previous.getValue().isLoaded()) {
+      pages.remove(page.firstKey);
+      page.deletePage();
+      store.changes.getNextCheckpoint().deleteRow(createKey(Table.MAP_BOUNDARY, page.firstKey));
+    }
+  }
+
+  /** Returns the values whose keys follow {@code key}, in order. It loads pages as it advances. */
+  public Stream<V> streamValuesAfter(String key) {
+    Iterable<V> values = () -> new ValueIterator(key);
+    return StreamSupport.stream(values.spliterator(), false);
+  }
+
+  /** Returns the values from the last one backward, up to the first page that is not loaded. */
+  public Stream<V> streamLoadedSuffix() {
+    return Stream.iterate(
+            pages.lastEntry(),
+            entry -> entry != null && entry.getValue().isLoaded(),
+            entry -> pages.lowerEntry(entry.getKey()))
+        .flatMap(entry -> entry.getValue().getValues().reversed().stream());
+  }
+
+  byte[] createKey(Table kind, String firstKey) {
+    return kind.startKey().writeEnum(table).writeString(owner).writeString(firstKey).toByteArray();
+  }
+
+  byte[] encodeRows(List<R> rows) {
+    ByteWriter output = new ByteWriter();
+    Compression.writeSection(
+        new ByteWriter(4096).writeList(rows, (row, writer) -> writer.writeBytes(codec.encode(row))),
+        output);
+    return output.toByteArray();
+  }
+
+  List<R> decodeRows(byte[] bytes) {
+    return new ByteReader(Compression.readSection(new ByteReader(bytes), Integer.MAX_VALUE))
+        .readList(reader -> codec.decode(reader.readBytes()));
+  }
+
+  List<V> createValues(List<R> rows) {
+    List<V> values = new ArrayList<>(rows.size());
+    rows.forEach(row -> values.add(valueFactory.apply(row)));
+    return values;
+  }
+
+  private @Nullable MapPage<R, V> findPage(String key) {
+    Map.Entry<String, MapPage<R, V>> entry = pages.floorEntry(key);
+    return entry == null ? null : entry.getValue();
+  }
+
+  private MapPage<R, V> registerPage(String firstKey) {
+    MapPage<R, V> page = new MapPage<>(this, firstKey);
+    pages.put(firstKey, page);
+    return page;
+  }
+
+  private MapPage<R, V> createPage(String firstKey, List<V> values) {
+    MapPage<R, V> page = registerPage(firstKey);
+    page.setValues(values);
+    page.markDirty();
+    store
+        .changes
+        .getNextCheckpoint()
+        .putRow(
+            createKey(Table.MAP_BOUNDARY, firstKey), BOUNDARY_CODEC, new Boundary(owner, firstKey));
+    return page;
+  }
+
+  private final class ValueIterator implements Iterator<V> {
+    private @Nullable MapPage<R, V> page;
+    private List<V> values = List.of();
+    private int index;
+
+    ValueIterator(String afterKey) {
+      page = findPage(afterKey);
+      if (page != null) {
+        values = page.getValues();
+        index = Math.abs(page.findIndex(afterKey) + 1);
+      }
+    }
+
+    @Override
+    public boolean hasNext() {
+      while (page != null && index == values.size()) {
+        Iterator<MapPage<R, V>> following = pages.tailMap(page.firstKey, false).values().iterator();
+        page = following.hasNext() ? following.next() : null;
+        if (page != null) {
+          for (int count = 0;
+              !page.isLoaded() && count < READ_AHEAD_PAGES && following.hasNext();
+              count++) {
+            MapPage<R, V> later = following.next();
+            if (!later.isLoaded()) {
+              store.readAhead(later.createLoad());
+            }
+          }
+          values = page.getValues();
+          index = 0;
+        }
+      }
+      return page != null;
+    }
+
+    @Override
+    public V next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      return values.get(index++);
+    }
+  }
+}

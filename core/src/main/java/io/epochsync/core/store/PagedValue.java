@@ -1,0 +1,34 @@
+package io.epochsync.core.store;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A value of a {@link PagedMap}, which is stored as a row of type {@code R}. */
+public abstract class PagedValue<R> {
+  @Nullable MapPage<?, ?> page;
+
+  public abstract String getKey();
+
+  /** Returns the immutable row for {@code checkpoint}, and adds any other changed rows to it. */
+  protected abstract R captureRow(Checkpoint checkpoint);
+
+  /** Returns about the memory of the value. It is read when it is added, loaded or captured. */
+  protected abstract long estimateBytes();
+
+  /** Returns whether the value has state that its row lacks, so that it must stay in memory. */
+  protected boolean isPinned() {
+    return false;
+  }
+
+  /** Makes the next checkpoint store the value, if it is in a map. */
+  public final void markDirty() {
+    if (page != null) {
+      page.markDirty();
+    }
+  }
+
+  /** Notes a lookup that has bypassed the map. */
+  public final void markUsed() {
+    Objects.requireNonNull(page).markUsed();
+  }
+}

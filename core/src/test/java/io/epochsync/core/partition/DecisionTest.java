@@ -1,0 +1,142 @@
+package io.epochsync.core.partition;
+
+import static io.epochsync.core.testing.TestCluster.NORTH;
+import static io.epochsync.core.testing.TestCluster.NURSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.core.command.Authority;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.testing.TestCluster;
+import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.MutationResult.Reason;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A leader's decisions hold exactly if the state that they assume comes about. */
+final class DecisionTest {
+  private static final Author DOCTOR = new Author("doctor", "tablet");
+  private static final WriteOutcome REROUTE = new WriteOutcome.Reroute();
+
+  private final TestCluster cluster = new TestCluster();
+
+  DecisionTest() {
+    cluster.setMembership(NORTH, NURSE, true);
+    cluster.setMembership(NORTH, DOCTOR, true);
+    cluster.assignPatient("p1", NORTH);
+  }
+
+  @Test
+  void decisionsBuildOnThoseThatAreNotAppliedYet() {
+    List<Command> commands =
+        List.of(
+            decideWrite(NURSE, "a", 0), decideWrite(NURSE, "a", 0), decideWrite(DOCTOR, "b", 0));
+
+    assertThat(commands)
+        .map(this::commitWrite)
+        .containsExactly(
+            createApplied(1, false), createApplied(1, true), createRefused(Reason.CONFLICT));
+  }
+
+  @Test
+  void followerAppliesADecisionWithoutReadingThePatient() {
+    commitWrite(decideWrite(NURSE, "a", 0));
+
+    PatientCopy copy =
+        cluster.createReplica(NORTH.partition()).getPartition().findCopy("north", "p1");
+    assertThat(copy.getVersion()).isEqualTo(1);
+    assertThat(copy.hasView()).isFalse();
+  }
+
+  @Test
+  void duplicateOfAWriteThatWasNeverProposedIsNotAcknowledged() {
+    decideWrite(NURSE, "a", 0);
+
+    assertThat(commitWrite(decideWrite(NURSE, "a", 0))).isEqualTo(REROUTE);
+    assertThat(commitWrite(decideWrite(NURSE, "a", 0))).isEqualTo(createApplied(1, false));
+  }
+
+  @Test
+  void revokeCancelsTheDependentDecisionsAndNoLaterOne() {
+    Command revoked = decideWrite(NURSE, "a", 0);
+    Command dependent = decideWrite(DOCTOR, "b", 0);
+    cluster.setMembership(NORTH, NURSE, false);
+
+    assertThat(commitWrite(revoked)).isEqualTo(REROUTE);
+    Command later = decideWrite(DOCTOR, "c", 0);
+    assertThat(commitWrite(dependent)).isEqualTo(REROUTE);
+    assertThat(commitWrite(later)).isEqualTo(createApplied(1, false));
+  }
+
+  @Test
+  void purgeCancelsADecision() {
+    Command write = decideWrite(NURSE, "a", 0);
+    cluster.purgePatient("p1", "chart");
+
+    assertThat(commitWrite(write)).isEqualTo(REROUTE);
+  }
+
+  @Test
+  void decisionDoesNotHoldForAPatientThatHasLeftAndReturned() {
+    Command write = decideWrite(DOCTOR, "a", 0);
+    cluster.assignPatient("p1", TestCluster.SOUTH);
+    cluster.writeRecords(TestCluster.SOUTH, "p1", Operation.create("chart", Field.of("dose", "1")));
+    cluster.assignPatient("p1", NORTH);
+
+    assertThat(commitWrite(write)).isEqualTo(REROUTE);
+  }
+
+  @Test
+  void trimmedIndexStillFindsOldKeysAndConflicts() {
+    String oldKey = createKey(0);
+    commitWrite(decideWrite(NURSE, oldKey, 0));
+    for (int index = 1; index < 200; index++) {
+      Operations operations = Operations.of(Operation.update("chart", Field.of("f" + index, "1")));
+      cluster.writeMutation(NORTH, NURSE, Mutation.of(createKey(index), "p1", operations));
+    }
+    cluster.getLeader(NORTH).trimCaches();
+
+    assertThat(cluster.getTeam(NORTH).findCopy("p1").getView().getIndex().hasStampsAfter(1))
+        .isFalse();
+    assertThat(commitWrite(decideWrite(NURSE, oldKey, 0))).isEqualTo(createApplied(1, true));
+    assertThat(commitWrite(decideWrite(DOCTOR, "b", 0))).isEqualTo(createRefused(Reason.CONFLICT));
+  }
+
+  private String createKey(int seconds) {
+    return new UUID((cluster.getTimeMillis() + 1000L * seconds) << 16 | 0x7000, Long.MIN_VALUE)
+        .toString();
+  }
+
+  private Command decideWrite(Author author, String key, long baseVersion) {
+    Operations operations =
+        Operations.of(Operation.create("chart", TestCluster.createField("dose", key)));
+    Mutation mutation = new Mutation(key, "p1", operations, baseVersion, null, true, false);
+    return cluster
+        .getLeader(NORTH)
+        .prepareCommand(
+            new Command.Push("north", author, new Authority.AsMember(), List.of(mutation)),
+            cluster.getTimeMillis());
+  }
+
+  private WriteOutcome commitWrite(Command command) {
+    return ((CommandResult.Written) cluster.commitCommand(NORTH.partition(), command))
+        .outcomes()
+        .getFirst();
+  }
+
+  private static WriteOutcome createApplied(long version, boolean isDuplicate) {
+    return new WriteOutcome.Decided(MutationResult.applied(version, isDuplicate, List.of()));
+  }
+
+  private static WriteOutcome createRefused(Reason reason) {
+    return new WriteOutcome.Decided(MutationResult.refused(reason));
+  }
+}
