@@ -1,42 +1,64 @@
 import { AdminApi } from '#console/admin-api.js';
-import { getElement, runAction, startPolling } from '#console/dom.js';
+import { formatError } from '#console/format.js';
 import { HeldPanel } from '#console/held-panel.js';
+import { mountPage, renderAlert, updatePage } from '#console/view.js';
+import { html } from 'lit-html';
 import { AssignmentPanel } from './assignment-panel.js';
 import type { DemoConfig } from './config.js';
+import { renderTablet } from './tablet-view.js';
 import { Tablet } from './tablet.js';
 
-const DATABASE_PREFIX = 'epochsync-demo/';
+const STORAGE_PREFIX = 'epochsync-demo/';
 const POLL_INTERVAL_MILLIS = 1000;
+
+async function deleteOtherRuns(runPrefix: string): Promise<void> {
+  const isOfOtherRun = (name: string): boolean =>
+    name.startsWith(STORAGE_PREFIX) && !name.startsWith(runPrefix);
+  const databases = (await indexedDB.databases()).map(({ name }) => name ?? '');
+  for (const name of databases.filter(isOfOtherRun)) {
+    indexedDB.deleteDatabase(name);
+  }
+  for (const name of Object.keys(localStorage).filter(isOfOtherRun)) {
+    localStorage.removeItem(name);
+  }
+}
 
 async function startDemo(): Promise<void> {
   const config = (await (await fetch('config.json')).json()) as DemoConfig;
-  const [baseUrl] = config.baseUrls;
-  getElement('#console-link').setAttribute(
-    'href',
-    `${baseUrl}/console/#token=${config.adminToken}`,
+  const runPrefix = `${STORAGE_PREFIX}${config.runId}/`;
+  await deleteOtherRuns(runPrefix);
+  const tablets = await Promise.all(
+    config.tablets.map((tablet) => Tablet.open(tablet, config.baseUrls, runPrefix + tablet.user)),
   );
-
-  const runPrefix = `${DATABASE_PREFIX}${config.runId}/`;
-  for (const { name } of await indexedDB.databases()) {
-    if (name?.startsWith(DATABASE_PREFIX) && !name.startsWith(runPrefix)) {
-      indexedDB.deleteDatabase(name);
-    }
-  }
-  for (const tabletConfig of config.tablets) {
-    const tablet = await Tablet.open(tabletConfig, config.baseUrls, runPrefix + tabletConfig.user);
-    getElement('main').append(tablet.element);
-  }
-
-  const api = new AdminApi(baseUrl, config.adminToken);
-  const panels = [
-    new AssignmentPanel(api, getElement('#assignments'), config),
-    new HeldPanel(api, getElement('#held')),
-  ];
-  startPolling(
-    () => Promise.all(panels.map((panel) => panel.refresh())),
-    POLL_INTERVAL_MILLIS,
-    '#administrator .alert',
+  const api = new AdminApi(config.baseUrls, config.adminToken);
+  const panels = [new AssignmentPanel(api, config), new HeldPanel(api)];
+  panels.forEach(({ poller }) => poller.start(POLL_INTERVAL_MILLIS));
+  const consoleUrl = `${config.baseUrls[0]}/console/#token=${config.adminToken}`;
+  mountPage(
+    () =>
+      html`<header>
+          <h1>epochsync <span>demo</span></h1>
+          <ol class="steps">
+            <li>Take a tablet offline</li>
+            <li>Write or edit a note</li>
+            <li>Reassign or purge that patient</li>
+            <li>Reconnect</li>
+          </ol>
+          <a href=${consoleUrl} target="_blank" rel="noreferrer">Operator console</a>
+        </header>
+        <main>
+          ${tablets.map(renderTablet)}
+          <section id="administrator" aria-label="Administrator">
+            ${panels.map((panel) => panel.render())}
+          </section>
+        </main>`,
   );
+  // The panels' ages advance while no response arrives.
+  setInterval(updatePage, POLL_INTERVAL_MILLIS);
 }
 
-await runAction(startDemo);
+try {
+  await startDemo();
+} catch (error) {
+  mountPage(() => renderAlert('error', formatError(error)));
+}

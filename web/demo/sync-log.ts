@@ -1,6 +1,17 @@
-import { createBadge, createElement, formatCount } from '#console/dom.js';
-import type { Severity } from '#console/dom.js';
+import { formatCount } from '#console/format.js';
+import type { Severity } from '#console/view.js';
 import type { Notice, SyncClient } from '@epochsync/client';
+import type { StoredValue } from './stored-value.js';
+import { capitalizeWord, explainResult, STATUS_SEVERITIES } from './texts.js';
+
+export interface LogEntry {
+  readonly id: number;
+  readonly severity: Severity;
+  readonly label: string;
+  readonly text: string;
+  readonly reason: string;
+  readonly detail: string;
+}
 
 const MAX_ENTRY_COUNT = 100;
 
@@ -17,45 +28,18 @@ const NOTICE_EXPLANATIONS: Record<Notice['reason'], string> = {
   tombstone_horizon_passed: 'no longer retains the changes after the cursor.',
 };
 
-const RESULT_EXPLANATIONS: Record<string, string> = {
-  access_revoked: 'arrived after the reassignment. The server keeps it for review.',
-  purged: 'is deleted, because the patient was purged.',
-  discarded: 'was discarded by the administrator.',
-};
-
-export const STATUS_SEVERITIES = {
-  queued: 'info',
-  retry: 'info',
-  applied: 'success',
-  held: 'warning',
-  rejected: 'error',
-} as const;
-
-export function capitalizeWord(word: string): string {
-  return word.charAt(0).toUpperCase() + word.slice(1);
-}
-
 /**
- * Explains each event of `client` in `list`, newest first. Entries name patients by ID only, so the
+ * Explains each event of `client` in `log`, newest first. Entries name patients by ID only, so the
  * log keeps nothing of a removed patient's data.
  */
-export function attachSyncLog(client: SyncClient, list: HTMLElement): void {
-  const addEntry = (
-    severity: Severity,
-    label: string,
-    text: string,
-    reason = '',
-    detail = '',
-  ): void => {
-    list.prepend(
-      createElement(
-        'li',
-        {},
-        createBadge(severity, label),
-        createElement('span', {}, ` ${text} `, createElement('code', { title: detail }, reason)),
-      ),
-    );
-    list.children[MAX_ENTRY_COUNT]?.remove();
+export function attachSyncLog(client: SyncClient, log: StoredValue<readonly LogEntry[]>): void {
+  const addEntry = (severity: Severity, label: string, text: string, reason = '', detail = '') => {
+    const entries = log.getValue();
+    const entry = { id: (entries[0]?.id ?? 0) + 1, severity, label, text, reason, detail };
+    // A failure that is retried must not displace the other entries.
+    if (label !== 'Error' || entries[0]?.label !== label) {
+      log.setValue([entry, ...entries].slice(0, MAX_ENTRY_COUNT));
+    }
   };
   client.addListener('notice', ({ team, notice }) => {
     const text = `${describeTarget(team, notice)} ${NOTICE_EXPLANATIONS[notice.reason]}`;
@@ -67,16 +51,9 @@ export function attachSyncLog(client: SyncClient, list: HTMLElement): void {
       addEntry('info', 'Resync', text, notice.reason, notice.detail);
     }
   });
-  client.addListener('result', ({ mutation, result: { status, reason } }) => {
-    const explanation = reason
-      ? (RESULT_EXPLANATIONS[reason] ?? 'is not in the chart.')
-      : 'is saved on the server.';
-    addEntry(
-      STATUS_SEVERITIES[status],
-      capitalizeWord(status),
-      `The note for ${mutation.patient} ${explanation}`,
-      reason,
-    );
+  client.addListener('result', ({ mutation, result }) => {
+    const text = explainResult(mutation.patient, result);
+    addEntry(STATUS_SEVERITIES[result.status], capitalizeWord(result.status), text, result.reason);
   });
   client.addListener('progress', ({ isCurrent, stateCount, changeCount, byteCount }) => {
     if (isCurrent && stateCount + changeCount > 0) {

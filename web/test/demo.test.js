@@ -3,26 +3,24 @@ import assert from 'node:assert/strict';
 import { once } from 'node:events';
 import { get } from 'node:http';
 import { after, before, it } from 'node:test';
+import { saveScreenshot, waitForTexts } from '../../clients/typescript/test/support/browser.js';
+import { startCommand, waitUntil } from '../../clients/typescript/test/support/cluster.js';
 import {
-  launchBrowser,
-  saveScreenshot,
-  waitForTexts,
-} from '../../clients/typescript/test/support/browser.js';
-import { startCommand } from '../../clients/typescript/test/support/cluster.js';
-import { createTemporaryDirectory } from '../../clients/typescript/test/support/files.js';
+  assertIdempotencyHeaders,
+  assertWithinViewport,
+  confirmDecision,
+  getButton,
+  openPage,
+  PHONE_VIEWPORT,
+  readAllText,
+} from './support/page.js';
 
 const HELD_NOTE = 'Wound is healing. No redness today.';
-const pageErrors = [];
-let demo, browser, page, north, south, administrator;
+let demo, browser, page, errors, changes, north, south, administrator;
 
 before(async () => {
   demo = await startCommand(['demo', '--port=0']);
-  browser = await launchBrowser(createTemporaryDirectory(), {
-    viewport: { width: 1440, height: 780 },
-  });
-  page = await browser.newPage();
-  page.on('pageerror', (error) => pageErrors.push(error));
-  await page.goto(demo.urls[0]);
+  ({ browser, page, errors, changes } = await openPage(demo.urls[0], { width: 1440, height: 820 }));
   [north, south, administrator] = ['Team North', 'Team South', 'Administrator'].map((name) =>
     page.getByRole('region', { name }),
   );
@@ -42,19 +40,33 @@ async function selectPatient(tablet, patient) {
 
 async function writeNote(tablet, patient, note) {
   await selectPatient(tablet, patient);
-  await tablet.getByLabel('Visit note').fill(note);
-  await tablet.getByRole('button', { name: 'Save' }).click();
+  await saveNote(tablet, note);
+}
+
+async function saveNote(tablet, note) {
+  await tablet.getByRole('textbox').fill(note);
+  await getButton(tablet, 'Save').click();
   await tablet.getByLabel('Chart').getByText(note).waitFor();
 }
 
-/** Clicks the administrator's button `name` for `patient`, and waits until the server has the change. */
-async function changePatient(patient, name) {
-  const row = page.locator('#assignments li', { hasText: patient });
-  const acknowledgement = page.waitForResponse(
-    (response) => response.url().includes('/admin/') && response.request().postData() !== null,
+function getPatientButton(patient, name) {
+  return getButton(page.locator('#assignments li', { hasText: patient }), name);
+}
+
+async function assignPatient(patient, team) {
+  await getPatientButton(patient, team).click();
+  await administrator.getByText(`${patient} is now assigned to ${team}.`).waitFor();
+}
+
+async function purgePatient(patient) {
+  await getPatientButton(patient, 'Purge').click();
+  await confirmDecision(page, 'Purge permanently', `${patient} is purged.`);
+}
+
+function waitForErasure(pattern) {
+  return waitUntil(async () =>
+    assert.equal((await readAllText(page)).match(pattern)?.[0], undefined),
   );
-  await row.getByRole('button', { name }).click();
-  assert.equal((await acknowledgement).status(), 200);
 }
 
 function waitForPatients(tablet, patients) {
@@ -62,7 +74,7 @@ function waitForPatients(tablet, patients) {
 }
 
 function waitForLogEntry(tablet, hasText) {
-  return tablet.getByLabel('Sync log').locator('li', { hasText }).waitFor();
+  return tablet.getByLabel('Sync log').locator('li', { hasText }).first().waitFor();
 }
 
 it("shows each tablet only its team's patients", async () => {
@@ -73,8 +85,8 @@ it("shows each tablet only its team's patients", async () => {
 it('explains what was removed, gained and held after a reconnection', async () => {
   await setOnline(north, false);
   await writeNote(north, 'p-101', HELD_NOTE);
-  await changePatient('p-101', 'South');
-  await changePatient('p-104', 'North');
+  await assignPatient('p-101', 'South');
+  await assignPatient('p-104', 'North');
   await waitForPatients(south, ['p-101', 'p-103', 'p-105']);
   await waitForPatients(north, ['p-101', 'p-102', 'p-103']);
 
@@ -84,14 +96,23 @@ it('explains what was removed, gained and held after a reconnection', async () =
   await waitForLogEntry(north, /Removed p-101 .* access_revoked/);
   await waitForLogEntry(north, /Gained p-104 .* access_gained/);
   await waitForLogEntry(north, /Held .* p-101 .* access_revoked/);
-  await administrator.getByRole('button', { name: 'Release' }).waitFor();
+  await getButton(administrator, 'Review').waitFor();
   await selectPatient(south, 'p-101');
   assert.equal(await south.getByText(HELD_NOTE).count(), 0);
+  await waitForErasure(HELD_NOTE);
   await saveScreenshot(page, 'demo.png');
 });
 
+it('still shows the reasons after a reload', async () => {
+  await page.reload();
+
+  await north.getByLabel('Chart').getByText('arrived after the reassignment').waitFor();
+  await waitForLogEntry(north, /Removed p-101 .* access_revoked/);
+});
+
 it('delivers a released note to the new team', async () => {
-  await administrator.getByRole('button', { name: 'Release' }).click();
+  await getButton(administrator, 'Review').click();
+  await confirmDecision(page, 'Release to the chart', 'Applied as');
 
   await south.getByLabel('Chart').getByText(HELD_NOTE).waitFor();
   await waitForLogEntry(north, /Applied .* p-101/);
@@ -113,7 +134,7 @@ it('keeps a queued note across a reload, and shows its markup as text', async ()
 
 it('keeps a selection that is made while a change is stored', async () => {
   await selectPatient(south, 'p-103');
-  await north.getByLabel('Visit note').fill('Saved during the selection');
+  await north.getByRole('textbox').fill('Saved during the selection');
   await north.getByRole('button', { name: 'p-104' }).evaluate((button) => {
     button.closest('.tablet').querySelector('form').requestSubmit();
     button.click();
@@ -123,16 +144,113 @@ it('keeps a selection that is made while a change is stored', async () => {
   await waitForTexts(north.locator('[aria-current=true] code'), ['p-104']);
 });
 
-it('deletes a purged patient and its queued note', async () => {
+it('keeps a draft with its patient across selections and a reload', async () => {
+  await north.getByRole('textbox').fill('Walked');
+
+  await selectPatient(north, 'p-103');
+  assert.equal(await north.getByRole('textbox').inputValue(), '');
+  await page.reload();
+  await selectPatient(north, 'p-104');
+
+  assert.equal(await north.getByRole('textbox').inputValue(), 'Walked');
+});
+
+it('keeps a note with a patient that is reassigned during the typing', async () => {
+  await north.getByRole('textbox').press('End');
+  await getPatientButton('p-104', 'South').dispatchEvent('click');
+  await page.keyboard.type(' 60 m');
+  await north.getByText('p-104 is no longer on this tablet.').waitFor();
+  await page.keyboard.type(' unaided');
+  assert.equal(await north.getByText('Dev Fixture').count(), 0);
+
+  await getButton(north, 'Save').click();
+
+  await getButton(administrator, 'Review').click();
+  await page.getByRole('dialog', { name: 'p-104' }).getByText('Walked 60 m unaided').waitFor();
+  await confirmDecision(page, 'Release to the chart', 'Applied as');
+});
+
+it('holds an edit of a note that changed after its form opened, beside the chart', async () => {
+  for (const tablet of [north, south]) {
+    await selectPatient(tablet, 'p-103');
+    await getButton(tablet.locator('li', { hasText: 'Glucose 128' }), 'Edit').click();
+  }
+  await saveNote(north, 'Glucose 182');
+  await south.getByLabel('Notes').getByText('Glucose 182').waitFor();
+
+  await saveNote(south, 'Glucose 281');
+
+  await south.getByLabel('Held and rejected writes').getByText('Glucose 281').waitFor();
+  await waitForTexts(south.getByLabel('Notes').getByText('Glucose'), ['Glucose 182']);
+});
+
+it('erases a discarded note from the page and from storage', async () => {
+  const copyCount = (await readAllText(page)).match(/Glucose 281/g).length;
+  assert.ok(copyCount >= 2, 'readAllText must find the note on the page and in IndexedDB');
+  await getButton(administrator, 'Review').click();
+  await getButton(page, 'Discard').click();
+
+  await confirmDecision(page, 'Discard permanently', 'Discarded.');
+
+  await waitForLogEntry(south, /Rejected .* p-103 .* discarded/);
+  await waitForErasure('Glucose 281');
+});
+
+it('saves a long paste whole, and keeps one that is too long as a draft', async () => {
+  await writeNote(south, 'p-101', `${'Long paste. '.repeat(500)}The end.`);
+
+  const oversizedNote = 'Long paste. '.repeat(100_000);
+  await south.getByRole('textbox').fill(oversizedNote);
+  await getButton(south, 'Save').click();
+
+  await south.getByRole('alert').getByText('expected at most').waitFor();
+  assert.equal((await south.getByRole('textbox').inputValue()).length, oversizedNote.length);
+  await getButton(south, 'Cancel').click();
+  await getButton(page, 'Erase the draft').click();
+  assert.equal(await south.getByRole('textbox').inputValue(), '');
+});
+
+it('says that an assignment changed nothing, and purges only after a confirmation', async () => {
+  const changeCount = changes.length;
+
+  await getPatientButton('p-102', 'North').dblclick({ delay: 100 });
+  await administrator.getByText('Nothing changed for p-102: already assigned.').waitFor();
+  await getPatientButton('p-102', 'Purge').dblclick();
+  await getButton(page.getByRole('dialog', { name: 'Purge patient p-102' }), 'Cancel').click();
+
+  assert.equal(changes.length, changeCount + 1);
+});
+
+it('erases a purged patient, its queued note and its draft', async () => {
   await setOnline(north, false);
   await writeNote(north, 'p-102', 'Written before the purge');
-  await changePatient('p-102', 'Purge');
+  await north.getByRole('textbox').fill('Drafted before the purge');
+  await purgePatient('p-102');
 
   await setOnline(north, true);
 
   await waitForLogEntry(north, /Removed p-102 .* purged/);
   await waitForLogEntry(north, /Rejected .* p-102 .* purged/);
-  await waitForTexts(page.getByText(/Boris|Written before the purge/), []);
+  await waitForErasure(/Boris|before the purge/);
+});
+
+it('erases the draft for a patient that is purged after the tablet has lost it', async () => {
+  await selectPatient(south, 'p-105');
+  await south.getByRole('textbox').fill('Draft of a lost patient');
+  await assignPatient('p-105', 'North');
+  await south.getByText('p-105 is no longer on this tablet.').waitFor();
+
+  await purgePatient('p-105');
+
+  await waitForErasure(/Elsa|Draft of a lost patient/);
+});
+
+it('fits a phone, with a form of nearly its full width', async () => {
+  await page.setViewportSize(PHONE_VIEWPORT);
+  await selectPatient(south, 'p-103');
+
+  await assertWithinViewport(page, getButton(south, 'Save'));
+  assert.ok((await south.getByRole('textbox').boundingBox()).width > 0.8 * PHONE_VIEWPORT.width);
 });
 
 it('tells a second tab that the store is in use', async () => {
@@ -158,4 +276,7 @@ it('serves its tokens only to a loopback host name', async () => {
   assert.equal(response.resume().statusCode, 403);
 });
 
-it('throws no uncaught error', () => assert.deepEqual(pageErrors, []));
+it('sends an idempotency key and an expiry time with each change', () =>
+  assertIdempotencyHeaders(changes));
+
+it('throws no uncaught error', () => assert.deepEqual(errors, []));

@@ -1,80 +1,160 @@
-const REQUEST_TIMEOUT_MILLIS = 30_000;
+const READ_TIMEOUT_MILLIS = 5000;
+const CHANGE_TIMEOUT_MILLIS = 10_000;
+const CHANGE_EXPIRY_MILLIS = 30_000;
+const RETRY_DELAY_MILLIS = 1000;
 
-/** @typedef {{code?: string, detail?: string, replicas?: string[]}} Problem */
+/**
+ * @typedef {{key?: string, record: string, field?: string}} Conflict
+ * @typedef {{code?: string, detail?: string, replicas?: string[], conflicts?: Conflict[],
+ *   serverTime?: string}} Problem
+ * @typedef {{method: string, headers?: Record<string, string>, body?: string}} RequestOptions
+ */
 
-/** A node answered with a status other than 200. */
+/** A node refused a request. */
 export class ProblemError extends Error {
   /**
    * @param {number} status
-   * @param {string} description
+   * @param {Problem} problem
    */
-  constructor(status, description) {
-    super(`${status} ${description}`);
+  constructor(status, problem) {
+    super(`${status} ${problem.code ?? 'error'}: ${problem.detail ?? 'no detail'}`);
     this.status = status;
+    this.problem = problem;
   }
 }
 
-/** Calls the administrator API of one node. */
+/**
+ * @param {unknown} error
+ * @param {number} status
+ */
+export function hasStatus(error, status) {
+  return error instanceof ProblemError && error.status === status;
+}
+
+/** Calls the administrator API on whichever node answers. */
 export class AdminApi {
-  #baseUrl;
+  /** In the order in which they are tried. A node that did not answer moves to the end. */
+  #baseUrls;
+  /** The server's time minus this computer's, as of the last `request_expired`. */
+  #clockOffsetMillis = 0;
   #token;
 
   /**
-   * @param {string} baseUrl
+   * @param {readonly string[]} baseUrls
    * @param {string} token
    */
-  constructor(baseUrl, token) {
-    this.#baseUrl = baseUrl;
+  constructor(baseUrls, token) {
+    this.#baseUrls = new Set(baseUrls);
     this.#token = token;
   }
 
-  /**
-   * @param {string} path the part after `/v1/admin/`
-   * @returns {Promise<unknown>}
-   */
+  /** @param {readonly string[]} baseUrls further nodes to fail over to */
+  addNodes(baseUrls) {
+    this.#baseUrls = new Set([...this.#baseUrls, ...baseUrls]);
+  }
+
+  /** @param {string} path the part after `/v1/admin/` */
+  getText(path) {
+    return this.#sendToAnyNode(path, { method: 'GET' }, READ_TIMEOUT_MILLIS);
+  }
+
+  /** @param {string} path the part after `/v1/admin/` */
   async getJson(path) {
-    return parseJson(await this.sendRequest('GET', path));
+    return parseJson(await this.getText(path));
   }
 
   /**
-   * Returns the text of a 200 response. Follows one 421, and throws for any other status.
+   * Sends a call that changes something. Every attempt has the same idempotency key and deadline, so
+   * the call takes effect at most once, and a delayed attempt expires.
    *
    * @param {string} method
    * @param {string} path the part after `/v1/admin/`
-   * @param {object} [body]
+   * @param {object} body
    */
-  async sendRequest(method, path, body) {
-    for (let baseUrl = this.#baseUrl, wasRedirected = false; ; wasRedirected = true) {
-      const response = await fetch(`${baseUrl}/v1/admin/${path}`, {
-        method,
-        headers: {
-          Authorization: `Bearer ${this.#token}`,
-          ...(body && { 'Content-Type': 'application/json' }),
-        },
-        body: body ? JSON.stringify(body) : null,
-        cache: 'no-store',
-        signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-      }).catch(() => {
-        const advice = wasRedirected
-          ? `; use that node's console, or add ${location.origin} to its cors.allowedOrigins`
-          : '';
-        throw new Error(`${baseUrl} did not answer ${method} /v1/admin/${path}${advice}`);
-      });
-      const text = await response.text();
-      if (response.ok) {
-        return text;
+  async sendChange(method, path, body = {}) {
+    const key = crypto.randomUUID();
+    const deadlineMillis = Date.now() + CHANGE_EXPIRY_MILLIS;
+    while (Date.now() < deadlineMillis) {
+      const headers = {
+        'Content-Type': 'application/json',
+        'Idempotency-Key': key,
+        'Request-Expires': new Date(deadlineMillis + this.#clockOffsetMillis).toISOString(),
+      };
+      const options = { method, headers, body: JSON.stringify(body) };
+      try {
+        return parseJson(await this.#sendToAnyNode(path, options, CHANGE_TIMEOUT_MILLIS));
+      } catch (error) {
+        if (error instanceof ProblemError) {
+          if (!error.problem.serverTime) {
+            throw error;
+          }
+          this.#clockOffsetMillis = Date.parse(error.problem.serverTime) - Date.now();
+        }
+        await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MILLIS));
       }
-      const isProblem = response.headers.get('Content-Type')?.includes('json');
-      const {
-        code = '',
-        detail = response.statusText,
-        replicas = [],
-      } = /** @type {Problem} */ (isProblem ? parseJson(text) : {});
-      if (wasRedirected || replicas[0] === undefined) {
-        throw new ProblemError(response.status, `${code}: ${detail}`);
-      }
-      baseUrl = replicas[0];
     }
+    throw new Error(
+      `No node confirmed ${method} /v1/admin/${path} before it expired. It may have taken effect.`,
+    );
+  }
+
+  /**
+   * Returns the text of the first 200 response. Tries each node at most once, and throws a
+   * `ProblemError` only for a refusal that another node would repeat.
+   *
+   * @param {string} path
+   * @param {RequestOptions} options
+   * @param {number} timeoutMillis for each node
+   */
+  async #sendToAnyNode(path, options, timeoutMillis) {
+    /** @type {Map<string, string>} */
+    const failures = new Map();
+    /** @type {string[]} */
+    let replicas = [];
+    for (;;) {
+      const baseUrl = [...replicas, ...this.#baseUrls].find((url) => !failures.has(url));
+      if (baseUrl === undefined) {
+        throw new Error(`No node is available: ${[...failures.values()].join('; ')}`);
+      }
+      try {
+        return await this.#sendToNode(`${baseUrl}/v1/admin/${path}`, options, timeoutMillis);
+      } catch (error) {
+        if (!(error instanceof ProblemError)) {
+          failures.set(baseUrl, `${baseUrl} did not answer`);
+        } else if (error.status === 421 || error.status >= 500) {
+          failures.set(baseUrl, `${baseUrl} answered ${error.message}`);
+          replicas = error.problem.replicas ?? replicas;
+        } else {
+          throw error;
+        }
+        if (!hasStatus(error, 421) && this.#baseUrls.delete(baseUrl)) {
+          this.#baseUrls.add(baseUrl);
+        }
+      }
+    }
+  }
+
+  /**
+   * @param {string} url
+   * @param {RequestOptions} options
+   * @param {number} timeoutMillis
+   */
+  async #sendToNode(url, options, timeoutMillis) {
+    const response = await fetch(url, {
+      ...options,
+      headers: { ...options.headers, Authorization: `Bearer ${this.#token}` },
+      cache: 'no-store',
+      signal: AbortSignal.timeout(timeoutMillis),
+    });
+    const text = await response.text();
+    if (response.ok) {
+      return text;
+    }
+    const isProblem = response.headers.get('Content-Type')?.includes('json');
+    throw new ProblemError(
+      response.status,
+      isProblem ? /** @type {Problem} */ (parseJson(text)) : { detail: response.statusText },
+    );
   }
 }
 

@@ -1,11 +1,8 @@
-import {
-  createBadge,
-  createButton,
-  createElement,
-  createTable,
-  formatCount,
-  renderIfChanged,
-} from './dom.js';
+import { html } from 'lit-html';
+import { repeat } from 'lit-html/directives/repeat.js';
+import { formatCount } from './format.js';
+import { Poller, renderPanel } from './poller.js';
+import { renderBadge, renderTable, updatePage } from './view.js';
 
 /**
  * @typedef {{id: number, clientUrl: string, zone: string, mode: string, health: string,
@@ -19,117 +16,117 @@ import {
 
 /** The nodes, the condition of each partition, and the replicas of the selected one. */
 export class ClusterPanel {
-  /** @type {ClusterStatus | undefined} */
-  #status;
+  poller = new Poller(() => this.#requestStatus());
   #selectedGroupId = 0;
   #api;
-  #container;
 
-  /**
-   * @param {import('./admin-api.js').AdminApi} api
-   * @param {Element} container
-   */
-  constructor(api, container) {
+  /** @param {import('./admin-api.js').AdminApi} api */
+  constructor(api) {
     this.#api = api;
-    this.#container = container;
   }
 
-  /** Returns the status of the last refresh, or requests one. */
-  async getStatus() {
-    return this.#status ?? (await this.#requestStatus());
-  }
-
-  async refresh() {
-    this.#render(await this.#requestStatus());
+  /** Returns the member nodes of the last refresh, or requests them. */
+  async getNodes() {
+    return getMemberNodes(this.poller.value ?? (await this.#requestStatus()));
   }
 
   async #requestStatus() {
-    return (this.#status = /** @type {ClusterStatus} */ (await this.#api.getJson('cluster')));
+    const status = /** @type {ClusterStatus} */ (await this.#api.getJson('cluster'));
+    this.#api.addNodes(getMemberNodes(status).map(({ clientUrl }) => clientUrl));
+    return status;
   }
 
-  /** @param {ClusterStatus} status */
-  #render(status) {
-    const groups = [...status.partitions, status.controller];
-    const selected = groups.find(({ id }) => id === this.#selectedGroupId) ?? status.controller;
-    renderIfChanged(this.#container, [status, selected.id], () => [
-      createSummary(status),
-      createNodeTable(status),
-      createElement('h3', {}, 'Partitions'),
-      createElement(
-        'div',
-        { className: 'partitions' },
-        ...groups.map((group) => this.#createGroupButton(group, status)),
-      ),
-      createElement(
-        'h3',
-        {},
-        `${selected === status.controller ? 'Controller' : `Partition ${selected.id}`}: ${assessGroup(selected, status).description}`,
-      ),
-      createTable(
-        ['Node', 'Role', 'Applied index', 'Lag (entries)', 'Waiting for'],
-        selected.replicas.map(({ node, role, appliedIndex, lag, waitingFor }) =>
-          [node, role, appliedIndex, lag, waitingFor ?? ''].map(String),
-        ),
-      ),
-    ]);
+  render() {
+    return renderPanel('Cluster', this.poller, (status) => {
+      const groups = [...status.partitions, status.controller];
+      const selected = groups.find(({ id }) => id === this.#selectedGroupId) ?? status.controller;
+      const name = selected === status.controller ? 'Controller' : `Partition ${selected.id}`;
+      const replicas = selected.replicas.toSorted((left, right) => left.node - right.node);
+      return html`${renderSummary(status)} ${renderNodeTable(status, this.poller.isStale())}
+        <h3>Partitions</h3>
+        <div class="partitions" role="radiogroup" aria-label="Partitions">
+          ${repeat(
+            groups,
+            ({ id }) => id,
+            (group) => this.#renderGroupChoice(group, status),
+          )}
+        </div>
+        <h3>${name}: ${assessGroup(selected, status).description}</h3>
+        ${renderTable(replicas, ({ node }) => node, {
+          Node: ({ node }) => node,
+          Role: ({ role }) => role,
+          'Applied index': ({ appliedIndex }) => appliedIndex,
+          'Lag (entries)': ({ lag }) => lag,
+          'Waiting for': ({ waitingFor }) => waitingFor,
+        })}`;
+    });
   }
 
   /**
+   * Radio buttons make all groups one tab stop.
+   *
    * @param {Group} group
    * @param {ClusterStatus} status
    */
-  #createGroupButton(group, status) {
+  #renderGroupChoice(group, status) {
     const { severity, description } = assessGroup(group, status);
-    return createButton(
-      group === status.controller ? 'controller' : String(group.id),
-      () => {
-        this.#selectedGroupId = group.id;
-        this.#render(status);
-      },
-      {
-        className: severity,
-        title: description,
-        ariaPressed: String(group.id === this.#selectedGroupId),
-      },
-    );
+    const selectGroup = () => {
+      this.#selectedGroupId = group.id;
+      updatePage();
+    };
+    return html`<label class=${severity} title=${description}>
+      <input
+        type="radio"
+        name="group"
+        .checked=${group.id === this.#selectedGroupId}
+        @change=${selectGroup}
+      />
+      ${group === status.controller ? 'controller' : group.id}
+    </label>`;
   }
 }
 
 /** @param {ClusterStatus} status */
-function createSummary({ clusterId, isCurrent, isSettled, partitions, teamCount }) {
-  const settlement = isSettled
-    ? createBadge('success', 'settled')
-    : createBadge('warning', 'not settled');
-  return createElement(
-    'p',
-    { className: 'hint' },
-    isCurrent ? settlement : createBadge('error', 'controller unavailable: cached placement'),
-    ` ${formatCount(partitions.length, 'partition')}, ${formatCount(teamCount, 'team')}, cluster ID ${clusterId}`,
-  );
+function getMemberNodes({ nodes }) {
+  return nodes.filter(({ mode }) => mode !== 'removed');
 }
 
 /** @param {ClusterStatus} status */
-function createNodeTable({ nodes, partitions }) {
+function renderSummary({ clusterId, isCurrent, isSettled, partitions, teamCount }) {
+  const settlement = isSettled
+    ? renderBadge('success', 'settled')
+    : renderBadge('warning', 'not settled');
+  return html`<p class="hint">
+    ${isCurrent ? settlement : renderBadge('error', 'controller unavailable: cached placement')}
+    ${formatCount(partitions.length, 'partition')}, ${formatCount(teamCount, 'team')}, cluster ID
+    ${clusterId}
+  </p>`;
+}
+
+/**
+ * @param {ClusterStatus} status
+ * @param {boolean} isStale
+ */
+function renderNodeTable({ nodes, partitions }, isStale) {
   /** @type {Map<number, number>} */
   const maxLags = new Map();
   for (const { node, lag } of partitions.flatMap(({ replicas }) => replicas)) {
     maxLags.set(node, Math.max(lag, maxLags.get(node) ?? 0));
   }
-  return createTable(
-    ['Node', 'Health', 'URL', 'Zone', 'Mode', 'Replicas', 'Leaders', 'Highest lag (entries)'],
-    nodes.map(({ id, health, clientUrl, zone, mode, replicaCount, leaderCount }) => [
-      String(id),
-      createBadge(health === 'up' ? 'success' : 'error', health),
-      ...[
-        clientUrl,
-        zone,
-        mode,
-        replicaCount,
-        leaderCount,
-        health === 'up' ? (maxLags.get(id) ?? 0) : 'unknown',
-      ].map(String),
-    ]),
-  );
+  return renderTable(nodes, ({ id }) => id, {
+    Node: ({ id }) => id,
+    Health: ({ health }) =>
+      isStale
+        ? renderBadge('neutral', 'unknown')
+        : renderBadge(health === 'up' ? 'success' : 'error', health),
+    URL: ({ clientUrl }) => clientUrl,
+    Zone: ({ zone }) => zone,
+    Mode: ({ mode }) => mode,
+    Replicas: ({ replicaCount }) => replicaCount,
+    Leaders: ({ leaderCount }) => leaderCount,
+    'Highest lag (entries)': ({ id, health }) =>
+      health === 'up' ? (maxLags.get(id) ?? 0) : 'unknown',
+  });
 }
 
 /**

@@ -1,82 +1,59 @@
+import { html } from 'lit-html';
+import { repeat } from 'lit-html/directives/repeat.js';
 import { joinPath } from './admin-api.js';
-import { createBadge, createButton, createElement, createHint, renderIfChanged } from './dom.js';
-import { Pager } from './pager.js';
+import { formatTime } from './format.js';
+import { renderReasonBadge } from './held-write.js';
+import { Listing, PAGE_SIZE, readListing } from './listing.js';
+import { Review } from './review.js';
+import { renderActionButton } from './view.js';
 
-/** @typedef {{patient: string, key: string, user: string, reason: string}} HeldWrite */
+/** @typedef {import('./held-write.js').HeldWrite} HeldWrite */
 
-/** The held-write queue. A write's field values are requested only when the operator reviews it. */
+const TEXTS = { title: 'Held writes', searchLabel: 'Patient ID', emptyText: 'No write is held.' };
+
+/** The held-write queue. Its rows move as it changes, so a row can only open a review. */
 export class HeldPanel {
-  #pager = new Pager();
   #api;
-  #container;
+  /** @type {Listing<HeldWrite>} */
+  #listing;
 
-  /**
-   * @param {import('./admin-api.js').AdminApi} api
-   * @param {Element} container
-   */
-  constructor(api, container) {
+  /** @param {import('./admin-api.js').AdminApi} api */
+  constructor(api) {
     this.#api = api;
-    this.#container = container;
+    this.#listing = new Listing(
+      ({ searchText }, after) =>
+        /** @type {Promise<import('./listing.js').Page<HeldWrite>>} */ (
+          readListing(api, 'held', { limit: PAGE_SIZE, after, patient: searchText })
+        ),
+    );
+    this.poller = this.#listing.poller;
   }
 
-  async refresh() {
-    const query = this.#pager.getQuery();
-    const { held, next } = /** @type {{held: HeldWrite[], next?: string | null}} */ (
-      await this.#api.getJson(`held?${query}`)
+  render() {
+    return this.#listing.render(
+      TEXTS,
+      (writes) =>
+        html`<ul>
+          ${repeat(
+            writes,
+            ({ patient, key }) => joinPath(patient, key),
+            (write) => this.#renderItem(write),
+          )}
+        </ul>`,
     );
-    if (query === this.#pager.getQuery()) {
-      renderIfChanged(this.#container, [query, held, next], () => [
-        held.length === 0
-          ? createHint('No write is held.')
-          : createElement(
-              'ul',
-              { className: 'held-list' },
-              ...held.map((write) => this.#createItem(write)),
-            ),
-        this.#pager.createControls(next, () => this.refresh()),
-      ]);
-    }
   }
 
   /** @param {HeldWrite} write */
-  #createItem({ patient, key, user, reason }) {
-    const path = joinPath('patients', patient, 'held', key);
-    // The response is shown unparsed, because JSON.parse would change the digits of numbers.
-    const content = createElement('pre');
-    const resolveWrite = async (/** @type {'release' | 'discard'} */ decision) => {
-      await this.#api.sendRequest('POST', `${path}/${decision}`);
-      await this.refresh();
-    };
-    return createElement(
-      'li',
-      {},
-      createElement(
-        'div',
-        {},
-        createElement('strong', {}, patient),
-        ` by ${user} `,
-        createBadge('warning', reason),
-        createElement('code', { className: 'key' }, key),
-      ),
-      createElement(
-        'div',
-        { className: 'actions' },
-        createButton('Review', async () => {
-          content.textContent = content.textContent ? '' : await this.#api.sendRequest('GET', path);
-        }),
-        createButton('Release', () => resolveWrite('release'), {
-          className: 'primary',
-          disabled: reason === 'key_expired',
-        }),
-        createButton(
-          'Discard',
-          () =>
-            confirm(`Discard the write of ${user} to ${patient}? This cannot be undone.`) &&
-            resolveWrite('discard'),
-          { className: 'danger' },
-        ),
-      ),
-      content,
-    );
+  #renderItem(write) {
+    const { patient, key, user, heldAt } = write;
+    const openReview = () => new Review(this.#api, patient, () => this.poller.refresh()).open(key);
+    return html`<li class="row">
+      <div>
+        <strong>${patient}</strong> ${renderReasonBadge(write)}
+        <p class="hint">${user}, ${formatTime(heldAt)}</p>
+        <code class="key">${key}</code>
+      </div>
+      ${renderActionButton('Review', openReview)}
+    </li>`;
   }
 }

@@ -1,46 +1,96 @@
-import { AdminApi } from './admin-api.js';
+import { html, nothing } from 'lit-html';
+import { AdminApi, hasStatus } from './admin-api.js';
 import { ClusterPanel } from './cluster-panel.js';
-import { getElement, startPolling } from './dom.js';
+import { closeDialog } from './dialog.js';
+import { formatError } from './format.js';
 import { HeldPanel } from './held-panel.js';
 import { PurgePanel } from './purge-panel.js';
 import { StormPanel } from './storm-panel.js';
+import { mountPage, renderAlert, updatePage } from './view.js';
 
 const TOKEN_KEY = 'epochsync-token';
 const POLL_INTERVAL_MILLIS = 2000;
+const SESSION_CHECK_INTERVAL_MILLIS = 250;
+
+/**
+ * Empty while signed out. Each panel fails by itself, so a token needs only some of the scopes.
+ *
+ * @type {(StormPanel | ClusterPanel | PurgePanel | HeldPanel)[]}
+ */
+let panels = [];
+let signOutReason = '';
 
 /** @param {string} token */
-function startConsole(token) {
+function signIn(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
-  getElement('#sign-in').hidden = true;
-  getElement('#sign-out').hidden = getElement('main').hidden = false;
-  const api = new AdminApi(location.origin, token);
-  const cluster = new ClusterPanel(api, getElement('#cluster .content'));
-  const panels = {
-    cluster,
-    storm: new StormPanel(() => cluster.getStatus(), getElement('#storm .content')),
-    purges: new PurgePanel(api, getElement('#purges .content')),
-    held: new HeldPanel(api, getElement('#held .content')),
-  };
-  // Each panel fails by itself, so a token with only some scopes still shows the other panels.
-  for (const [id, panel] of Object.entries(panels)) {
-    startPolling(() => panel.refresh(), POLL_INTERVAL_MILLIS, `#${id} .alert`);
+  const api = new AdminApi([location.origin], token);
+  const cluster = new ClusterPanel(api);
+  const storm = new StormPanel(() => cluster.getNodes());
+  panels = [storm, cluster, new PurgePanel(api), new HeldPanel(api)];
+  panels.forEach(({ poller }) => poller.start(POLL_INTERVAL_MILLIS));
+  updatePage();
+}
+
+function signOut(reason = '') {
+  sessionStorage.removeItem(TOKEN_KEY);
+  panels.forEach(({ poller }) => poller.stop());
+  panels = [];
+  signOutReason = reason;
+  closeDialog();
+  updatePage();
+}
+
+/** Signs out if the token is invalid or permits no panel. Otherwise updates the panels' ages. */
+function checkSession() {
+  const errors = panels.map(({ poller }) => poller.error);
+  const refusal = errors.every((error) => hasStatus(error, 403))
+    ? errors[0]
+    : errors.find((error) => hasStatus(error, 401));
+  if (refusal) {
+    signOut(`The token was refused. ${formatError(refusal)}`);
+  } else {
+    updatePage();
   }
 }
 
-getElement('#sign-in').onsubmit = (event) => {
-  event.preventDefault();
-  startConsole(/** @type {HTMLInputElement} */ (getElement('#token')).value.trim());
-};
-getElement('#sign-out').onclick = () => {
-  sessionStorage.removeItem(TOKEN_KEY);
-  location.reload();
-};
+function renderSignInForm() {
+  const onSubmit = (/** @type {Event & {target: HTMLFormElement}} */ event) => {
+    event.preventDefault();
+    signIn(event.target.querySelector('input')?.value.trim() ?? '');
+  };
+  return html`<form class="card" id="sign-in" @submit=${onSubmit}>
+    <h2><label for="token">Administrator token</label></h2>
+    ${renderAlert('error', signOutReason)}
+    <input
+      id="token"
+      type="password"
+      autocomplete="off"
+      pattern="\\s*[\\w.\\-]+\\s*"
+      title="A JWT"
+      required
+    />
+    <p class="hint">
+      It is kept until this tab is closed. For a development cluster, run
+      <code>bin/epochsync token --admin</code>.
+    </p>
+    <button class="primary">Sign in</button>
+  </form>`;
+}
+
+function renderConsole() {
+  const isSignedIn = panels.length > 0;
+  return html`<header>
+      <h1>epochsync <span>console</span></h1>
+      ${isSignedIn ? html`<button @click=${() => signOut()}>Sign out</button>` : nothing}
+    </header>
+    ${isSignedIn ? html`<main>${panels.map((panel) => panel.render())}</main>` : renderSignInForm()}`;
+}
 
 const token =
   new URLSearchParams(location.hash.slice(1)).get('token') ?? sessionStorage.getItem(TOKEN_KEY);
 history.replaceState(null, '', location.pathname);
 if (token) {
-  startConsole(token);
-} else {
-  getElement('#sign-in').hidden = false;
+  signIn(token);
 }
+mountPage(renderConsole);
+setInterval(checkSession, SESSION_CHECK_INTERVAL_MILLIS);

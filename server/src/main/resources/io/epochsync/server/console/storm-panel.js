@@ -1,4 +1,7 @@
-import { createBadge, createElement, createHint, formatCount } from './dom.js';
+import { html } from 'lit-html';
+import { formatCount } from './format.js';
+import { Poller, renderPanel } from './poller.js';
+import { renderBadge } from './view.js';
 
 /**
  * @typedef {Map<string, number>} Series values by metric name and labels
@@ -33,25 +36,24 @@ export class StormPanel {
   #samples = new Map();
   /** @type {number[][]} the value of each figure after each refresh */
   #history = [];
-  #getStatus;
-  #container;
+  poller = new Poller(() => this.#sampleNodes());
+  #getNodes;
 
-  /**
-   * @param {() => Promise<import('./cluster-panel.js').ClusterStatus>} getStatus
-   * @param {Element} container
-   */
-  constructor(getStatus, container) {
-    this.#getStatus = getStatus;
-    this.#container = container;
+  /** @param {() => Promise<import('./cluster-panel.js').ClusterNode[]>} getNodes */
+  constructor(getNodes) {
+    this.#getNodes = getNodes;
   }
 
-  async refresh() {
-    const nodes = (await this.#getStatus()).nodes.filter(({ mode }) => mode !== 'removed');
+  async #sampleNodes() {
+    const nodes = await this.#getNodes();
     const previousSamples = this.#samples;
     const samples = (this.#samples = /** @type {Map<number, Sample>} */ (new Map()));
     await Promise.allSettled(
       nodes.map(async ({ id, clientUrl }) => samples.set(id, await scrapeNode(clientUrl))),
     );
+    if (samples.size === 0) {
+      throw new Error('No node answered GET /metrics.');
+    }
     const values = FIGURES.map(({ name, divisor = 1 }) =>
       [...samples].reduce(
         (sum, [id, sample]) => sum + computeFigure(name, sample, previousSamples.get(id)) / divisor,
@@ -59,27 +61,26 @@ export class StormPanel {
       ),
     );
     this.#history = [...this.#history, values].slice(-HISTORY_LENGTH);
-    this.#container.replaceChildren(
-      createElement(
-        'div',
-        { className: 'figures' },
-        ...FIGURES.map(({ label }, index) =>
-          createFigure(
-            label,
-            this.#history.map((row) => row[index] ?? 0),
-          ),
+    return { history: this.#history, samples: [...samples.values()], nodeCount: nodes.length };
+  }
+
+  render() {
+    return renderPanel('Catch-up', this.poller, ({ history, samples, nodeCount }) => {
+      const figures = FIGURES.map(({ label }, index) =>
+        renderFigure(
+          label,
+          history.map((row) => row[index] ?? 0),
         ),
-      ),
-      createElement(
-        'p',
-        { className: 'hint' },
-        createBadge(
-          samples.size === nodes.length ? 'neutral' : 'warning',
-          `sum of ${samples.size} of ${formatCount(nodes.length, 'node')}`,
-        ),
-        ` Resyncs since these nodes started: ${formatResyncCounts([...samples.values()])}`,
-      ),
-    );
+      );
+      const coverage = renderBadge(
+        samples.length === nodeCount ? 'neutral' : 'warning',
+        `sum of ${samples.length} of ${formatCount(nodeCount, 'node')}`,
+      );
+      return html`<div class="figures">${figures}</div>
+        <p class="hint">
+          ${coverage} Resyncs since these nodes started: ${formatResyncCounts(samples)}
+        </p>`;
+    });
   }
 }
 
@@ -120,21 +121,19 @@ function computeFigure(name, { timeMillis, series }, previous) {
  * @param {string} label
  * @param {number[]} values oldest first
  */
-function createFigure(label, values) {
+function renderFigure(label, values) {
   const peak = Math.max(...values);
-  const bars = values.map((value) => {
-    const bar = createElement('span');
-    bar.style.height = `${peak > 0 ? (100 * value) / peak : 0}%`;
-    return bar;
-  });
-  return createElement(
-    'figure',
-    { ariaLabel: label },
-    createHint(label),
-    createElement('strong', {}, NUMBER_FORMAT.format(values.at(-1) ?? 0)),
-    createElement('small', { className: 'hint' }, ` peak ${NUMBER_FORMAT.format(peak)}`),
-    createElement('div', { className: 'history' }, ...bars),
+  const bars = values.map(
+    (value, index) => `M${HISTORY_LENGTH - values.length + index} 1v${-value / (peak || 1)}h1V1`,
   );
+  return html`<figure aria-label=${label}>
+    <p class="hint">${label}</p>
+    <strong>${NUMBER_FORMAT.format(values.at(-1) ?? 0)}</strong>
+    <small class="hint">peak ${NUMBER_FORMAT.format(peak)}</small>
+    <svg viewBox="0 0 ${HISTORY_LENGTH} 1" preserveAspectRatio="none" aria-hidden="true">
+      <path d=${bars.join('')}></path>
+    </svg>
+  </figure>`;
 }
 
 /** @param {Sample[]} samples */

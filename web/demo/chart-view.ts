@@ -1,0 +1,69 @@
+import { renderActionButton, renderBadge } from '#console/view.js';
+import type { JsonText, PatientView } from '@epochsync/client';
+import { html } from 'lit-html';
+import { repeat } from 'lit-html/directives/repeat.js';
+import type { Tablet } from './tablet.js';
+import { getText } from './texts.js';
+import { renderWrites } from './write-list.js';
+
+const TIME_OPTIONS = { weekday: 'short', hour: 'numeric', minute: '2-digit' } as const;
+
+/** Renders the notes of `patient`, after the held and rejected writes that they do not include. */
+export function renderChart(tablet: Tablet, patient: string): unknown {
+  const view = tablet.views.get(patient);
+  const writes = tablet.writes.filter((write) => write.patient === patient && write.result);
+  const summary = view
+    ? `${getText(view.records.get('chart'), 'condition')} · version ${view.version}`
+    : `${patient} is no longer on this tablet.`;
+  return html`<article class="chart" aria-label="Chart">
+    <h2>${getPatientName(view)}</h2>
+    <p class="hint">${summary}</p>
+    <ul aria-label="Held and rejected writes">
+      ${renderWrites(tablet, writes)}
+    </ul>
+    <ul aria-label="Notes">
+      ${view && renderNotes(tablet, view)}
+    </ul>
+  </article>`;
+}
+
+export function getPatientName(view: PatientView | undefined): string {
+  return view ? getText(view.records.get('chart'), 'name') : 'Removed patient';
+}
+
+function renderNotes({ writes, drafts }: Tablet, { patient, version, records }: PatientView) {
+  const queuedRecords = writes
+    .filter((write) => write.patient === patient && !write.result)
+    .map(({ operations }) => operations[0]?.record);
+  const draft = drafts.findDraft(patient);
+  const hasUnsavedText = Boolean(draft?.isModified && draft.text);
+  const renderNote = ([record, fields]: [string, ReadonlyMap<string, JsonText>]): unknown => {
+    const text = getText(fields, 'note');
+    const time = new Date(getText(fields, 'writtenAt')).toLocaleString('en', TIME_OPTIONS);
+    const startEdit = (): void =>
+      drafts.putDraft({
+        patient,
+        record,
+        op: 'update',
+        baseVersion: version,
+        text,
+        isModified: false,
+      });
+    return html`<li>
+      <p class="text">${text}</p>
+      <div class="actions">
+        <p class="hint">
+          ${getText(fields, 'author')}, ${time}
+          ${queuedRecords.includes(record) ? renderBadge('info', 'Queued') : ''}
+        </p>
+        ${renderActionButton('Edit', startEdit, { isDisabled: hasUnsavedText })}
+      </div>
+    </li>`;
+  };
+  const notes = [...records]
+    .filter(([, fields]) => fields.has('note'))
+    .sort(([, left], [, right]) =>
+      getText(right, 'writtenAt').localeCompare(getText(left, 'writtenAt')),
+    );
+  return repeat(notes, ([record]) => record, renderNote);
+}

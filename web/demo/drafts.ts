@@ -1,0 +1,68 @@
+import type { MutationResult } from '@epochsync/client';
+import { StoredValue } from './stored-value.js';
+
+const STATUS_TIMEOUT_MILLIS = 5000;
+
+/** An unsaved note. Everything but its text is fixed when its form opens. */
+export interface Draft {
+  readonly patient: string;
+  readonly record: string;
+  readonly op: 'create' | 'update';
+  /** The version of the chart that the author saw. */
+  readonly baseVersion: number;
+  readonly text: string;
+  /** False while `text` is only a copy of the chart's. */
+  readonly isModified: boolean;
+}
+
+/** The drafts of one tablet, at most one for each patient. */
+export class Drafts extends StoredValue<readonly Draft[]> {
+  findDraft(patient: string): Draft | undefined {
+    return this.getValue().find((draft) => draft.patient === patient);
+  }
+
+  putDraft(draft: Draft): void {
+    this.setValue([...this.getValue().filter(({ patient }) => patient !== draft.patient), draft]);
+  }
+
+  eraseDrafts(predicate: (draft: Draft) => boolean): void {
+    this.setValue(this.getValue().filter((draft) => !predicate(draft)));
+  }
+
+  /** Erases the draft for `patient`, if it belongs to `record` or no record is given. */
+  eraseDraft(patient: string, record?: string): void {
+    this.eraseDrafts((draft) => draft.patient === patient && (!record || draft.record === record));
+  }
+
+  /**
+   * Asks the server whether the targets of the drafts were purged, and erases those drafts. A tablet
+   * gets no removal for a patient that it has already lost.
+   */
+  async erasePurgedDrafts(baseUrl: string, token: string): Promise<void> {
+    const drafts = this.getValue();
+    if (drafts.length === 0) {
+      return;
+    }
+    const writes = drafts.map(({ patient, record }) => ({
+      patient,
+      key: 'draft',
+      records: [record],
+    }));
+    const response = await fetch(`${baseUrl}/v1/writes/status`, {
+      method: 'POST',
+      headers: { Authorization: `Bearer ${token}`, 'Content-Type': 'application/json' },
+      body: JSON.stringify({ writes }),
+      signal: AbortSignal.timeout(STATUS_TIMEOUT_MILLIS),
+    });
+    if (!response.ok) {
+      throw new Error(`${response.url} answered ${response.status}`);
+    }
+    const { results } = (await response.json()) as { results: MutationResult[] };
+    drafts.forEach(({ patient, record }, index) => {
+      const result = results[index];
+      if (result?.reason === 'purged' || result?.purgedRecords?.includes(record)) {
+        this.eraseDraft(patient, record);
+      }
+    });
+  }
+}

@@ -1,0 +1,74 @@
+import { renderAlert, renderBadge } from '#console/view.js';
+import { html } from 'lit-html';
+import { keyed } from 'lit-html/directives/keyed.js';
+import { repeat } from 'lit-html/directives/repeat.js';
+import { getPatientName, renderChart } from './chart-view.js';
+import { renderNoteForm } from './note-form.js';
+import type { LogEntry } from './sync-log.js';
+import type { Tablet } from './tablet.js';
+import { capitalizeWord } from './texts.js';
+import { renderWrites } from './write-list.js';
+
+export function renderTablet(tablet: Tablet): unknown {
+  const title = `Team ${capitalizeWord(tablet.config.team)}`;
+  const isOnline = tablet.isOnline.getValue();
+  const patient = tablet.selectedPatient.getValue();
+  const editor =
+    patient === null
+      ? html`<p class="hint">This tablet has no patients.</p>`
+      : [renderChart(tablet, patient), renderNoteForm(tablet, patient)];
+  const otherWrites = tablet.writes.filter((write) => write.patient !== patient || !write.result);
+  return html`<section class="tablet" aria-label=${title}>
+    <header>
+      <div>
+        <h2>${title}</h2>
+        <p class="hint">Tablet of ${tablet.config.user}</p>
+      </div>
+      <button
+        class="switch"
+        role="switch"
+        aria-label="Online"
+        aria-checked=${isOnline}
+        @click=${() => tablet.setOnline(!isOnline)}
+      >
+        ${isOnline ? 'Online' : 'Offline'}
+      </button>
+    </header>
+    <nav class="patients" aria-label="Patients">${renderPatientButtons(tablet)}</nav>
+    <div class="editor">${keyed(patient, editor)} ${renderAlert('error', tablet.errorText)}</div>
+    <footer>
+      <ul aria-label="Unapplied writes">
+        ${renderWrites(tablet, otherWrites)}
+      </ul>
+      <h3>Sync log</h3>
+      <ol class="log" aria-label="Sync log" aria-live="polite">
+        ${repeat(tablet.log.getValue(), ({ id }) => id, renderLogEntry)}
+      </ol>
+    </footer>
+  </section>`;
+}
+
+/** A lost patient is listed for as long as it has a draft. */
+function renderPatientButtons({ views, drafts, selectedPatient }: Tablet): unknown {
+  const draftPatients = drafts.getValue().flatMap(({ patient, text }) => (text ? [patient] : []));
+  return repeat(
+    [...new Set([...views.keys(), ...draftPatients])].sort(),
+    (patient) => patient,
+    (patient) =>
+      html`<button
+        aria-current=${patient === selectedPatient.getValue()}
+        @click=${() => selectedPatient.setValue(patient)}
+      >
+        ${getPatientName(views.get(patient))}
+        <span>
+          <code>${patient}</code>
+          ${draftPatients.includes(patient) ? renderBadge('neutral', 'Draft') : ''}
+        </span>
+      </button>`,
+  );
+}
+
+function renderLogEntry({ severity, label, text, reason, detail }: LogEntry): unknown {
+  const reasonCode = html`<code title=${detail}>${reason}</code>`;
+  return html`<li>${renderBadge(severity, label)} <span>${text} ${reasonCode}</span></li>`;
+}

@@ -1,0 +1,34 @@
+import type { JsonText, MutationResult } from '@epochsync/client';
+
+const RESULT_EXPLANATIONS: Record<string, string> = {
+  access_revoked: 'arrived after the reassignment. The server keeps it for review.',
+  conflict: 'would have replaced a newer text. The server keeps it for review.',
+  purged: 'is erased, because its patient or record was purged.',
+  discarded: 'was discarded by the administrator, and is erased.',
+};
+
+export const STATUS_SEVERITIES = {
+  queued: 'info',
+  retry: 'info',
+  applied: 'success',
+  held: 'warning',
+  rejected: 'error',
+} as const;
+
+export function capitalizeWord(word: string): string {
+  return word.charAt(0).toUpperCase() + word.slice(1);
+}
+
+export function explainResult(patient: string, { status, reason }: MutationResult): string {
+  const explanation =
+    status === 'applied'
+      ? 'is saved on the server.'
+      : (RESULT_EXPLANATIONS[reason ?? ''] ?? `is not in the chart (${reason ?? status}).`);
+  return `The note for ${patient} ${explanation}`;
+}
+
+/** Returns the string value of the field `name`, or an empty string. */
+export function getText(fields: ReadonlyMap<string, JsonText> | undefined, name: string): string {
+  const value = fields?.get(name)?.toValue();
+  return typeof value === 'string' ? value : '';
+}

@@ -1,0 +1,78 @@
+import assert from 'node:assert/strict';
+import { launchBrowser } from '../../../clients/typescript/test/support/browser.js';
+import { createTemporaryDirectory } from '../../../clients/typescript/test/support/files.js';
+
+export const PHONE_VIEWPORT = { width: 375, height: 740 };
+
+/**
+ * Opens `url` in a new browser. `errors` collects the page's uncaught errors and policy violations,
+ * and `changes` its administrator calls other than reads.
+ */
+export async function openPage(url, viewport) {
+  const browser = await launchBrowser(createTemporaryDirectory(), { viewport });
+  const page = await browser.newPage();
+  const errors = [];
+  const changes = [];
+  page.on('pageerror', (error) => errors.push(error));
+  page.on('console', (message) => {
+    if (/Content.Security.Policy/.test(message.text())) {
+      errors.push(message.text());
+    }
+  });
+  page.on('request', (request) => {
+    if (request.url().includes('/v1/admin/') && request.method() !== 'GET') {
+      changes.push(request);
+    }
+  });
+  await page.goto(url);
+  return { browser, page, errors, changes };
+}
+
+export function getButton(parent, name) {
+  return parent.getByRole('button', { name, exact: true });
+}
+
+/** Clicks the dialog's button `name`, waits for the `outcome`, and closes the dialog. */
+export async function confirmDecision(page, name, outcome) {
+  const dialog = page.getByRole('dialog');
+  await getButton(dialog, name).click();
+  await dialog.getByText(outcome).first().waitFor();
+  await getButton(dialog, 'Close').click();
+}
+
+export function assertIdempotencyHeaders(changes) {
+  assert.notEqual(changes.length, 0);
+  for (const request of changes) {
+    const headers = request.headers();
+    assert.match(headers['idempotency-key'], /^[\da-f-]{36}$/);
+    assert.match(headers['request-expires'], /^\d{4}-.*Z$/);
+  }
+}
+
+/** Asserts that the page does not scroll sideways, and that `locator` is within its width. */
+export async function assertWithinViewport(page, locator) {
+  const { width } = page.viewportSize();
+  const box = await locator.boundingBox();
+  assert.ok(box.x >= 0 && box.x + box.width <= width, `${JSON.stringify(box)} exceeds ${width} px`);
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
+}
+
+/** Returns all text of the page, of its form controls, and of every kind of storage that it uses. */
+export function readAllText(page) {
+  return page.evaluate(async () => {
+    const getResult = (request) =>
+      new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+    const values = [document.body.textContent, { ...localStorage }, { ...sessionStorage }];
+    values.push(Array.from(document.querySelectorAll('textarea'), ({ value }) => value));
+    for (const { name } of await indexedDB.databases()) {
+      const database = await getResult(indexedDB.open(name));
+      for (const store of database.objectStoreNames) {
+        values.push(await getResult(database.transaction(store).objectStore(store).getAll()));
+      }
+      database.close();
+    }
+    return JSON.stringify(values, (_, value) =>
+      ArrayBuffer.isView(value) ? new TextDecoder().decode(value) : value,
+    );
+  });
+}
