@@ -15,6 +15,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public final class ClusterNode {
   private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
   private volatile @Nullable JoinedNode joinedNode;
+  private volatile @Nullable StateCache stateCache;
 
   private ClusterNode(
       ClusterNodeConfig config, NodeRuntime runtime, DataPlane.Factory dataPlaneFactory) {
@@ -73,6 +75,12 @@ public final class ClusterNode {
         () ->
             joinedNode == null ? new NodeStatistics(0, 0, 0, 0, 0) : joinedNode.collectStatistics(),
         loop::execute);
+  }
+
+  /** Returns the base URLs of the cluster's nodes, or none before this node has joined. */
+  public List<String> getClientUrls() {
+    StateCache cache = stateCache;
+    return cache == null ? List.of() : cache.getState().getClientUrls();
   }
 
   public SyncService getSyncService() {
@@ -117,6 +125,7 @@ public final class ClusterNode {
   }
 
   private void joinCluster(StateCache cache, boolean createCluster) {
+    stateCache = cache;
     Discovery discovery = new Discovery(config, loop, runtime.network(), cache);
     CompletableFuture<Void> joining =
         new ClusterFormation(config, loop, discovery, cache, readiness::reportWaiting)

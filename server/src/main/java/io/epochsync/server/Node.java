@@ -188,7 +188,11 @@ public final class Node implements AutoCloseable {
             clusterNode::getReadiness);
     HttpServer.Dependencies dependencies =
         new HttpServer.Dependencies(
-            authenticator, tls == null ? null : tls::getApiContext, registry, workers);
+            authenticator,
+            tls == null ? null : tls::getApiContext,
+            registry,
+            workers,
+            clusterNode::getClientUrls);
     addResource(
             new HttpServer(
                 config, ApiRoutes.createRoutes(services, registry, workers), dependencies))

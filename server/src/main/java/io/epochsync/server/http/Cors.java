@@ -1,10 +1,16 @@
 package io.epochsync.server.http;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The CORS headers. Requests are authorized by tokens and never by cookies. Immutable. */
-record Cors(List<String> allowedOrigins) {
+/**
+ * The CORS headers. Requests are authorized by tokens and never by cookies. Thread-safe.
+ *
+ * @param nodeUrls the base URLs of the cluster's nodes. Their origins are allowed too, so that a
+ *     console can fail over from the node that served it.
+ */
+record Cors(List<String> allowedOrigins, Supplier<List<String>> nodeUrls) {
   static final Response PREFLIGHT_RESPONSE =
       new Response(
           200,
@@ -29,7 +35,15 @@ record Cors(List<String> allowedOrigins) {
     if (allowedOrigins.contains("*")) {
       return ANY_ORIGIN_HEADERS;
     }
-    return allowedOrigins.contains(origin) ? formatHeaders(origin) + "vary: origin\r\n" : "";
+    boolean isAllowed = allowedOrigins.contains(origin) || isNodeOrigin(origin);
+    return isAllowed ? formatHeaders(origin) + "vary: origin\r\n" : "";
+  }
+
+  /** A browser sends the host in lower case, and omits the scheme's default port. */
+  private boolean isNodeOrigin(String origin) {
+    String originWithPort = origin + (origin.startsWith("https:") ? ":443" : ":80");
+    return nodeUrls.get().stream()
+        .anyMatch(url -> url.equalsIgnoreCase(origin) || url.equalsIgnoreCase(originWithPort));
   }
 
   private static String formatHeaders(String origin) {

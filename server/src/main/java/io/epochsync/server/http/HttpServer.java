@@ -63,12 +63,14 @@ public final class HttpServer implements AutoCloseable {
    *
    * @param tlsContext read for each new connection; null for plain HTTP
    * @param workers runs the parsing and encoding that would stall an I/O thread
+   * @param nodeUrls the base URLs of the cluster's nodes; read on the I/O threads
    */
   public record Dependencies(
       Authenticator authenticator,
       @Nullable Supplier<SslContext> tlsContext,
       MeterRegistry registry,
-      Executor workers) {}
+      Executor workers,
+      Supplier<List<String>> nodeUrls) {}
 
   public HttpServer(NodeConfig config, List<Route> routes, Dependencies dependencies) {
     MeterRegistry registry = dependencies.registry();
@@ -79,7 +81,7 @@ public final class HttpServer implements AutoCloseable {
             new Router(routes),
             dependencies.authenticator(),
             admission,
-            new Cors(config.cors().allowedOrigins()),
+            new Cors(config.cors().allowedOrigins(), dependencies.nodeUrls()),
             new HttpMetrics(registry, routes),
             new EventCache(config.limits().getResponseBudgetBytes() / 2),
             new PauseDetector(

@@ -134,6 +134,15 @@ class HttpServerTest {
   }
 
   @Test
+  void allowsTheConsoleOfAnotherNode() throws Exception {
+    client.sendHead("OPTIONS /echo", "Origin: https://node-1.example");
+    assertThat(client.readReply().head())
+        .contains("allow-origin: https://node-1.example", "idempotency-key, request-expires");
+    client.sendHead("OPTIONS /echo", "Origin: https://node-1.example:8443");
+    assertThat(client.readReply().head()).startsWith("HTTP/1.1 403");
+  }
+
+  @Test
   void allowsOnlyConfiguredOrigins() throws Exception {
     client.sendHead(
         "OPTIONS /echo", "Origin: https://app.example", "Access-Control-Request-Method: POST");

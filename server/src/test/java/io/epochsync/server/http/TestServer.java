@@ -78,7 +78,8 @@ final class TestServer implements AutoCloseable {
                 new Authenticator(config.auth()),
                 tls == null ? null : tls::getApiContext,
                 registry,
-                workers));
+                workers,
+                () -> List.of("https://Node-1.example:443")));
     address = server.listen(config.client().listen());
   }
 

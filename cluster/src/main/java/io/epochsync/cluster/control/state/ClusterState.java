@@ -2,6 +2,7 @@ package io.epochsync.cluster.control.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.Checksums;
@@ -41,6 +42,12 @@ public final class ClusterState {
   private long version;
   private long topologyVersion;
   private long digest;
+  private volatile List<String> clientUrls = List.of();
+
+  /** Returns the base URLs of the nodes that were not removed. Any thread may call this method. */
+  public List<String> getClientUrls() {
+    return clientUrls;
+  }
 
   /** A cluster that release 0.1.0 created has no record, and all its nodes upgrade at once. */
   private int featureLevel = FeatureLevel.CHECKED_WRITES;
@@ -201,6 +208,11 @@ public final class ClusterState {
       case FeatureLevelRecord(int level) -> featureLevel = level;
       case NodeRecord node -> {
         nodes.put(node.getId(), node);
+        clientUrls =
+            nodes.values().stream()
+                .filter(member -> member.mode() != ClusterStatus.NodeMode.REMOVED)
+                .map(member -> member.descriptor().clientUrl())
+                .toList();
         topologyVersion = version;
       }
       case Placement placement -> {
