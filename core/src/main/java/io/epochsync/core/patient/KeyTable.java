@@ -73,7 +73,16 @@ public final class KeyTable {
         entry.timeMillis() == 0
             ? Origin.UNKNOWN
             : new Origin(entry.authorHash(), entry.timeMillis());
-    entries.put(entry.key(), new Entry(KeyOutcome.of(entry, hashes), origin));
+    if (entries.containsKey(entry.key())) {
+      // The key has expired and is now held. Its author's mark must outlive the replaced outcome.
+      dropExpiredKeys();
+    }
+    Entry added = new Entry(KeyOutcome.of(entry, hashes), origin);
+    entries.put(entry.key(), added);
+    if (isExpired(added)) {
+      // The leader's clock is behind the horizon.
+      droppedHorizonMillis = 0;
+    }
     if (entry.held() == null) {
       horizonMillis =
           Math.max(

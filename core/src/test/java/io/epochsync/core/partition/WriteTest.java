@@ -140,6 +140,29 @@ final class WriteTest extends PatientFixture {
   }
 
   @Test
+  void repeatOfAnExpiredKeyKeepsOlderKeysExpired() {
+    String older = createTimestampedKey(1);
+    String repeated = createTimestampedKey(0);
+    writeOperations(repeated, updateChart("bed", 1));
+    cluster.advanceTime(2 * IdempotencyKeys.RETENTION_MILLIS);
+    writeOperations(createTimestampedKey(0), updateChart("bed", 2));
+    writeOperations(repeated, updateChart("bed", 1));
+
+    assertThat(writeOperations(older, updateChart("bed", 3)).reason())
+        .isEqualTo(Reason.KEY_EXPIRED);
+  }
+
+  @Test
+  void keyCommittedBehindTheHorizonIsNotAppliedTwice() {
+    writeOperations(createTimestampedKey(0), updateChart("bed", 1));
+    cluster.advanceTime(-2 * IdempotencyKeys.RETENTION_MILLIS);
+    String key = createTimestampedKey(0);
+
+    assertThat(writeOperations(key, updateChart("bed", 2))).isEqualTo(createApplied(3));
+    assertThat(writeOperations(key, updateChart("bed", 2)).reason()).isEqualTo(Reason.KEY_EXPIRED);
+  }
+
+  @Test
   void oldKeyIsAppliedOnceAndRememberedFromItsCommit() {
     writeMutation(
         OTHER_DEVICE,
