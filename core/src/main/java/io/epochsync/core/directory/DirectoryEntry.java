@@ -65,11 +65,11 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
 
   @Override
   protected long estimateBytes() {
-    long teamCount =
+    int teamCount =
         user.teams().size()
             + user.formerTeams().size()
             + (patient == null ? 0 : patient.formerTeams().size());
-    return 180 + target.id().length() + 24L * recentRequestIds.size() + 100 * teamCount;
+    return 180 + target.id().length() + 24L * recentRequestIds.size() + 100L * teamCount;
   }
 
   static Table getTable(Target.Kind kind) {
