@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -156,17 +157,27 @@ final class AdminLoad {
             + "/held/"
             + mutation.key()
             + (isRelease ? "/release" : "/discard");
-    recordCall(
-        createRequest(HttpMethod.POST, path, Map.of()),
+    recordAnswer(
+        () -> sendDecision(path),
         answer ->
             new HeldDecision(
                 answer.start,
                 caller.getMicros(),
                 mutation.key(),
                 isRelease,
-                decodeDecision(answer)),
-        404,
-        409);
+                decodeDecision(answer)));
+  }
+
+  /** Answers each conflict of a release by overwriting at the version that the refusal states. */
+  private Answer sendDecision(String path) {
+    Answer first = sendCall(createRequest(HttpMethod.POST, path, Map.of()), 404, 409);
+    Answer last = first;
+    while (last.isRefusal() && last.body.has("conflicts")) {
+
+      Map<String, ?> body = Map.of("onConflict", "overwrite", "version", last.body.path("version"));
+      last = sendCall(createRequest(HttpMethod.POST, path, body), 404, 409);
+    }
+    return new Answer(first.start, last.end, last.body);
   }
 
   private static Outcome decodeDecision(Answer answer) {
@@ -228,12 +239,16 @@ final class AdminLoad {
         body.isEmpty() ? new byte[0] : ClusterCaller.formatJson(body));
   }
 
-  /** Records a call also if it gets no final answer, because it can still take effect. */
   private void recordCall(
       Request request, Function<Answer, HistoryEntry> entryFactory, int... refusalStatuses) {
+    recordAnswer(() -> sendCall(request, refusalStatuses), entryFactory);
+  }
+
+  /** Records a call also if it gets no final answer, because it can still take effect. */
+  private void recordAnswer(Supplier<Answer> call, Function<Answer, HistoryEntry> entryFactory) {
     Answer answer = new Answer(caller.getMicros(), HistoryEntry.NEVER, MissingNode.getInstance());
     try {
-      answer = sendCall(request, refusalStatuses);
+      answer = call.get();
     } finally {
       caller.recordEntry(entryFactory.apply(answer));
     }

@@ -101,7 +101,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
     for (WriteTrace trace : writes.getTraces()) {
       if (trace.hasStatus(MutationResult.Status.HELD)
           && trace.decision == null
-          && !mayBePurged(trace.write, HistoryEntry.NEVER)
+          && !access.mayBePurged(trace.write.patient(), "", HistoryEntry.NEVER)
           && !completion.heldKeys().contains(trace.write.key())) {
         findings.addViolation(Promise.HELD_WRITES_KEPT, trace + " is not in the final listing");
       }
@@ -109,7 +109,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
   }
 
   private boolean mayBeApplied(WriteTrace trace) {
-    if (isPurged(trace.write, trace.firstStart)
+    if (access.isPurged(trace.write.patient(), "", trace.firstStart)
         || (trace.firstAcknowledgement == HistoryEntry.NEVER && !trace.mayBeAppliedSilently())) {
       return false;
     }
@@ -117,7 +117,8 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
       return trace.mayBeReleased();
     }
     Interval interval = new Interval(trace.firstStart, trace.firstAcknowledgement);
-    return !access.isRevoked(trace.device, trace.firstStart)
+    return !isPurged(trace.write, trace.firstStart)
+        && !access.isRevoked(trace.device, trace.firstStart)
         && access.getTeams().stream()
             .anyMatch(
                 team ->
@@ -130,13 +131,15 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
     if (reason == null) {
       // A release applies the operations that record purges have left in the held write.
       boolean isDecision = trace.decision != null && trace.decision.start() == reply.start();
-      return isDecision
+      return isDecision || reply.outcome().duplicate()
           ? !access.isPurged(trace.write.patient(), "", reply.start())
           : !isPurged(trace.write, reply.start());
     }
     return switch (reason) {
       case UNAVAILABLE -> true;
-      case PURGED -> mayBePurged(trace.write, reply.end());
+      // Every write has an operation on the chart, which only the patient's purge removes.
+      case PURGED -> access.mayBePurged(trace.write.patient(), "", reply.end());
+      case RECORD_PURGED -> mayBePurged(trace.write, reply.end());
       case DEVICE_REVOKED -> access.mayBeRevoked(trace.device, reply.end());
       case ACCESS_REVOKED, FORBIDDEN ->
           mayLackAccess(trace, new Interval(trace.firstStart, reply.end()));
@@ -144,7 +147,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
       case RECORD_DELETED, RECORD_NOT_FOUND ->
           trace.write.edits().stream()
               .anyMatch(edit -> !edit.isDelete() && !edit.record().equals(KeyedWrite.CHART));
-      case KEY_EXPIRED, CONFLICT, KEY_REUSED, RECORD_PURGED, INVALID, TOO_LARGE -> false;
+      case KEY_EXPIRED, CONFLICT, KEY_REUSED, INVALID, TOO_LARGE -> false;
     };
   }
 

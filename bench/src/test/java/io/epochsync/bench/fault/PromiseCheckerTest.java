@@ -85,8 +85,28 @@ final class PromiseCheckerTest {
   void acceptsAnUnacknowledgedWriteWhoseRecordWasPurged() {
     script.addPush(SECOND, Outcome.UNKNOWN);
     addRemoval(Removal.RECORD_PURGE);
-    script.addRefusedPush(SECOND, Reason.PURGED);
     script.addRead(3, createWrite("first"), createWrite("second"));
+    assertViolations();
+
+    script.addPush(SECOND, new Outcome(null, 2, true));
+    assertViolations();
+  }
+
+  @Test
+  void findsAWriteThatIsRejectedForOnePurgedRecord() {
+    addRemoval(Removal.RECORD_PURGE);
+    script.addRefusedPush(SECOND, Reason.PURGED);
+
+    assertViolations(Promise.WRITE_AUTHORITY);
+  }
+
+  @Test
+  void findsTheLossOfWhatARecordPurgeLeavesOfAWrite() {
+    addRemoval(Removal.RECORD_PURGE);
+    script.addRefusedPush(SECOND, Reason.RECORD_PURGED);
+    assertViolations(Promise.HELD_WRITES_KEPT);
+
+    heldKeys.add(SECOND.key());
     assertViolations();
   }
 
