@@ -182,9 +182,9 @@ final class FaultInjector {
         yield () -> {};
       }
       case CLOCK_JUMP -> {
-        clock.setWallOffset(
+        node.setClockError(
             (random.nextBoolean() ? 1L : -1L) * choices.drawLogUniform(100, 86_400_000));
-        yield () -> clock.setWallOffset(0);
+        yield () -> node.setClockError(0);
       }
       case DRAIN ->
           evacuateNode(node, (service, id) -> service.drainNode(AdminCall.of("admin"), id));

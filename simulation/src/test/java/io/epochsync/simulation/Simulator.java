@@ -147,7 +147,7 @@ final class Simulator {
             process -> process.getHeldWriteService().listHeldWrites(null, null, null, 10_000));
     assertThat(listing.items().stream().map(HeldWriteService.HeldSummary::key))
         .as("I6: held writes")
-        .containsExactlyInAnyOrderElementsOf(
+        .containsExactlyElementsOf(
             checkers.writes().listHeldWrites().stream().map(Mutation::key).toList());
   }
 

@@ -5,6 +5,7 @@ import io.epochsync.bench.plan.Names;
 import io.epochsync.bench.plan.WriteFactory;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Operation;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -58,17 +59,17 @@ final class ConflictModel {
   }
 
   /**
-   * Returns whether another writer set a different value after the base version of {@code held}.
+   * Returns whether a field of {@code held} had another writer and another value after its base
+   * version.
    */
   boolean mayConflict(WriteOutcome held) {
     return matchesAnyField(
         held,
-        (values, newField) ->
-            values.tailMap(held.baseVersion(), false).values().stream()
-                .anyMatch(
-                    value ->
-                        !value.isWrittenBy(held.author())
-                            && !Objects.equals(value.field, newField)));
+        (values, newField) -> {
+          Collection<Value> later = values.tailMap(held.baseVersion(), false).values();
+          return later.stream().anyMatch(value -> !value.isWrittenBy(held.author()))
+              && later.stream().anyMatch(value -> !Objects.equals(value.field, newField));
+        });
   }
 
   /** Tests the values, and the new value, of each field that {@code outcome} sets or deletes. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The access changes that administrators have started, and which of them were acknowledged. Each
@@ -79,12 +80,35 @@ public final class AccessHistory {
     return purgedRecords.computeIfAbsent(patient, _ -> new TreeSet<>());
   }
 
+  /** Returns the records of {@code patient} whose purge has been acknowledged. */
+  public Set<String> getFencedRecords(String patient) {
+    return getPurgedRecords(patient).stream()
+        .filter(record -> getLifetime(patient, record).isRevokeAcknowledged())
+        .collect(Collectors.toSet());
+  }
+
   /**
-   * Returns whether a purge of {@code patient} or of a record of {@code operations} has started.
+   * Returns whether a purge of {@code patient}, or of all records of {@code operations}, has
+   * started.
    */
-  public boolean isPurgeStarted(String patient, List<Operation> operations) {
+  public boolean mayBeFullyPurged(String patient, List<Operation> operations) {
     return getLifetime(patient).isRevokeStarted()
-        || operations.stream().map(Operation::record).anyMatch(getPurgedRecords(patient)::contains);
+        || operations.stream().map(Operation::record).allMatch(getPurgedRecords(patient)::contains);
+  }
+
+  /**
+   * Returns whether {@code reported} has only purged records of {@code records}, and all those
+   * whose purge was acknowledged before {@code time}.
+   */
+  boolean matchesPurgedRecords(
+      String patient, List<String> records, List<String> reported, long time) {
+    return records.containsAll(reported)
+        && getPurgedRecords(patient).containsAll(reported)
+        && records.stream()
+            .allMatch(
+                record ->
+                    reported.contains(record)
+                        || getLifetime(patient, record).isPossibleSince(time));
   }
 
   /** Returns whether {@code author} has had access to {@code patient} ever since {@code time}. */

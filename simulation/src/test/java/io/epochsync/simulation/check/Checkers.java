@@ -19,7 +19,7 @@ public final class Checkers {
     violations = new Violations(scheduler);
     access = new AccessHistory(scheduler);
     writes = new WriteChecker(violations, access);
-    log = new LogChecker(violations, writes, statistics);
+    log = new LogChecker(this);
   }
 
   public Violations violations() {

@@ -9,7 +9,8 @@ import java.util.Set;
 record ContentChecker(Checkers checkers, Object request) {
   void checkChange(Event.Change change) {
     Set<String> purgedRecords = checkers.access().getPurgedRecords(change.patient());
-    Operations expected = checkers.writes().getOperations(change.patient(), change.version());
+    Operations expected =
+        checkers.writes().getHistory(change.patient()).getOperations(change.version());
     Operations actual = PatientModel.convertUpdatesToCreates(change.operations());
     checkers
         .violations()

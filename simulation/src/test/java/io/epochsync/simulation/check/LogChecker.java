@@ -1,5 +1,6 @@
 package io.epochsync.simulation.check;
 
+import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
@@ -20,15 +21,17 @@ public final class LogChecker {
 
   private record AppliedEntry(byte[] payload, List<?> results) {}
 
+  private final Checkers checkers;
   private final Violations violations;
   private final WriteChecker writes;
   private final Statistics statistics;
   private final Map<Position, AppliedEntry> entries = new HashMap<>();
 
-  LogChecker(Violations violations, WriteChecker writes, Statistics statistics) {
-    this.violations = violations;
-    this.writes = writes;
-    this.statistics = statistics;
+  LogChecker(Checkers checkers) {
+    this.checkers = checkers;
+    violations = checkers.violations();
+    writes = checkers.writes();
+    statistics = checkers.statistics();
   }
 
   public void checkEntry(int node, int partition, long index, byte[] payload, List<?> results) {
@@ -49,7 +52,9 @@ public final class LogChecker {
     } else if (payload.length > 0) {
       violations.scheduler().addToTrace(Arrays.hashCode(payload));
       statistics.countEvent("log entries");
-      List<Command> commands = LogEntry.decode(payload).commands();
+      LogEntry entry = LogEntry.decode(payload);
+      writes.startEntry(entry.timeMillis());
+      List<Command> commands = entry.commands();
       for (int commandIndex = 0; commandIndex < commands.size(); commandIndex++) {
         if (results.get(commandIndex) instanceof CommandResult.Written written) {
           checkOutcomes(commands.get(commandIndex), written.outcomes());
@@ -59,6 +64,21 @@ public final class LogChecker {
   }
 
   private void checkOutcomes(Command command, List<WriteOutcome> outcomes) {
+    switch (command) {
+      case Command.Push push when push.authority() instanceof Authority.AsImporter ->
+          checkImport(push.mutations().getFirst().patient(), outcomes.getFirst());
+      case Command.Push push -> checkPush(push, outcomes);
+      case Command.ReleaseHeld release -> {
+        if (!(outcomes.getFirst() instanceof WriteOutcome.Reroute)) {
+          new ReleaseChecker(checkers, release, outcomes).checkOutcomes();
+        }
+      }
+      case Command.ResolveHeld discard -> checkDiscard(discard, outcomes.getFirst());
+      default -> violations.require(false, "the model does not know a write command", command);
+    }
+  }
+
+  private void checkPush(Command.Push push, List<WriteOutcome> outcomes) {
     for (int index = 0; index < outcomes.size(); index++) {
       if (outcomes.get(index) instanceof WriteOutcome.Decided(MutationResult result)) {
         statistics.countEvent(
@@ -66,12 +86,40 @@ public final class LogChecker {
                 + (result.duplicate()
                     ? "DUPLICATE"
                     : Objects.requireNonNullElse(result.reason(), result.status())));
-        if (command instanceof Command.Push push) {
-          writes.checkCommit(push.mutations().get(index).key(), result, false);
-        } else {
-          writes.checkCommit(((Command.ResolveHeld) command).key(), result, true);
-        }
+        new PushChecker(checkers, push.mutations().get(index), result).checkResult();
       }
+    }
+  }
+
+  private void checkImport(String patient, WriteOutcome outcome) {
+    if (outcome instanceof WriteOutcome.Decided(MutationResult result) && !result.duplicate()) {
+      PatientHistory history = writes.getHistory(patient);
+      boolean isFilled = result.reason() == null;
+      statistics.countEvent(isFilled ? "imports that filled a patient" : "skipped imports");
+      violations.require(
+          isFilled
+              ? !history.hasEverHadRecord()
+              : history.hasEverHadRecord()
+                  || !checkers.access().getPurgedRecords(patient).isEmpty()
+                  || checkers.access().getLifetime(patient).isRevokeStarted(),
+          "I14: an import must fill exactly the patients that never had a record",
+          patient,
+          result);
+      if (isFilled) {
+        writes.recordVersion(
+            patient, result.version(), PatientHistory.IMPORTER, history.laterImport);
+      }
+    }
+  }
+
+  private void checkDiscard(Command.ResolveHeld discard, WriteOutcome outcome) {
+    violations.require(!discard.release(), "I13: a release is not checked", discard);
+    WriteTrace write = writes.getTrace(discard.key());
+    if (write.isHeld()
+        && outcome instanceof WriteOutcome.Decided(MutationResult result)
+        && result.reason() == MutationResult.Reason.DISCARDED) {
+      statistics.countEvent("discards");
+      writes.recordDiscard(write);
     }
   }
 }

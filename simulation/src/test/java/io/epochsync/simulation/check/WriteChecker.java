@@ -1,76 +1,34 @@
 package io.epochsync.simulation.check;
 
+import io.epochsync.cluster.api.SyncService;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.model.Author;
-import io.epochsync.core.testing.PatientModel;
+import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
-import io.epochsync.protocol.MutationResult.Status;
+import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 
-/**
- * Checks keys (I4) and authority (I6), and holds the model of each patient. The cluster chooses the
- * version of a write; the content of every version comes only from what clients have sent.
- */
+/** Holds the history of each key and patient, and checks responses against it (I1, I3, I6). */
 public final class WriteChecker {
-  private static final class Write {
-    final Author author;
-    final Mutation mutation;
-    final Operations effect;
-    final long firstPushTime;
-    final int sequence;
-    long version;
-    boolean isHeld;
-    boolean isDiscarded;
-    boolean isRejected;
-
-    Write(Author author, Mutation mutation, long firstPushTime, int sequence) {
-      this.author = author;
-      this.mutation = mutation;
-      effect = PatientModel.convertUpdatesToCreates(mutation.operations());
-      this.firstPushTime = firstPushTime;
-      this.sequence = sequence;
-    }
-
-    @Override
-    public String toString() {
-      return "write "
-          + mutation.key()
-          + " to "
-          + mutation.patient()
-          + " by "
-          + author
-          + " with version "
-          + version;
-    }
-  }
-
-  private static final class Patient {
-    final Operations importedRecords;
-    final NavigableMap<Long, Write> writesByVersion = new TreeMap<>();
-    final NavigableMap<Long, Long> acknowledgedVersionsByTime =
-        new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
-    final Map<Author, Integer> lastSequences = new HashMap<>();
-
-    Patient(Operations importedRecords) {
-      this.importedRecords = importedRecords;
-    }
-  }
-
   private final Scheduler scheduler;
   private final Violations violations;
   private final AccessHistory access;
-  private final Map<String, Write> writesByKey = new LinkedHashMap<>();
-  private final Map<String, Patient> patients = new TreeMap<>();
+  private final Map<String, WriteTrace> writesByKey = new HashMap<>();
+  private final Map<String, PatientHistory> patients = new TreeMap<>();
+  private final Set<Author> clientLibraries = new HashSet<>();
+  private int heldCount;
+  private long entryMillis;
+  private long maxEntryMillis;
 
   WriteChecker(Violations violations, AccessHistory access) {
     this.violations = violations;
@@ -78,175 +36,238 @@ public final class WriteChecker {
     scheduler = violations.scheduler();
   }
 
+  public static List<String> listRecords(List<Operation> operations) {
+    return operations.stream().map(Operation::record).toList();
+  }
+
+  /** Requires that the writes of {@code author} keep their order, and never expire unsent. */
+  public void recordClientLibrary(Author author) {
+    clientLibraries.add(author);
+  }
+
   public void recordImport(String patient, Operations records) {
-    patients.put(patient, new Patient(records));
+    if (patients.putIfAbsent(patient, new PatientHistory(records)) != null) {
+      getHistory(patient).laterImport = records.decode();
+    }
   }
 
   /** Keys must be unique across patients. */
   public void recordPush(Author author, Mutation mutation) {
-    writesByKey.putIfAbsent(
-        mutation.key(), new Write(author, mutation, scheduler.getTimeMicros(), writesByKey.size()));
-  }
-
-  /** Checks the {@code result} that a node has answered for {@code key}. */
-  public void checkResponse(String key, MutationResult result) {
-    Write write = writesByKey.get(key);
-    String patient = write.mutation.patient();
-    switch (result.status()) {
-      case APPLIED -> {
-        violations.require(
-            write.version == result.version(),
-            "I3: the acknowledged version is not the committed one",
-            write,
-            result);
-        var versions = patients.get(patient).acknowledgedVersionsByTime;
-        versions.put(
-            scheduler.getTimeMicros(), Math.max(write.version, versions.lastEntry().getValue()));
-      }
-      case HELD ->
-          violations.require(
-              write.isHeld, "I6: a write is reported as held without a commit", write);
-      case REJECTED -> {
-        write.isRejected = true;
-        violations.require(
-            result.reason() == MutationResult.Reason.PURGED
-                ? access.isPurgeStarted(patient, write.mutation.operations().decode())
-                : write.isDiscarded,
-            "I6: a write is rejected without a purge or a discard",
-            write,
-            result);
-      }
-      case RETRY -> {}
+    WriteTrace write = writesByKey.get(mutation.key());
+    if (write == null) {
+      write = new WriteTrace(author, mutation, scheduler.getTimeMicros());
+      writesByKey.put(mutation.key(), write);
+      getHistory(mutation.patient()).writes.add(write);
+    } else if (mutation.operations().getByteCount() > write.mutation.operations().getByteCount()) {
+      write.mutation = mutation;
     }
   }
 
-  /** Returns whether the cluster has applied or held the write {@code key}. */
-  public boolean isCommitted(String key) {
-    Write write = writesByKey.get(key);
-    return write != null && (write.version > 0 || write.isHeld);
+  /**
+   * Checks the {@code result} that a node has answered for {@code key}, to a request that started
+   * at {@code requestTime}. A null result is the status {@code unknown}.
+   */
+  public void checkResponse(String key, MutationResult result, long requestTime) {
+    WriteTrace write = writesByKey.get(key);
+    if (write == null) {
+      violations.require(
+          result == null
+              || result.status() == MutationResult.Status.RETRY
+              || result.reason() == Reason.PURGED,
+          "I3: a key that was never pushed has an outcome",
+          key,
+          result);
+    } else if (result == null) {
+      violations.require(
+          write.wasForgotten()
+              || write.mayBeForgotten(maxEntryMillis)
+              || mayBeFullyPurged(key)
+              || write.outcomes.stream().allMatch(outcome -> outcome.responseTime >= requestTime),
+          "I3: an answered key has the status unknown",
+          write);
+    } else if (result.reason() == Reason.PURGED) {
+      write.isRejected = true;
+      violations.require(
+          mayBeFullyPurged(key),
+          "I6: a write is rejected although some of its records are not purged",
+          write,
+          result);
+    } else if (result.status() != MutationResult.Status.RETRY) {
+      checkStoredOutcome(write, result, requestTime);
+    }
   }
 
-  /** Returns the writes that are held now, unless the purge of their patient has started. */
+  /** Checks the answer to a push, or a status call, that started at {@code requestTime}. */
+  public void checkStatus(SyncService.WriteQuery query, WriteStatus status, long requestTime) {
+    MutationResult result = status.result();
+    checkResponse(query.key(), result, requestTime);
+    if (result != null && result.reason() == Reason.PURGED && status.purgedRecords().isEmpty()) {
+      violations.require(
+          access.getLifetime(query.patient()).isRevokeStarted(),
+          "I6: a live patient is reported as purged",
+          query);
+    } else if (result == null
+        ? writesByKey.containsKey(query.key())
+        : result.status() != MutationResult.Status.RETRY) {
+      violations.require(
+          access.matchesPurgedRecords(
+              query.patient(), query.records(), status.purgedRecords(), requestTime),
+          "I6: a response does not name the purged records",
+          query,
+          status);
+    }
+  }
+
+  /** Records that {@code version} of {@code patient} was acknowledged now. */
+  public void recordAcknowledgement(String patient, long version) {
+    var versions = getHistory(patient).acknowledgedVersionsByTime;
+    versions.put(scheduler.getTimeMicros(), Math.max(version, versions.lastEntry().getValue()));
+  }
+
+  /** Returns the mutation {@code key} if the cluster has applied or held it, and otherwise null. */
+  public Mutation findCommitted(String key) {
+    WriteTrace write = writesByKey.get(key);
+    return write == null || write.outcomes.isEmpty() ? null : write.mutation;
+  }
+
+  /** Returns whether the purges that have started leave nothing of the write {@code key}. */
+  public boolean mayBeFullyPurged(String key) {
+    WriteTrace write = getTrace(key);
+    return access.mayBeFullyPurged(write.mutation.patient(), write.listStoredOperations());
+  }
+
+  /** Returns why the committed write {@code key} is held or discarded, or null if it is applied. */
+  public Reason getReason(String key) {
+    return getTrace(key).getReason();
+  }
+
+  /**
+   * Returns the writes that are held now, by patient and then in order of arrival, except those of
+   * which a started purge leaves nothing.
+   */
   public List<Mutation> listHeldWrites() {
-    return writesByKey.values().stream()
-        .filter(write -> write.isHeld && write.version == 0 && !write.isDiscarded)
+    return patients.values().stream()
+        .flatMap(
+            patient ->
+                patient.writes.stream()
+                    .filter(WriteTrace::isHeld)
+                    .sorted(Comparator.comparingInt(write -> write.arrivalIndex)))
+        .filter(write -> !mayBeFullyPurged(write.mutation.key()))
         .map(write -> write.mutation)
-        .filter(mutation -> !access.getLifetime(mutation.patient()).isRevokeStarted())
         .toList();
   }
 
   /** Returns every operation that was sent for {@code patient}, whatever its outcome. */
   public List<Operation> listOperations(String patient) {
-    List<Operation> operations = new ArrayList<>(patients.get(patient).importedRecords.decode());
-    writesByKey.values().stream()
-        .filter(write -> write.mutation.patient().equals(patient))
+    List<Operation> operations = new ArrayList<>(getHistory(patient).getOperations(0).decode());
+    operations.addAll(getHistory(patient).laterImport);
+    getHistory(patient)
+        .writes
         .forEach(write -> operations.addAll(write.mutation.operations().decode()));
     return operations;
   }
 
+  /** Returns the version of the last write to {@code patient} that has been applied. */
+  public long getLastWriteVersion(String patient) {
+    return getHistory(patient).getLastWriteVersion();
+  }
+
   /** Returns the version of {@code patient} when all of its purges are complete. */
   public long getFinalVersion(String patient) {
-    return (long) patients.get(patient).writesByVersion.size()
-        + access.getPurgedRecords(patient).size();
+    return getHistory(patient).getAppliedWriteCount() + access.getPurgedRecords(patient).size();
   }
 
   /** Returns the records of {@code patient} at {@code version}, purged ones included. */
   public Map<String, Map<String, String>> computeRecords(String patient, long version) {
-    PatientModel model = new PatientModel(0);
-    model.applyOperations(patients.get(patient).importedRecords);
-    for (long writeVersion :
-        patients.get(patient).writesByVersion.headMap(version, true).keySet()) {
-      model.applyOperations(getOperations(patient, writeVersion));
-    }
-    return model.getRecords();
+    return getHistory(patient).computeRecords(version);
   }
 
-  /** Returns the operations of {@code version} with updates as creates; none for a record purge. */
-  Operations getOperations(String patient, long version) {
-    Write write = patients.get(patient).writesByVersion.get(version);
-    return write == null ? Operations.EMPTY : write.effect;
-  }
-
-  /** Returns the patients whose import has started, in ID order. */
+  /** Returns the patients whose import or admission has started, in ID order. */
   public List<String> listPatients() {
     return List.copyOf(patients.keySet());
   }
 
   public long getVersionAcknowledgedBefore(String patient, long time) {
-    return patients.get(patient).acknowledgedVersionsByTime.lowerEntry(time).getValue();
+    return getHistory(patient).acknowledgedVersionsByTime.lowerEntry(time).getValue();
   }
 
-  /** Checks the result of a mutation, or of a release or discard, when its entry first applies. */
-  void checkCommit(String key, MutationResult result, boolean isResolution) {
-    Write write = writesByKey.get(key);
-    if (write.version > 0) {
-      violations.require(
-          result.reason() == MutationResult.Reason.PURGED
-              || (result.duplicate() && result.version() == write.version),
-          "I4: an applied key is not recognized",
-          write,
-          result);
-    } else if (result.status() == Status.APPLIED) {
-      violations.require(
-          write.isHeld == isResolution && !write.isDiscarded,
-          "I4: a held key is not recognized",
-          write,
-          result);
-      // A repeat of a held write with a purged record is rejected, but its rest can be released.
-      violations.require(
-          isResolution || !write.isRejected, "I6: a write is applied after its rejection", write);
-      assignVersion(write, result.version());
-      if (!isResolution && !write.author.device().isEmpty()) {
-        checkTabletWrite(write);
-      }
-    } else if (result.status() == Status.HELD && !write.isHeld) {
-      write.isHeld = true;
-      violations.require(
-          isHoldJustified(write, result.reason()),
-          "I6: a write is held without cause",
-          write,
-          result);
-    } else if (isResolution && result.reason() == MutationResult.Reason.DISCARDED) {
-      write.isDiscarded = true;
+  WriteTrace getTrace(String key) {
+    return writesByKey.get(key);
+  }
+
+  PatientHistory getHistory(String patient) {
+    return patients.get(patient);
+  }
+
+  boolean isClientLibrary(Author author) {
+    return clientLibraries.contains(author);
+  }
+
+  /** Takes the wall time of the log entry whose results are recorded next. */
+  void startEntry(long timeMillis) {
+    entryMillis = timeMillis;
+    maxEntryMillis = Math.max(maxEntryMillis, timeMillis);
+  }
+
+  long getEntryMillis() {
+    return entryMillis;
+  }
+
+  long getMaxEntryMillis() {
+    return maxEntryMillis;
+  }
+
+  void recordHold(WriteTrace write, List<Operation> operations, Reason reason) {
+    write.outcomes.add(new WriteTrace.Outcome(reason, entryMillis));
+    write.committedOperations = operations;
+    write.heldAtVersion = getLastWriteVersion(write.mutation.patient());
+    write.arrivalIndex = heldCount++;
+  }
+
+  void recordDiscard(WriteTrace write) {
+    write.outcomes.add(new WriteTrace.Outcome(Reason.DISCARDED, entryMillis));
+  }
+
+  void recordApplication(WriteTrace write, List<Operation> operations, long version) {
+    violations.require(write.version == 0, "I4: a key is applied twice", write, version);
+    if (write.outcomes.isEmpty()) {
+      write.committedOperations = operations;
     }
-  }
-
-  private void assignVersion(Write write, long version) {
-    var writesByVersion = patients.get(write.mutation.patient()).writesByVersion;
+    write.outcomes.add(new WriteTrace.Outcome(null, entryMillis));
     write.version = version;
-    violations.require(
-        writesByVersion.ceilingKey(version) == null, "I1: a version does not increase", write);
-    writesByVersion.put(version, write);
-    violations.require(
-        version <= getFinalVersion(write.mutation.patient()), "I1: versions have a gap", write);
+    recordVersion(write.mutation.patient(), version, write.author, operations);
   }
 
-  private void checkTabletWrite(Write write) {
-    String patient = write.mutation.patient();
+  void recordVersion(String patient, long version, Author author, List<Operation> operations) {
     violations.require(
-        access.hasPossibleAccess(write.author, patient, write.firstPushTime),
-        "I6: a write is applied without authority",
-        write);
+        version > getLastWriteVersion(patient),
+        "I1: a version does not increase",
+        patient,
+        version);
+    getHistory(patient).addVersion(version, author, operations);
     violations.require(
-        patients.get(patient).lastSequences.merge(write.author, write.sequence, Math::max)
-            == write.sequence,
-        "I5: a device's writes are applied out of order",
-        write);
+        version <= getFinalVersion(patient), "I1: versions have a gap", patient, version);
   }
 
-  private boolean isHoldJustified(Write write, MutationResult.Reason reason) {
-    return switch (reason) {
-      case ACCESS_REVOKED ->
-          !access.hasCertainAccess(write.author, write.mutation.patient(), write.firstPushTime);
-      case DEVICE_REVOKED -> access.getLifetime(write.author).isRevokeStarted();
-      case CONFLICT -> write.mutation.holdOnConflict();
-      case RECORD_DELETED, RECORD_NOT_FOUND -> {
-        Set<String> liveRecords = computeRecords(write.mutation.patient(), Long.MAX_VALUE).keySet();
-        yield !write.mutation.operations().decode().stream()
-            .map(Operation::record)
-            .allMatch(liveRecords::contains);
+  private void checkStoredOutcome(WriteTrace write, MutationResult result, long requestTime) {
+    if (result.reason() == null) {
+      violations.require(
+          write.version == result.version(),
+          "I3: the acknowledged version is not the committed one",
+          write,
+          result);
+      recordAcknowledgement(write.mutation.patient(), write.version);
+    }
+    WriteTrace.Outcome answered = null;
+    for (WriteTrace.Outcome outcome : write.outcomes.reversed()) {
+      answered = outcome.reason == result.reason() ? outcome : answered;
+      if (outcome.responseTime < requestTime) {
+        break;
       }
-      default -> false;
-    };
+    }
+    if (violations.require(
+        answered != null, "I6: a response has an uncommitted or outdated outcome", write, result)) {
+      answered.responseTime = Math.min(answered.responseTime, scheduler.getTimeMicros());
+    }
   }
 }

@@ -9,8 +9,10 @@ import io.epochsync.cluster.api.SyncService;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.consensus.simulated.SimulatedClock;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Mutation;
@@ -19,6 +21,7 @@ import io.epochsync.protocol.PullRequest;
 import io.epochsync.protocol.TeamRoute;
 import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.check.ResponseChecker;
+import io.epochsync.simulation.check.WriteChecker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +42,7 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final Checkers checkers;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private long skippedMillis;
 
   /** Starts the nodes and waits until they are ready. */
   public SimulatedCluster(Scheduler scheduler, ClusterShape shape) {
@@ -81,6 +85,17 @@ public final class SimulatedCluster {
 
   public List<SimulatedNode> getNodes() {
     return nodes;
+  }
+
+  /** Returns the true wall time. */
+  public long getWallMillis() {
+    return SimulatedClock.START_WALL_MILLIS + skippedMillis + scheduler.getTimeMillis();
+  }
+
+  /** Advances every wall clock by {@code millis}, as if that time had passed without an event. */
+  public void skipTime(long millis) {
+    skippedMillis += millis;
+    nodes.forEach(node -> node.setSkippedMillis(skippedMillis));
   }
 
   /**
@@ -128,17 +143,33 @@ public final class SimulatedCluster {
   public CompletableFuture<List<MutationResult>> pushMutations(
       SimulatedNode node, Author author, List<Mutation> mutations) {
     mutations.forEach(mutation -> checkers.writes().recordPush(author, mutation));
-    CompletableFuture<List<MutationResult>> checkedResults = new CompletableFuture<>();
-    handleResult(
+    return checkStatuses(
         callNode(node, _ -> submitPush(node, createCaller(author), mutations)),
-        results -> {
-          for (int index = 0; index < mutations.size(); index++) {
-            checkers.writes().checkResponse(mutations.get(index).key(), results.get(index));
-          }
-          checkedResults.complete(results);
-        },
-        checkedResults::completeExceptionally);
-    return checkedResults;
+        mutations.stream().map(SimulatedCluster::createQuery).toList(),
+        result -> new WriteStatus(result, result.purgedRecords()));
+  }
+
+  public CompletableFuture<List<WriteStatus>> readWriteStatuses(
+      SimulatedNode node, Author author, List<SyncService.WriteQuery> queries) {
+    return checkStatuses(
+        callNode(
+            node,
+            process -> process.getSyncService().readWriteStatuses(createCaller(author), queries)),
+        queries,
+        status -> {
+          checkers
+              .statistics()
+              .countEvent(
+                  "statuses " + (status.result() == null ? "UNKNOWN" : status.result().status()));
+          return status;
+        });
+  }
+
+  public static SyncService.WriteQuery createQuery(Mutation mutation) {
+    return new SyncService.WriteQuery(
+        mutation.patient(),
+        mutation.key(),
+        WriteChecker.listRecords(mutation.operations().decode()));
   }
 
   public CompletableFuture<List<TeamRoute>> listTeams(SimulatedNode node, Author author) {
@@ -185,6 +216,26 @@ public final class SimulatedCluster {
                         .map(status -> "\n  " + status)
                         .collect(Collectors.joining()))
         .collect(Collectors.joining());
+  }
+
+  private <T> CompletableFuture<List<T>> checkStatuses(
+      CompletableFuture<List<T>> response,
+      List<SyncService.WriteQuery> queries,
+      Function<T, WriteStatus> converter) {
+    long requestTime = scheduler.getTimeMicros();
+    CompletableFuture<List<T>> checkedResults = new CompletableFuture<>();
+    handleResult(
+        response,
+        results -> {
+          for (int index = 0; index < queries.size(); index++) {
+            checkers
+                .writes()
+                .checkStatus(queries.get(index), converter.apply(results.get(index)), requestTime);
+          }
+          checkedResults.complete(results);
+        },
+        checkedResults::completeExceptionally);
+    return checkedResults;
   }
 
   /** Like the HTTP server, submits a bulk push after its admission and a job that parses it. */

@@ -36,6 +36,8 @@ public final class SimulatedNode {
   private CompletableFuture<Void> processExit;
   private Consumer<LeaderEvent> leaderListener = _ -> {};
   private int pauseCount;
+  private long skippedMillis;
+  private long clockErrorMillis;
   private boolean isExemptFromErasure;
 
   SimulatedNode(
@@ -93,6 +95,12 @@ public final class SimulatedNode {
   public void pauseProcess() {
     pauseCount++;
     machine.getLoop().pause();
+  }
+
+  /** Sets the wall clock {@code millis} ahead of the true time. */
+  public void setClockError(long millis) {
+    clockErrorMillis = millis;
+    machine.getClock().setWallOffset(skippedMillis + clockErrorMillis);
   }
 
   public Backup createBackup() {
@@ -180,6 +188,11 @@ public final class SimulatedNode {
   /** Sets a listener that runs inside the process, so it may only schedule a fault. */
   public void setLeaderListener(Consumer<LeaderEvent> listener) {
     leaderListener = listener;
+  }
+
+  void setSkippedMillis(long millis) {
+    skippedMillis = millis;
+    setClockError(clockErrorMillis);
   }
 
   void pollMembershipChanges() {

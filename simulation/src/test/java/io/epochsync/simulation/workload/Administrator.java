@@ -3,20 +3,21 @@ package io.epochsync.simulation.workload;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
-import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.consensus.simulated.Scheduler;
-import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.AccessOutcome;
+import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
-import io.epochsync.protocol.Mutation;
-import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class Administrator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Administrator.class);
   private static final String ACTOR = SimulatedCluster.ADMINISTRATOR.user();
+  private static final long CALL_LIFETIME_MILLIS = 60_000;
 
   private final SimulatedCluster cluster;
   private final List<SimulatedNode> nodes;
@@ -36,7 +38,7 @@ public final class Administrator {
   private final Choices choices;
   private int runningCallCount;
   private long lastSourceVersion;
-  private int importCount;
+  private double lateAttemptProbability;
 
   /** Creates an administrator who sends calls to {@code nodes}. */
   public Administrator(SimulatedCluster cluster, List<SimulatedNode> nodes) {
@@ -53,84 +55,69 @@ public final class Administrator {
 
   public CompletableFuture<?> createTeam(String team) {
     return changeAccess(
-        "create " + team, service -> service.createTeam(AdminCall.of(ACTOR), team), () -> {});
+        "create " + team, (service, call) -> service.createTeam(call, team), () -> {});
   }
 
   public CompletableFuture<?> importPatient(
       String patient, List<String> teams, Operations records) {
     checkers.writes().recordImport(patient, records);
-    AdminCall call =
-        new AdminCall(ACTOR, "import-" + ++importCount, 0, AdminCall.NO_EXPIRY, () -> false);
     return changeAccess(
         "import " + patient + " into " + teams,
-        service ->
+        (service, call) ->
             service.importPatients(
                 call, List.of(new AdminService.ImportedPatient(patient, teams, records))),
         checkers.access().startAssignment(patient, teams));
   }
 
   public CompletableFuture<?> assignPatient(String patient, List<String> teams) {
-    long sourceVersion = ++lastSourceVersion;
+    Long sourceVersion = drawSourceVersion();
     return changeAccess(
         "assign " + patient + " to " + teams,
-        service -> service.assignPatient(AdminCall.of(ACTOR), patient, teams, sourceVersion),
+        (service, call) -> service.assignPatient(call, patient, teams, sourceVersion),
         checkers.access().startAssignment(patient, teams));
   }
 
   public CompletableFuture<?> setMembership(String team, String user, boolean isMember) {
-    long sourceVersion = ++lastSourceVersion;
+    Long sourceVersion = drawSourceVersion();
+    boolean isChange = checkers.access().getPeriod(team, user).isRevokeStarted() == isMember;
     return changeAccess(
-        (isMember ? "grant " : "revoke ") + user + " in " + team,
-        service -> service.setMembership(AdminCall.of(ACTOR), team, user, isMember, sourceVersion),
-        checkers.access().startMembershipChange(team, user, isMember));
+            (isMember ? "grant " : "revoke ") + user + " in " + team,
+            (service, call) -> service.setMembership(call, team, user, isMember, sourceVersion),
+            checkers.access().startMembershipChange(team, user, isMember))
+        .thenAccept(
+            result ->
+                checkers
+                    .violations()
+                    .require(
+                        (result.outcome().status() == AccessOutcome.Status.CHANGED) == isChange
+                            && result.teams().isEmpty() != isMember,
+                        "I14: a membership call misreports its effect",
+                        team,
+                        user,
+                        result));
   }
 
   public CompletableFuture<?> revokeDevice(Author author) {
     return changeAccess(
         "revoke " + author,
-        service -> service.revokeDevice(AdminCall.of(ACTOR), author.user(), author.device()),
+        (service, call) -> service.revokeDevice(call, author.user(), author.device()),
         checkers.access().startDeviceRevoke(author));
   }
 
   /** Purges {@code records}, or the whole patient if there are none. */
   public CompletableFuture<String> purgePatient(String patient, List<String> records) {
     return changeAccess(
-        "purge " + patient + " " + records,
-        service ->
-            service
-                .purge(AdminCall.of(ACTOR), new AdminService.PurgeRequest(patient, records, null))
-                .thenApply(result -> result.outcome().purge()),
-        checkers.access().startPurge(patient, records));
+            "purge " + patient + " " + records,
+            (service, call) ->
+                service.purge(call, new AdminService.PurgeRequest(patient, records, null)),
+            checkers.access().startPurge(patient, records))
+        .thenApply(result -> result.outcome().purge());
   }
 
   public CompletableFuture<?> truncateFeeds(long beforeMillis) {
     checkers.access().startTruncation();
     return changeAccess(
-        "truncate", service -> service.truncateFeeds(AdminCall.of(ACTOR), beforeMillis), () -> {});
-  }
-
-  public CompletableFuture<MutationResult> resolveHeldWrite(Mutation mutation, boolean release) {
-    return repeatCall(
-        (release ? "release " : "discard ") + mutation.key(),
-        process ->
-            release
-                ? process
-                    .getHeldWriteService()
-                    .releaseHeldWrites(
-                        AdminCall.of(ACTOR),
-                        mutation.patient(),
-                        new HeldWriteService.Release(
-                            List.of(mutation.key()),
-                            Command.ReleaseHeld.OnConflict.OVERWRITE,
-                            null,
-                            false))
-                    .thenApply(
-                        result ->
-                            ((HeldWriteService.ReleaseResult.Released) result).results().getFirst())
-                : process
-                    .getHeldWriteService()
-                    .discardHeldWrite(AdminCall.of(ACTOR), mutation.patient(), mutation.key()),
-        result -> checkers.writes().checkResponse(mutation.key(), result));
+        "truncate", (service, call) -> service.truncateFeeds(call, beforeMillis), () -> {});
   }
 
   /** Repeats {@code call} while the answer is 503. The future fails with any other refusal. */
@@ -154,12 +141,71 @@ public final class Administrator {
         });
   }
 
+  /**
+   * Like {@link #repeatCall}, with one idempotency key for all attempts. An attempt that was
+   * abandoned can arrive after later calls on the same target have finished.
+   */
+  <T> CompletableFuture<T> repeatChange(
+      String description,
+      BiFunction<ClusterNode, AdminCall, CompletableFuture<T>> change,
+      Consumer<T> onSuccess) {
+    String key = Long.toHexString(choices.random().nextLong());
+    Function<ClusterNode, CompletableFuture<T>> attempt =
+        process -> {
+          AdminCall call =
+              new AdminCall(
+                  ACTOR, key, 0, cluster.getWallMillis() + CALL_LIFETIME_MILLIS, () -> false);
+          return process
+              .getAdminService()
+              .reserveKey(call)
+              .thenCompose(_ -> change.apply(process, call));
+        };
+    if (choices.drawBoolean(lateAttemptProbability)) {
+      scheduler.scheduleMillis(
+          choices.drawLogUniform(200, 15_000),
+          () ->
+              cluster.handleResult(
+                  cluster.callNode(choices.selectElement(nodes), attempt),
+                  _ -> checkers.statistics().countEvent("late attempts of administrators' calls"),
+                  _ -> {}));
+    }
+    return repeatCall(description, attempt, onSuccess);
+  }
+
+  void setLateAttemptProbability(double probability) {
+    lateAttemptProbability = probability;
+  }
+
   private <T> CompletableFuture<T> changeAccess(
       String description,
-      Function<AdminService, CompletableFuture<T>> call,
+      BiFunction<AdminService, AdminCall, CompletableFuture<T>> change,
       Runnable onAcknowledged) {
-    return repeatCall(
-        description, process -> call.apply(process.getAdminService()), _ -> onAcknowledged.run());
+    Set<T> results = new HashSet<>();
+    return repeatChange(
+        description,
+        (process, call) ->
+            change
+                .apply(process.getAdminService(), call)
+                .thenApply(
+                    result -> {
+                      results.add(result);
+                      checkers
+                          .violations()
+                          .require(
+                              !(result instanceof AccessResult) || results.size() == 1,
+                              "I14: attempts of one call have different results",
+                              description,
+                              results);
+                      return result;
+                    }),
+        _ -> onAcknowledged.run());
+  }
+
+  /**
+   * Without a {@code sourceVersion}, only its key keeps a late attempt from undoing a later call.
+   */
+  private Long drawSourceVersion() {
+    return choices.drawBoolean(0.3) ? Long.valueOf(++lastSourceVersion) : null;
   }
 
   private <T> void sendAttempt(

@@ -10,6 +10,8 @@ import io.epochsync.client.store.MemoryStorage;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.Operation;
 import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
@@ -29,6 +31,10 @@ import org.slf4j.LoggerFactory;
 public final class Tablet implements SyncListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Tablet.class);
   private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(5);
+  private static final long MAX_CLOCK_ERROR_MILLIS = Duration.ofDays(40).toMillis();
+
+  /** An edit, and the patient version that the application saw, or -1 if it saw none. */
+  private record PendingEdit(Edit edit, long seenVersion) {}
 
   private final SimulatedCluster cluster;
   private final Checkers checkers;
@@ -36,10 +42,13 @@ public final class Tablet implements SyncListener {
   private final Choices choices;
   private final ClientConfig config;
   private final MemoryStorage storage = new MemoryStorage();
-  private final Map<String, Edit> editsByKey = new LinkedHashMap<>();
+  private final Map<String, PendingEdit> editsByKey = new LinkedHashMap<>();
   private final Set<String> seenPatients = new TreeSet<>();
+  private final Set<String> seenTeams = new TreeSet<>();
   private final List<Event> notices = new ArrayList<>();
+  private final double holdProbability;
   private SyncClient client;
+  private long clockErrorMillis;
   private boolean isLinkFaulty;
 
   public Tablet(SimulatedCluster cluster, Author author, int maxPageBytes) {
@@ -54,6 +63,8 @@ public final class Tablet implements SyncListener {
             .withMaxPageBytes(maxPageBytes)
             .withRequestTimeout(Duration.ofSeconds(4))
             .withTeamRefreshInterval(Duration.ofSeconds(5));
+    holdProbability = choices.random().nextDouble();
+    checkers.writes().recordClientLibrary(author);
     openClient();
   }
 
@@ -67,8 +78,14 @@ public final class Tablet implements SyncListener {
 
   /** Returns the patients that the application has been shown, those that it has lost included. */
   List<String> listSeenPatients() {
-    client.listTeams().forEach(team -> seenPatients.addAll(client.listPatients(team)));
+    listSeenTeams().forEach(team -> seenPatients.addAll(client.listPatients(team)));
     return List.copyOf(seenPatients);
+  }
+
+  /** Returns the teams that the application has been shown, those that it has lost included. */
+  List<String> listSeenTeams() {
+    seenTeams.addAll(client.listTeams());
+    return List.copyOf(seenTeams);
   }
 
   /** Returns the removals and resyncs since the previous call. */
@@ -82,14 +99,26 @@ public final class Tablet implements SyncListener {
     this.isLinkFaulty = isLinkFaulty;
   }
 
-  /** Restarts the client, which is offline until it is told to sync or to follow. */
+  /**
+   * Restarts the client, which is offline until it is told to sync or to follow. Its clock can be
+   * wrong.
+   */
   void restartClient() {
     client.close();
+    clockErrorMillis =
+        choices.drawBoolean(0.5)
+            ? 0
+            : choices.random().nextLong(-MAX_CLOCK_ERROR_MILLIS, MAX_CLOCK_ERROR_MILLIS);
     openClient();
   }
 
-  void writeEdit(Edit edit) {
-    editsByKey.put(client.write(edit), edit);
+  /** Returns the key of the write. It creates the patient if {@code newPatientTeam} is not null. */
+  String writeEdit(String patient, List<Operation> operations, String newPatientTeam) {
+    long seenVersion = client.getPatient(patient).map(PatientView::version).orElse(-1L);
+    Edit edit = new Edit(patient, operations, choices.drawBoolean(holdProbability), newPatientTeam);
+    String key = client.write(edit);
+    editsByKey.put(key, new PendingEdit(edit, seenVersion));
+    return key;
   }
 
   /**
@@ -154,16 +183,32 @@ public final class Tablet implements SyncListener {
   }
 
   private void checkEdit(String key) {
-    Edit edit = editsByKey.remove(key);
-    checkers
-        .violations()
-        .require(
-            edit == null
-                || checkers.writes().isCommitted(key)
-                || checkers.access().isPurgeStarted(edit.patient(), edit.operations()),
-            "I6: a client dropped a write",
-            author,
-            key);
+    PendingEdit pending = editsByKey.remove(key);
+    if (pending == null) {
+      return;
+    }
+    Edit edit = pending.edit;
+    Mutation committed = checkers.writes().findCommitted(key);
+    if (committed == null) {
+      checkers
+          .violations()
+          .require(
+              checkers.access().mayBeFullyPurged(edit.patient(), edit.operations()),
+              "I6: a client dropped a write",
+              author,
+              key);
+    } else {
+      checkers
+          .violations()
+          .require(
+              committed.holdOnConflict() == edit.holdsOnConflict()
+                  && committed.baseVersion() >= 0
+                  && (pending.seenVersion < 0 || committed.baseVersion() <= pending.seenVersion),
+              "I13: a client did not send the version that its application saw",
+              author,
+              committed,
+              pending.seenVersion);
+    }
   }
 
   private void checkPatient(String patient, long startTime) {
@@ -188,7 +233,8 @@ public final class Tablet implements SyncListener {
   }
 
   private void openClient() {
-    TabletRuntime runtime = new TabletRuntime(cluster, author, choices, () -> isLinkFaulty);
+    TabletRuntime runtime =
+        new TabletRuntime(cluster, author, choices, () -> isLinkFaulty, clockErrorMillis);
     client =
         SyncClient.open(
             config,

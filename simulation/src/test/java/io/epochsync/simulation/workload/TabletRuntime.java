@@ -1,5 +1,7 @@
 package io.epochsync.simulation.workload;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.epochsync.client.runtime.Cancellable;
@@ -8,7 +10,6 @@ import io.epochsync.client.runtime.Transport;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.SyncService;
-import io.epochsync.consensus.simulated.SimulatedClock;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Frame;
@@ -24,6 +25,7 @@ import io.epochsync.simulation.cluster.SimulatedSocket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -32,24 +34,33 @@ import java.util.function.Function;
 
 /** The transport and the timers of one process of the Java client. */
 final class TabletRuntime implements Transport, Scheduler {
-  private static final JsonMapper JSON = new JsonMapper();
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .defaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY))
+          .build();
 
   private final SimulatedCluster cluster;
   private final Author author;
   private final Choices choices;
   private final BooleanSupplier isLinkFaulty;
+  private final long clockErrorMillis;
 
   TabletRuntime(
-      SimulatedCluster cluster, Author author, Choices choices, BooleanSupplier isLinkFaulty) {
+      SimulatedCluster cluster,
+      Author author,
+      Choices choices,
+      BooleanSupplier isLinkFaulty,
+      long clockErrorMillis) {
     this.cluster = cluster;
     this.author = author;
     this.choices = choices;
     this.isLinkFaulty = isLinkFaulty;
+    this.clockErrorMillis = clockErrorMillis;
   }
 
   @Override
   public long getWallClockMillis() {
-    return SimulatedClock.START_WALL_MILLIS + getMonotonicMillis();
+    return cluster.getWallMillis() + clockErrorMillis;
   }
 
   @Override
@@ -89,6 +100,16 @@ final class TabletRuntime implements Transport, Scheduler {
                   cluster.pushMutations(node, author, push.mutations()),
                   push::encodeResults,
                   handler));
+    } else if (request.path().equals("/v1/writes/status")) {
+      List<SyncService.WriteQuery> queries =
+          List.of(
+              JSON.convertValue(parseBody(request).path("writes"), SyncService.WriteQuery[].class));
+      forwardResponse(
+          cluster.readWriteStatuses(node, author, queries),
+          statuses ->
+              Push.encodeStatuses(
+                  queries.stream().map(SyncService.WriteQuery::key).toList(), statuses),
+          handler);
     } else {
       SimulatedSocket socket =
           cluster.startPull(
@@ -125,15 +146,19 @@ final class TabletRuntime implements Transport, Scheduler {
   }
 
   private static PullRequest parsePull(Request request) {
+    JsonNode body = parseBody(request);
+    return new PullRequest(
+        request.path().split("/")[3],
+        body.path("cursor").textValue(),
+        false,
+        body.path("maxBytes").asInt(Limits.DEFAULT_PAGE_BYTES),
+        body.path("waitSeconds").asInt(),
+        body.path("follow").asBoolean());
+  }
+
+  private static JsonNode parseBody(Request request) {
     try {
-      JsonNode body = JSON.readTree(request.body());
-      return new PullRequest(
-          request.path().split("/")[3],
-          body.path("cursor").textValue(),
-          false,
-          body.path("maxBytes").asInt(Limits.DEFAULT_PAGE_BYTES),
-          body.path("waitSeconds").asInt(),
-          body.path("follow").asBoolean());
+      return JSON.readTree(request.body());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

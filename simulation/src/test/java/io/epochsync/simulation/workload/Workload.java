@@ -3,10 +3,8 @@ package io.epochsync.simulation.workload;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.epochsync.client.Edit;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.consensus.simulated.Scheduler;
-import io.epochsync.consensus.simulated.SimulatedClock;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
@@ -15,6 +13,7 @@ import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.cluster.SimulatedSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -23,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Random traffic of tablets, readers and administrators on a few teams and patients. */
 public final class Workload {
@@ -42,10 +40,11 @@ public final class Workload {
   private final Choices choices;
   private final OperationGenerator generator;
   private final ErasureAuditor erasure;
+  private final DirectWriter administratorWriter;
   private final List<Tablet> tablets = new ArrayList<>();
   private final List<DirectReader> readers = new ArrayList<>();
   private final List<String> livePatients = new ArrayList<>();
-  private final List<List<Mutation>> administratorPushes = new ArrayList<>();
+
   private final Set<Object> busyTargets = new HashSet<>();
 
   /** Each action appears as often as its weight says. */
@@ -70,14 +69,30 @@ public final class Workload {
       tablets.add(new Tablet(cluster, author, drawPageBytes()));
       TEAMS.forEach(team -> readers.add(new DirectReader(cluster, author, team)));
     }
+    administratorWriter =
+        new DirectWriter(cluster, SimulatedCluster.ADMINISTRATOR, choices, generator);
+    DirectWriter deviceWriter =
+        new DirectWriter(
+            cluster, new Author(AUTHORS.getLast().user(), "script"), choices, generator);
     addAction(60, this::writeOnTablet);
-    addAction(25, this::pushAsAdministrator);
+    addAction(2, this::admitOnTablet);
+    addAction(30, () -> administratorWriter.sendRequest(livePatients, maxPushSize));
+    addAction(
+        15,
+        () ->
+            deviceWriter.sendRequest(
+                tablets.getLast().listSeenPatients().stream()
+                    .filter(livePatients::contains)
+                    .toList(),
+                10));
+    addAction(1, this::skipTime);
+    addAction(1, this::importAfterAssignment);
     addAction(25, this::changeConnectivity);
     addAction(40, this::pullDirectly);
     addAction(6, this::readAsAdministrator);
     addAction(25, this::reassignPatient);
     addAction(10, this::changeMembership);
-    addAction(6, this::resolveHeldWrite);
+    addAction(15, new HeldWriteReviewer(cluster, administrator, choices)::decideHeldWrites);
     addAction(4, this::purgeData);
     addAction(2, erasure::startSweep);
     addAction(3, erasure::pollPurges);
@@ -121,6 +136,7 @@ public final class Workload {
 
   public void startTraffic() {
     isRunning = true;
+    administrator.setLateAttemptProbability(0.3);
     for (Tablet tablet : tablets) {
       tablet.getClient().startFollowing();
       tablet.setLinkFaulty(true);
@@ -154,34 +170,34 @@ public final class Workload {
     List<String> patients = tablet.listSeenPatients();
     int editCount = choices.drawBoolean(0.03) ? 2 * SyncService.MAX_LIVE_MUTATIONS : 1;
     for (int count = 0; count < editCount && !patients.isEmpty(); count++) {
-      tablet.writeEdit(
-          new Edit(
-              choices.selectElement(patients),
-              generator.createMutation(),
-              choices.drawBoolean(0.1),
-              null));
+      tablet.writeEdit(choices.selectElement(patients), generator.createMutation(), null);
     }
   }
 
-  private void pushAsAdministrator() {
-    if (livePatients.isEmpty()) {
-      return;
+  /** Creates a patient and a note in a team that the tablet has, or has lost. */
+  private void admitOnTablet() {
+    Tablet tablet = choices.selectElement(tablets);
+    for (String team : choices.selectElements(tablet.listSeenTeams(), 1)) {
+      String patient = "patient" + ++lastId;
+      checkers.writes().recordImport(patient, Operations.EMPTY);
+      checkers.access().startAssignment(patient, List.of(team));
+      addWhenCommitted(patient, tablet.writeEdit(patient, generator.createMutation(), team));
+      tablet.writeEdit(patient, generator.createMutation(), null);
     }
-    administratorPushes.add(
-        Stream.generate(
-                () ->
-                    Mutation.of(
-                        "key" + ++lastId,
-                        choices.selectElement(livePatients),
-                        Operations.encode(generator.createMutation())))
-            .limit(choices.drawBoolean(0.05) ? choices.drawLogUniform(10, maxPushSize) : 1)
-            .toList());
-    cluster.pushMutations(
-        selectNode(),
-        SimulatedCluster.ADMINISTRATOR,
-        choices.drawBoolean(0.3)
-            ? choices.selectElement(administratorPushes)
-            : administratorPushes.getLast());
+  }
+
+  /** Lets the other actions use {@code patient} once its admission {@code key} has created it. */
+  private void addWhenCommitted(String patient, String key) {
+    if (checkers.writes().findCommitted(key) != null) {
+      livePatients.add(patient);
+    } else if (isRunning) {
+      scheduler.scheduleMillis(1_000, () -> addWhenCommitted(patient, key));
+    }
+  }
+
+  private void skipTime() {
+    checkers.statistics().countEvent("time skips");
+    cluster.skipTime(Duration.ofHours(choices.random().nextInt(4 * 24, 20 * 24)).toMillis());
   }
 
   private void changeConnectivity() {
@@ -239,6 +255,25 @@ public final class Workload {
                 .thenRun(() -> livePatients.add(patient)));
   }
 
+  /** Creates a patient by an assignment, and imports its records while tablets can write to it. */
+  private void importAfterAssignment() {
+    String patient = "patient" + ++lastId;
+    checkers.writes().recordImport(patient, Operations.EMPTY);
+    List<String> teams = selectTeams();
+    runExclusively(
+        patient,
+        () ->
+            administrator
+                .assignPatient(patient, teams)
+                .thenRun(() -> livePatients.add(patient))
+                .thenCompose(
+                    _ -> {
+                      administratorWriter.sendRequest(List.of(patient), 10);
+                      return administrator.importPatient(
+                          patient, teams, generator.createInitialRecords());
+                    }));
+  }
+
   private void reassignPatient() {
     for (String patient : choices.selectElements(livePatients, 1)) {
       runExclusively(
@@ -262,17 +297,6 @@ public final class Workload {
     runExclusively(author, () -> administrator.revokeDevice(author));
   }
 
-  private void resolveHeldWrite() {
-    for (Mutation write : choices.selectElements(checkers.writes().listHeldWrites(), 1)) {
-      runExclusively(
-          write.key(),
-          () ->
-              ignorePurge(
-                  write.patient(),
-                  administrator.resolveHeldWrite(write, choices.drawBoolean(0.7))));
-    }
-  }
-
   private void purgeData() {
     for (String patient : choices.selectElements(livePatients, 1)) {
       List<String> records =
@@ -288,10 +312,7 @@ public final class Workload {
   }
 
   private void truncateFeeds() {
-    long beforeMillis =
-        SimulatedClock.START_WALL_MILLIS
-            + scheduler.getTimeMillis()
-            - choices.drawLogUniform(1, 10_000);
+    long beforeMillis = cluster.getWallMillis() - choices.drawLogUniform(1, 10_000);
     runExclusively("truncation", () -> administrator.truncateFeeds(beforeMillis));
   }
 

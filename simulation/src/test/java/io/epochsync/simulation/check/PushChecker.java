@@ -1,0 +1,196 @@
+package io.epochsync.simulation.check;
+
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.MutationResult.Conflict;
+import io.epochsync.protocol.MutationResult.Reason;
+import io.epochsync.protocol.Operation;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Checks the result of one pushed mutation when its log entry first applies (I4, I5, I6). */
+final class PushChecker {
+  private final Checkers checkers;
+  private final AccessHistory access;
+  private final WriteChecker writes;
+  private final WriteTrace write;
+  private final Mutation mutation;
+  private final PatientHistory patient;
+  private final MutationResult result;
+  private final List<Operation> operations;
+  private final Set<Conflict> conflicts;
+
+  /** {@code logged} only says which copy of the mutation the server has received. */
+  PushChecker(Checkers checkers, Mutation logged, MutationResult result) {
+    this.checkers = checkers;
+    this.result = result;
+    access = checkers.access();
+    writes = checkers.writes();
+    write = writes.getTrace(logged.key());
+    mutation = write.mutation;
+    patient = writes.getHistory(mutation.patient());
+    List<String> records = WriteChecker.listRecords(logged.operations().decode());
+    operations =
+        mutation.operations().decode().stream()
+            .filter(operation -> records.contains(operation.record()) || !isPurgeStarted(operation))
+            .toList();
+    conflicts = findConflicts(this::isUnseen);
+  }
+
+  void checkResult() {
+    if (result.reason() == Reason.PURGED) {
+      require(
+          writes.mayBeFullyPurged(mutation.key()),
+          "I6: a write is rejected although some of its records are not purged");
+      countEventIf(!result.purgedRecords().isEmpty(), "writes with only purged records");
+    } else if (write.outcomes.isEmpty()) {
+      checkFirstResult();
+    } else if (result.reason() == Reason.KEY_EXPIRED && !write.isHeld()) {
+      require(write.mayBeForgotten(writes.getMaxEntryMillis()), "I4: a key is forgotten too early");
+      checkers.statistics().countEvent("repeats of forgotten keys");
+      writes.recordHold(write, operations, result.reason());
+    } else {
+      require(
+          result.reason() == write.getReason()
+              && (result.reason() != null
+                  || (result.duplicate() && result.version() == write.version)),
+          "I4: a stored key is not recognized");
+      countEventIf(
+          result.duplicate() && !result.purgedRecords().isEmpty(),
+          "duplicates with purged records");
+    }
+  }
+
+  private void checkFirstResult() {
+    require(
+        access.matchesPurgedRecords(
+            mutation.patient(),
+            WriteChecker.listRecords(operations),
+            result.purgedRecords(),
+            checkers.violations().scheduler().getTimeMicros()),
+        "I6: a result does not name the purged records");
+    if (result.status() == MutationResult.Status.APPLIED) {
+      checkApplication();
+      writes.recordApplication(write, operations, result.version());
+    } else {
+      require(isHoldJustified(), "I6: a write is held without cause");
+      countEventIf(mutation.createPatient(), "held admissions");
+      countEventIf(
+          result.reason() == Reason.CONFLICT
+              && conflicts.stream().allMatch(conflict -> conflict.field() == null),
+          "writes held for a conflict of a whole record");
+      writes.recordHold(write, operations, result.reason());
+    }
+  }
+
+  private void checkApplication() {
+    require(!write.isRejected, "I6: a write is applied after its rejection");
+    require(result.purgedRecords().isEmpty(), "I5: a write is applied without its purged records");
+    require(
+        write.author.device().isEmpty()
+            || access.hasPossibleAccess(write.author, mutation.patient(), write.firstPushTime),
+        "I6: a write is applied without authority");
+    require(
+        !writes.isClientLibrary(write.author)
+            || patient.writes.reversed().stream()
+                .takeWhile(other -> other != write)
+                .noneMatch(later -> later.author.equals(write.author) && !later.outcomes.isEmpty()),
+        "I5: a device's writes are applied out of order");
+    require(listRecordFaults().isEmpty(), "I6: a write is applied to a deleted or missing record");
+
+    require(
+        !mutation.holdOnConflict() || conflicts.isEmpty(),
+        "I13: a write replaces a value that its author has not seen");
+    require(
+        conflicts.equals(Set.copyOf(result.conflicts())), "I13: a result has the wrong conflicts");
+    countApplication();
+  }
+
+  private void countApplication() {
+    countEventIf(mutation.createPatient(), "applied admissions");
+    countEventIf(!conflicts.isEmpty(), "writes that overwrite a conflict");
+    countEventIf(write.hasOldKey(writes.getEntryMillis()), "applied writes with old keys");
+    countEventIf(
+        mutation.holdOnConflict()
+            && !findConflicts(revision -> revision.version() > mutation.baseVersion()).isEmpty(),
+        "writes over a device's own later write");
+    for (Operation operation : operations) {
+      RecordModel record = getRecord(operation);
+      countEventIf(
+          operation.kind() == Operation.Kind.CREATE && record.hasExisted() && !record.isLive(),
+          "creates after a seen delete");
+      countEventIf(
+          mutation.holdOnConflict()
+              && mutation.baseVersion() != Mutation.NO_BASE_VERSION
+              && record.repeatsUnseenValue(operation, this::isUnseen),
+          "writes of an equal unseen value");
+    }
+  }
+
+  private boolean isHoldJustified() {
+    return switch (result.reason()) {
+      case ACCESS_REVOKED ->
+          mutation.createPatient()
+              ? !access
+                  .getPeriod(mutation.team(), write.author.user())
+                  .isCertainSince(write.firstPushTime)
+              : !access.hasCertainAccess(write.author, mutation.patient(), write.firstPushTime);
+      case DEVICE_REVOKED -> access.getLifetime(write.author).isRevokeStarted();
+      case CONFLICT -> mutation.holdOnConflict() && !conflicts.isEmpty();
+      case RECORD_DELETED, RECORD_NOT_FOUND -> listRecordFaults().contains(result.reason());
+      case RECORD_PURGED ->
+          !result.purgedRecords().isEmpty() && result.purgedRecords().size() < operations.size();
+      case KEY_EXPIRED -> !writes.isClientLibrary(write.author) && mayFollowForgottenKey();
+      default -> false;
+    };
+  }
+
+  /**
+   * Returns whether a key of the same device and patient, and at least as new, may be forgotten.
+   */
+  private boolean mayFollowForgottenKey() {
+    return patient.writes.stream()
+        .anyMatch(
+            other ->
+                other.author.equals(write.author)
+                    && other.keyMillis >= write.keyMillis
+                    && (other.wasForgotten() || other.mayBeForgotten(writes.getMaxEntryMillis())));
+  }
+
+  private List<Reason> listRecordFaults() {
+    return operations.stream()
+        .map(operation -> getRecord(operation).findFault(operation, this::isUnseen))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private RecordModel getRecord(Operation operation) {
+    return patient.getRecord(operation.record(), Long.MAX_VALUE);
+  }
+
+  private Set<Conflict> findConflicts(Predicate<RecordModel.Revision> isUnseen) {
+    return mutation.baseVersion() == Mutation.NO_BASE_VERSION
+        ? Set.of()
+        : patient.findConflicts(operations, Long.MAX_VALUE, isUnseen, false);
+  }
+
+  private boolean isUnseen(RecordModel.Revision revision) {
+    return revision.version() > mutation.baseVersion() && write.isOtherWriter(revision.author());
+  }
+
+  private boolean isPurgeStarted(Operation operation) {
+    return access.mayBeFullyPurged(mutation.patient(), List.of(operation));
+  }
+
+  private void countEventIf(boolean condition, String name) {
+    if (condition) {
+      checkers.statistics().countEvent(name);
+    }
+  }
+
+  private void require(boolean condition, String rule) {
+    checkers.violations().require(condition, rule, write, result, operations, conflicts);
+  }
+}
