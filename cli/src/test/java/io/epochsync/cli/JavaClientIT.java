@@ -1,6 +1,7 @@
 package io.epochsync.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cli.admin.AdminRunner;
 import io.epochsync.client.ClientConfig;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -112,7 +114,8 @@ final class JavaClientIT {
   @Test
   void mergesOfflineEditsAfterRestart() {
     first.write(updateChart(Field.of("pulse", "70"), Field.of("weight", "80")));
-    second.write(updateChart(Field.of("pulse", "72"), Field.of("alert", "null")));
+    second.write(
+        updateChart(Field.of("pulse", "72"), Field.of("alert", "null")).overwriteOnConflict());
     second.close();
     second = openClient("second");
     syncClients(first, second, first);
@@ -121,6 +124,59 @@ final class JavaClientIT {
     assertThat(second.getPatient(patient)).isEqualTo(first.getPatient(patient));
     assertThat(resolvedWrites.getLast().result().conflicts())
         .containsExactly(new MutationResult.Conflict("chart", "pulse"));
+  }
+
+  @Test
+  void holdsEditOfFormThatWasOpenedBeforeNewerOrder() {
+    long formVersion = second.getPatient(patient).orElseThrow().version();
+    first.write(updateChart(Field.of("dose", "2")));
+    syncClients(first, second);
+    second.write(updateChart(Field.of("dose", "3")).withBaseVersion(formVersion));
+    syncClients(second);
+    assertThat(readRecords(second).get("chart")).containsEntry("dose", "2");
+    assertThat(listReasons(second)).containsExactly("conflict");
+    assertThat(second.listHeldWrites(patient).getFirst().listRecords()).containsExactly("chart");
+  }
+
+  @Test
+  void holdsNewVisitOfEditThatAlsoAmendsPurgedRecord() throws IOException {
+    String key =
+        first.write(
+            Edit.of(
+                patient,
+                Operation.update("visit", Edit.createTextField("note", "marker-amended")),
+                Operation.create("visit-2", Edit.createTextField("note", "marker-new"))));
+    admin.runSuccessfully("patient unassign", patient);
+    admin.runSuccessfully("purge records", patient, "visit");
+    syncClients(first, second);
+    assertThat(listReasons(first)).hasSize(1);
+    assertThat(admin.runSuccessfully("held show", patient, key))
+        .contains("marker-new")
+        .doesNotContain("marker-amended");
+    assertThat(readTabletFiles()).doesNotContain("marker-");
+  }
+
+  @Test
+  void keepsWriteQueuedUnderOversizedOrForeignToken() {
+    String ownToken = cluster.createDeviceToken(user, "third");
+    AtomicReference<String> token = new AtomicReference<>(ownToken);
+    try (SyncClient client =
+        SyncClient.open(
+            ClientConfig.of(cluster.getClientUrls(), token::get),
+            new MemoryStorage(),
+            trustStore)) {
+      syncClients(client);
+      client.write(updateChart(Field.of("pulse", "70")));
+      for (String refusedToken :
+          List.of(ownToken + "x".repeat(8300), cluster.createDeviceToken("other", "third"))) {
+        token.set(refusedToken);
+        assertThatThrownBy(() -> syncClients(client)).hasMessageContaining("sync failed");
+        assertThat(client.listWrites()).singleElement().matches(LocalWrite::isQueued);
+      }
+      token.set(ownToken);
+      syncClients(client, first);
+      assertThat(readRecords(first).get("chart")).containsEntry("pulse", "70");
+    }
   }
 
   @Test
@@ -133,7 +189,8 @@ final class JavaClientIT {
     assertThat(listReasons(first)).containsExactly("access_revoked", "access_revoked");
     assertThat(admin.runSuccessfully("held list --patient", patient))
         .contains(releasedKey, discardedKey);
-    assertThat(admin.runSuccessfully("held show", patient, releasedKey)).contains("{\"pulse\":70}");
+    assertThat(admin.runSuccessfully("held show", patient, releasedKey))
+        .containsPattern("pulse.*70");
     admin.runSuccessfully("held release", patient, releasedKey);
     admin.runSuccessfully("held discard", patient, discardedKey);
     admin.runSuccessfully("patient assign", patient, team);

@@ -12,9 +12,10 @@ import java.util.function.Supplier;
  * The settings of a client.
  *
  * @param baseUrls nodes of the cluster; the client learns of the others from them
- * @param tokenSupplier gives a current token; it is called before each request and may block
+ * @param tokenSupplier gives a current token; it is called before each request and may block. If it
+ *     throws or takes over 10 s, the request uses the last token
  * @param maxOfflineDuration how long a team's patients stay visible without a sync
- * @param requestTimeout how long a request may receive nothing before it is repeated elsewhere
+ * @param requestTimeout how long a request may make no progress before it is repeated elsewhere
  * @param teamRefreshInterval how often a following client looks for new teams and leaders
  * @param maxPageBytes the target size of a page, which is one transaction
  */
@@ -52,7 +53,7 @@ public record ClientConfig(
         tokenSupplier,
         Duration.ofDays(7),
         Duration.ofSeconds(20),
-        Duration.ofSeconds(60),
+        Duration.ofSeconds(30),
         Limits.DEFAULT_PAGE_BYTES,
         Backoff.Policy.DEFAULT);
   }

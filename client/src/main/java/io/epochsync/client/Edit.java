@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Identifiers;
 import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,14 +22,17 @@ import org.jspecify.annotations.Nullable;
  * An atomic change to one patient that an application wants to make. The constructor rejects what
  * the server would reject as invalid, so that the application learns of it while it is offline.
  *
- * @param holdsOnConflict whether the server holds the write instead of overwriting a field that
- *     another device changed in the meantime
+ * @param overwritesOnConflict whether the server applies the write, instead of holding it, if it
+ *     replaces a value that another writer set after the base version
+ * @param baseVersion the {@link PatientView#version} that the author saw, or {@link
+ *     Mutation#NO_BASE_VERSION} for the version that the device has when the edit is written
  * @param newPatientTeam the team in which to create the patient if it does not exist
  */
 public record Edit(
     String patient,
     List<Operation> operations,
-    boolean holdsOnConflict,
+    boolean overwritesOnConflict,
+    long baseVersion,
     @Nullable String newPatientTeam) {
   private static final JsonFactory JSON =
       JsonFactory.builder()
@@ -45,6 +49,9 @@ public record Edit(
     if (newPatientTeam != null) {
       requireIdentifier("newPatientTeam", newPatientTeam);
     }
+    if (baseVersion != Mutation.NO_BASE_VERSION) {
+      requireVersion(baseVersion);
+    }
     if (operations.isEmpty()) {
       throw new IllegalArgumentException("operations must contain at least one operation");
     }
@@ -53,21 +60,37 @@ public record Edit(
   }
 
   public static Edit of(String patient, Operation... operations) {
-    return new Edit(patient, Arrays.asList(operations), false, null);
+    return new Edit(patient, Arrays.asList(operations), false, Mutation.NO_BASE_VERSION, null);
   }
 
-  /** Returns a field whose value is the JSON string for {@code text}. */
+  /**
+   * Returns a field whose value is the JSON string for {@code text}.
+   *
+   * @throws IllegalArgumentException if {@code text} has a lone surrogate
+   */
   public static Field createTextField(String name, String text) {
     return Field.of(
         name, '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"');
   }
 
-  public Edit holdOnConflict() {
-    return new Edit(patient, operations, true, newPatientTeam);
+  public Edit overwriteOnConflict() {
+    return new Edit(patient, operations, true, baseVersion, newPatientTeam);
+  }
+
+  /** Bases this edit on {@code version}, such as the one at which its form was opened. */
+  public Edit withBaseVersion(long version) {
+    requireVersion(version);
+    return new Edit(patient, operations, overwritesOnConflict, version, newPatientTeam);
   }
 
   public Edit createPatientIn(String team) {
-    return new Edit(patient, operations, holdsOnConflict, team);
+    return new Edit(patient, operations, overwritesOnConflict, baseVersion, team);
+  }
+
+  private static void requireVersion(long version) {
+    if (version < 0) {
+      throw new IllegalArgumentException("baseVersion is " + version + ", expected at least 0");
+    }
   }
 
   private static void validateOperation(Operation operation) {
@@ -108,6 +131,10 @@ public record Edit(
   }
 
   private static void requireFieldName(String record, String name) {
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(name)) {
+      throw new IllegalArgumentException(
+          "a field name of record " + record + " has a lone surrogate, which UTF-8 cannot encode");
+    }
     int byteCount = name.getBytes(StandardCharsets.UTF_8).length;
     if (byteCount == 0 || byteCount > Limits.MAX_FIELD_NAME_BYTES) {
       throw new IllegalArgumentException(

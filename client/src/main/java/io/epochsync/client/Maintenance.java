@@ -2,7 +2,6 @@ package io.epochsync.client;
 
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.store.StorageException;
-import io.epochsync.client.wire.Problem;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -17,13 +16,15 @@ final class Maintenance {
 
   private final SyncContext context;
   private final PatientReader patientReader;
+  private final PageProcessor pageProcessor;
   private Set<String> visibleTeams = new HashSet<>();
   private @Nullable Cancellable erasureTimer;
   private @Nullable Cancellable expiryTimer;
 
-  Maintenance(SyncContext context, PatientReader patientReader) {
+  Maintenance(SyncContext context, PatientReader patientReader, PageProcessor pageProcessor) {
     this.context = context;
     this.patientReader = patientReader;
+    this.pageProcessor = pageProcessor;
     runPeriodicChecks();
   }
 
@@ -35,9 +36,14 @@ final class Maintenance {
               ERASURE_DELAY_MILLIS,
               () -> {
                 erasureTimer = null;
-                runAndReport(context.storage::completeErasure);
+                runAndReport(this::eraseRemovedData);
               });
     }
+  }
+
+  void eraseRemovedData() {
+    pageProcessor.saveRemovals();
+    context.storage.completeErasure();
   }
 
   void close() {
@@ -75,7 +81,7 @@ final class Maintenance {
     try {
       task.run();
     } catch (StorageException e) {
-      context.notifyListeners(listener -> listener.onProblem(Problem.ofStorageFailure(e)));
+      context.reportStorageFailure(e);
     }
   }
 }

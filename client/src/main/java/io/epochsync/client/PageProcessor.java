@@ -2,7 +2,7 @@ package io.epochsync.client;
 
 import io.epochsync.client.replica.PageApplier;
 import io.epochsync.client.replica.PageOutcome;
-import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.StorageException;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Page;
 import java.util.ArrayList;
@@ -11,8 +11,23 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Applies a page and its effect on local writes in one transaction, then notifies listeners. */
+/**
+ * Applies a page and its effect on local writes in one transaction, then notifies listeners. If the
+ * storage fails, it still hides what the page removes.
+ */
 final class PageProcessor {
+  /**
+   * What a page changes.
+   *
+   * @param notices its removals and resyncs
+   * @param completesRemovals whether no later page of the same pull has an older removal
+   */
+  private record Effects(Set<String> patients, List<Event> notices, boolean completesRemovals) {
+    boolean clearsTeam() {
+      return notices.stream().anyMatch(UnsavedRemovals::clearsTeam);
+    }
+  }
+
   private final SyncContext context;
   private final PageApplier applier;
   private final WriteQueue writeQueue;
@@ -25,33 +40,56 @@ final class PageProcessor {
     this.patientReader = patientReader;
   }
 
+  /** Removals come first, so a page with record data, or the last page, completes them. */
+  static boolean completesRemovals(Page page) {
+    return !page.hasMore()
+        || page.events().stream()
+            .anyMatch(event -> event instanceof Event.Change || event instanceof Event.State);
+  }
+
   PageOutcome processPage(String team, @Nullable String answeredCursor, Page page) {
-    Set<String> patients = new LinkedHashSet<>();
-    List<Event> notices = new ArrayList<>();
-    collectEffects(team, page, patients, notices);
-    // Removals come first, so a page with anything else, or the last page, completes them.
-    boolean completesRemovals = !page.hasMore() || notices.size() < page.events().size();
-    if (completesRemovals && !patientReader.isTeamVisible(team)) {
-      patients.addAll(context.store.listPatients(team));
+    Effects effects = collectEffects(team, page);
+    try {
+      saveRemovals();
+      return storePage(team, answeredCursor, page, effects);
+    } catch (StorageException e) {
+      hideRemovals(team, page);
+      if (context.unsavedRemovals.isEmpty()) {
+        throw e;
+      }
+      // Once its removals are saved in small transactions, the rest of the page may fit.
+      saveRemovals();
+      return storePage(team, effects.clearsTeam() ? null : answeredCursor, page, effects);
     }
-    List<LocalWrite> rejectedWrites = new ArrayList<>();
+  }
+
+  /** Hides what {@code page} removes, without storing anything. */
+  void hideRemovals(String team, Page page) {
+    Effects effects = collectEffects(team, page);
+    context.unsavedRemovals.addRemovals(team, effects.notices());
+    if (effects.completesRemovals()) {
+      context.unsavedRemovals.markVerified(team);
+    }
+    context.notifyPatientsChanged(effects.patients());
+  }
+
+  /** Deletes the data that is only hidden so far. */
+  void saveRemovals() {
+    context.unsavedRemovals.saveRemovals(writeQueue::reconcileWrites);
+  }
+
+  private PageOutcome storePage(
+      String team, @Nullable String answeredCursor, Page page, Effects effects) {
     PageOutcome outcome =
-        context.store.runTransaction(
-            () -> {
-              PageOutcome result = applier.applyPage(team, answeredCursor, page);
-              if (completesRemovals && result instanceof PageOutcome.Applied) {
-                context.store.setLastSyncMillis(
-                    team, context.runtime.scheduler().getWallClockMillis());
-              }
-              patients.forEach(patient -> writeQueue.reconcileWrites(patient, rejectedWrites));
-              return result;
-            });
+        context.store.runTransaction(() -> applyPage(team, answeredCursor, page, effects));
     if (!(outcome instanceof PageOutcome.Stale)) {
-      notices.forEach(
-          notice -> context.notifyListeners(listener -> listener.onNotice(team, notice)));
-      rejectedWrites.forEach(
-          write -> context.notifyListeners(listener -> listener.onWriteResolved(write)));
-      context.notifyPatientsChanged(patients);
+      if (effects.completesRemovals()) {
+        context.unsavedRemovals.markVerified(team);
+      }
+      for (Event notice : effects.notices()) {
+        context.notifyListeners(listener -> listener.onNotice(team, notice));
+      }
+      context.notifyPatientsChanged(effects.patients());
     }
     if (outcome instanceof PageOutcome.Gap gap) {
       context.notifyListeners(listener -> listener.onGap(team, gap.patient(), gap.detail()));
@@ -59,7 +97,27 @@ final class PageProcessor {
     return outcome;
   }
 
-  private void collectEffects(String team, Page page, Set<String> patients, List<Event> notices) {
+  private PageOutcome applyPage(
+      String team, @Nullable String answeredCursor, Page page, Effects effects) {
+    PageOutcome outcome = applier.applyPage(team, answeredCursor, page);
+    if (outcome instanceof PageOutcome.Stale) {
+      return outcome;
+    }
+    if (effects.completesRemovals() && outcome instanceof PageOutcome.Applied) {
+      context.store.setLastSyncMillis(team, context.runtime.scheduler().getWallClockMillis());
+    }
+    if (!page.hasMore()) {
+      writeQueue.finishPull(team);
+    } else if (effects.clearsTeam()) {
+      writeQueue.beginResync(team, effects.patients());
+    }
+    effects.patients().forEach(writeQueue::reconcileWrites);
+    return outcome;
+  }
+
+  private Effects collectEffects(String team, Page page) {
+    Set<String> patients = new LinkedHashSet<>();
+    List<Event> notices = new ArrayList<>();
     for (Event event : page.events()) {
       if (event instanceof Event.Change change) {
         patients.add(change.patient());
@@ -71,11 +129,14 @@ final class PageProcessor {
           patients.add(removal.patient());
         } else if (event instanceof Event.RemoveRecord removal) {
           patients.add(removal.patient());
-        } else if (!(event instanceof Event.Resync resync)
-            || resync.reason().getScope() == Event.ResyncScope.TEAM) {
-          patients.addAll(context.store.listPatients(team));
         }
       }
     }
+    Effects effects = new Effects(patients, notices, completesRemovals(page));
+    if (effects.clearsTeam()
+        || (effects.completesRemovals() && !patientReader.isTeamVisible(team))) {
+      patients.addAll(context.store.listPatients(team));
+    }
+    return effects;
   }
 }

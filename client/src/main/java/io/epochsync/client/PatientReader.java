@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class PatientReader {
     long lastSyncMillis = context.store.getLastSyncMillis(team);
     // The absolute value keeps a clock that was set far back from extending the duration.
     return lastSyncMillis != 0
+        && !context.unsavedRemovals.isTeamHidden(team)
         && Math.abs(context.runtime.scheduler().getWallClockMillis() - lastSyncMillis)
             <= context.config.maxOfflineDuration().toMillis();
   }
@@ -47,6 +49,7 @@ final class PatientReader {
         patients.add(write.mutation().patient());
       }
     }
+    patients.removeIf(patient -> context.unsavedRemovals.isCopyHidden(team, patient));
     return new ArrayList<>(patients);
   }
 
@@ -54,7 +57,7 @@ final class PatientReader {
   @Nullable PatientCopy findNewestCopy(String patient) {
     PatientCopy newest = null;
     for (PatientCopy copy : context.store.getCopies(patient)) {
-      if (isTeamVisible(copy.getTeam())
+      if (isVisible(copy.getTeam(), patient)
           && (newest == null || copy.getVersion() > newest.getVersion())) {
         newest = copy;
       }
@@ -72,7 +75,7 @@ final class PatientReader {
         teams.add(newPatientTeam);
       }
     }
-    teams.removeIf(team -> !isTeamVisible(team));
+    teams.removeIf(team -> !isVisible(team, patient));
     if (teams.isEmpty()) {
       return null;
     }
@@ -87,6 +90,7 @@ final class PatientReader {
         records.apply(write.mutation().operations());
       }
     }
+    records.removeRecords(record -> context.unsavedRemovals.isRecordPurged(patient, record));
     return new PatientView(
         patient,
         Collections.unmodifiableList(new ArrayList<>(teams)),
@@ -94,6 +98,56 @@ final class PatientReader {
         copy == null || copy.isExact(),
         queuedWriteCount,
         records.toJsonValues());
+  }
+
+  /** Returns {@code write} without its operations on data that a page has reported as purged. */
+  LocalWrite excludePurgedData(LocalWrite write) {
+    String patient = write.mutation().patient();
+    if (context.store.isPatientPurged(patient)
+        || context.unsavedRemovals.isPatientPurged(patient)) {
+      return write.purgeAllOperations();
+    }
+    Set<String> purgedRecords = context.store.getPurgedRecords(patient);
+    if (purgedRecords.isEmpty() && context.unsavedRemovals.isEmpty()) {
+      return write;
+    }
+    return write.excludePurgedRecords(
+        record ->
+            purgedRecords.contains(record)
+                || context.unsavedRemovals.isRecordPurged(patient, record));
+  }
+
+  List<LocalWrite> listUnappliedWrites() {
+    return context.store.getWrites().listWrites().stream()
+        .filter(write -> !write.hasStatus(MutationResult.Status.APPLIED))
+        .map(this::excludeHiddenData)
+        .collect(Collectors.toList());
+  }
+
+  List<LocalWrite> listHeldWrites(String patient) {
+    return context.store.getWrites().listWrites(patient).stream()
+        .map(this::excludeHiddenData)
+        .filter(write -> write.hasStatus(MutationResult.Status.HELD))
+        .collect(Collectors.toList());
+  }
+
+  /** Returns {@code write} as it will be stored once the unsaved removals are saved. */
+  private LocalWrite excludeHiddenData(LocalWrite write) {
+    if (context.unsavedRemovals.isEmpty()) {
+      return write;
+    }
+    String patient = write.mutation().patient();
+    List<PatientCopy> copies = context.store.getCopies(patient);
+    boolean isLost =
+        !copies.isEmpty()
+            && copies.stream()
+                .allMatch(copy -> context.unsavedRemovals.isCopyHidden(copy.getTeam(), patient));
+    return excludePurgedData(
+        isLost && write.isHeldOrDiscarded() ? write.withoutOperations() : write);
+  }
+
+  private boolean isVisible(String team, String patient) {
+    return isTeamVisible(team) && !context.unsavedRemovals.isCopyHidden(team, patient);
   }
 
   /** Returns the team of a patient that exists, so far, only as {@code write}. */

@@ -1,5 +1,6 @@
 package io.epochsync.client;
 
+import io.epochsync.client.routing.NodeHealth;
 import io.epochsync.client.routing.Route;
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.runtime.Transport;
@@ -36,11 +37,13 @@ abstract class RequestLoop {
 
   static final String JSON_MEDIA_TYPE = "application/json";
 
-  /** The slowest upload, 64 kbit/s, that does not cause a timeout. */
-  private static final int MIN_UPLOAD_BYTES_PER_MILLI = 8;
+  /**
+   * The progress of an upload is invisible once its bytes are in socket buffers. Until the response
+   * begins, the timeout is extended by what this many bytes need at 16 kbit/s.
+   */
+  private static final int MAX_BUFFERED_UPLOAD_BYTES = 80 << 10;
 
-  /** How long a loop stays on another replica after a failure of the listed leader. */
-  private static final long FAILOVER_MILLIS = 5 * 60_000;
+  private static final int MIN_UPLOAD_BYTES_PER_MILLI = 2;
 
   final SyncContext context;
   final Route route;
@@ -48,13 +51,18 @@ abstract class RequestLoop {
   /** The generation in which the latest request was sent. */
   long requestGeneration;
 
+  /** The monotonic time at which the latest request was sent. */
+  long requestMillis = Long.MIN_VALUE;
+
   /** The generation of the latest request that succeeded or failed permanently. */
   long settledGeneration;
 
   private final Observer observer;
   private @Nullable Exchange exchange;
   private @Nullable Cancellable timer;
-  private long lastFailureMillis;
+
+  /** Until this time, the loop stays on the replica to which a failure has moved it. */
+  private long failoverEndMillis = Long.MIN_VALUE;
 
   RequestLoop(SyncContext context, Observer observer, List<String> baseUrls) {
     this.context = context;
@@ -77,23 +85,41 @@ abstract class RequestLoop {
     retryLater(baseUrl, problem, !problem.isTransient());
   }
 
-  /** Handles a request that received nothing for too long. The default is to retry. */
-  void handleTimeout(String baseUrl, long timeoutMillis) {
-    retryLater(
-        baseUrl,
-        Problem.withoutResponse(
-            "request to " + baseUrl + " received nothing for " + timeoutMillis + " ms"),
-        false);
-  }
+  /** Makes the next request, or its response, smaller than the one that has just failed. */
+  void reduceSize() {}
 
   /** Returns how long the open request may receive nothing. */
   long getTimeoutMillis() {
     return context.config.requestTimeout().toMillis();
   }
 
-  void poll() {
-    if (exchange == null && timer == null) {
-      sendIfNeeded();
+  final boolean hasOpenRequest() {
+    return exchange != null;
+  }
+
+  final boolean hasResponseBegun() {
+    return exchange != null && exchange.status != Problem.NO_RESPONSE;
+  }
+
+  final boolean isIdle() {
+    return exchange == null && timer == null;
+  }
+
+  /** Returns whether the open request is at another node, and the next would go to the leader. */
+  final boolean canReturnToLeader() {
+    return exchange != null
+        && !exchange.baseUrl.equals(route.getLeaderUrl())
+        && selectBaseUrl().equals(route.getLeaderUrl());
+  }
+
+  final void poll() {
+    if (isIdle()) {
+      try {
+        sendIfNeeded();
+      } catch (StorageException e) {
+        requestGeneration = context.generation;
+        retryLater(route.getBaseUrl(), Problem.ofStorageFailure(e), true);
+      }
     }
   }
 
@@ -109,23 +135,21 @@ abstract class RequestLoop {
   }
 
   final void send(String path, String accept, byte @Nullable [] body) {
-    if (context.runtime.scheduler().getMonotonicMillis() - lastFailureMillis >= FAILOVER_MILLIS) {
-      route.returnToLeader();
-    }
     requestGeneration = context.generation;
+    requestMillis = context.getMonotonicMillis();
+    int bufferedBytes = body == null ? 0 : Math.min(body.length, MAX_BUFFERED_UPLOAD_BYTES);
     Exchange started =
         new Exchange(
-            route.getBaseUrl(),
+            selectBaseUrl(),
             accept.equals(Frame.MEDIA_TYPE),
-            body == null ? 0 : body.length / MIN_UPLOAD_BYTES_PER_MILLI);
+            bufferedBytes / MIN_UPLOAD_BYTES_PER_MILLI);
     exchange = started;
     started.request =
         context
             .runtime
             .transport()
             .send(
-                new Transport.Request(
-                    started.baseUrl, path, accept, body, context.config.tokenSupplier()),
+                new Transport.Request(started.baseUrl, path, accept, body, started::getToken),
                 started);
     started.checkTimeout();
   }
@@ -134,7 +158,10 @@ abstract class RequestLoop {
     if (isPermanent) {
       settledGeneration = requestGeneration;
     }
-    lastFailureMillis = context.runtime.scheduler().getMonotonicMillis();
+    failoverEndMillis = context.getMonotonicMillis() + NodeHealth.FAILOVER_MILLIS;
+    if (problem.canDependOnSize()) {
+      reduceSize();
+    }
     pause(route.recordFailure(baseUrl, problem));
     observer.reportProblem(this, problem, isPermanent);
   }
@@ -151,6 +178,14 @@ abstract class RequestLoop {
             });
   }
 
+  private String selectBaseUrl() {
+    if (context.getMonotonicMillis() >= failoverEndMillis) {
+      route.returnToLeader();
+    }
+    route.skipReplicas(context.nodeHealth::isUnresponsive);
+    return route.getBaseUrl();
+  }
+
   private final class Exchange implements Transport.ResponseHandler {
     private final String baseUrl;
     private final boolean acceptsPages;
@@ -158,15 +193,23 @@ abstract class RequestLoop {
     private final PageReader pageReader = new PageReader();
     private final ByteWriter body = new ByteWriter();
     private @Nullable Cancellable request;
-    private int status;
+    private final TokenSource tokenSource = context.tokenSource;
+    private volatile int status = Problem.NO_RESPONSE;
+    private volatile boolean isWaitingForToken;
+    private volatile @Nullable Problem tokenProblem;
     private @Nullable String retryAfter;
     private boolean isMalformed;
-    private volatile long lastActivityMillis = context.runtime.scheduler().getMonotonicMillis();
+    private volatile long lastActivityMillis = context.getMonotonicMillis();
 
     Exchange(String baseUrl, boolean acceptsPages, long uploadMillis) {
       this.baseUrl = baseUrl;
       this.acceptsPages = acceptsPages;
       this.uploadMillis = uploadMillis;
+    }
+
+    @Override
+    public void onUploadProgress() {
+      recordActivity();
     }
 
     @Override
@@ -195,6 +238,7 @@ abstract class RequestLoop {
           () -> {
             request = null;
             cancel();
+            context.nodeHealth.recordResponse(baseUrl);
             if (status == 200) {
               handleSuccess(baseUrl, body.toByteArray());
             } else {
@@ -206,7 +250,34 @@ abstract class RequestLoop {
 
     @Override
     public void onFailure(String detail) {
-      runIfOpen(() -> retryLater(baseUrl, Problem.withoutResponse(detail), false));
+      runIfOpen(
+          () -> {
+            Problem problem = tokenProblem;
+            if (problem != null) {
+              retryLater(baseUrl, problem, !problem.isTransient());
+              return;
+            }
+            if (status == Problem.NO_RESPONSE) {
+              context.nodeHealth.recordNoResponse(baseUrl);
+            }
+            retryLater(baseUrl, Problem.withoutResponse(detail), false);
+          });
+    }
+
+    /**
+     * Runs on the transport's thread. The wait has its own timeout, and is not the node's fault.
+     */
+    private String getToken() {
+      isWaitingForToken = true;
+      try {
+        return tokenSource.getToken();
+      } catch (SyncException e) {
+        tokenProblem = e.getProblem();
+        throw e;
+      } finally {
+        recordActivity();
+        isWaitingForToken = false;
+      }
     }
 
     private void consume(ByteBuffer data) {
@@ -247,17 +318,21 @@ abstract class RequestLoop {
     }
 
     private void recordActivity() {
-      lastActivityMillis = context.runtime.scheduler().getMonotonicMillis();
+      lastActivityMillis = context.getMonotonicMillis();
     }
 
     private void checkTimeout() {
-      long timeoutMillis = getTimeoutMillis() + uploadMillis;
-      long remainingMillis =
-          lastActivityMillis + timeoutMillis - context.runtime.scheduler().getMonotonicMillis();
+      if (isWaitingForToken) {
+        recordActivity();
+      }
+      long timeoutMillis = getTimeoutMillis() + (status == Problem.NO_RESPONSE ? uploadMillis : 0);
+      long remainingMillis = lastActivityMillis + timeoutMillis - context.getMonotonicMillis();
       if (remainingMillis > 0) {
         timer = context.startTimer(remainingMillis, this::checkTimeout);
       } else {
-        runIfOpen(() -> handleTimeout(baseUrl, timeoutMillis));
+        context.nodeHealth.recordNoResponse(baseUrl);
+        context.runtime.transport().closeIdleConnections();
+        onFailure("request to " + baseUrl + " received nothing for " + timeoutMillis + " ms");
       }
     }
   }

@@ -4,7 +4,6 @@ import io.epochsync.client.runtime.BaseUrls;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
-import io.epochsync.protocol.MutationResult;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
@@ -23,13 +22,15 @@ public final class SyncClient implements AutoCloseable {
   private final SyncContext context;
   private final PatientReader patientReader;
   private final WriteQueue writeQueue;
-  private final SyncEngine engine;
+  private final PageProcessor pageProcessor;
+  private SyncEngine engine;
 
   private SyncClient(SyncContext context) {
     this.context = context;
     patientReader = new PatientReader(context);
     writeQueue = new WriteQueue(context, patientReader);
-    engine = new SyncEngine(context, writeQueue, patientReader);
+    pageProcessor = new PageProcessor(context, writeQueue, patientReader);
+    engine = new SyncEngine(context, writeQueue, patientReader, pageProcessor);
   }
 
   /** Opens a client that trusts the platform's certificate authorities. It owns {@code storage}. */
@@ -65,14 +66,15 @@ public final class SyncClient implements AutoCloseable {
    *
    * @return a future that completes when those writes are answered, the client has everything that
    *     was acknowledged before this call, and removed data is erased; or fails with {@link
-   *     SyncException} after {@code timeout} or a refusal such as 401
+   *     SyncException} after {@code timeout} or a refusal such as 401, or if the token names
+   *     another user or device than the store's owner
    */
   public CompletableFuture<Void> sync(Duration timeout) {
     ClientConfig.requirePositive("timeout", timeout);
     return callLocked(() -> engine.startSync(timeout.toMillis()));
   }
 
-  /** Syncs continuously: pushes each write at once and keeps a stream open for each team. */
+  /** Syncs continuously: pushes each write at once and streams or polls each team. */
   public void startFollowing() {
     runLocked(() -> engine.setFollowing(true));
   }
@@ -91,6 +93,7 @@ public final class SyncClient implements AutoCloseable {
     return callLocked(
         () -> {
           LocalWrite write = writeQueue.enqueue(edit);
+          context.tokenSource.bindStoreIfUnowned();
           engine.addUpload(write);
           engine.advance();
           return write.mutation().key();
@@ -114,15 +117,15 @@ public final class SyncClient implements AutoCloseable {
 
   /** Returns the queued, held and rejected writes in the order in which they were made. */
   public List<LocalWrite> listWrites() {
-    return callLocked(
-        () -> {
-          List<LocalWrite> writes = context.store.getWrites().listWrites();
-          writes.removeIf(write -> write.hasStatus(MutationResult.Status.APPLIED));
-          return writes;
-        });
+    return callLocked(patientReader::listUnappliedWrites);
   }
 
-  /** Asks for the outcome of the held writes with the next sync, instead of once an hour. */
+  /** Returns this device's held writes to {@code patient} in the order in which they were made. */
+  public List<LocalWrite> listHeldWrites(String patient) {
+    return callLocked(() -> patientReader.listHeldWrites(patient));
+  }
+
+  /** Makes a following client ask for the outcome of its held writes now. Each sync asks too. */
   public void recheckHeldWrites() {
     runLocked(
         () -> {
@@ -141,6 +144,28 @@ public final class SyncClient implements AutoCloseable {
         });
   }
 
+  /**
+   * Stops following and syncing, and erases everything in the store. The next token decides its new
+   * owner.
+   *
+   * @param force whether to erase queued writes too, which the server may not have
+   * @throws SyncException with the code {@code unsent_writes}, and without any effect, if writes
+   *     are queued and {@code force} is false
+   */
+  public void wipe(boolean force) {
+    runLocked(
+        () -> {
+          StoreWiper wiper = new StoreWiper(context, patientReader, writeQueue);
+          wiper.requirePermission(force);
+          engine.close("the store was wiped");
+          try {
+            wiper.wipeStore();
+          } finally {
+            engine = new SyncEngine(context, writeQueue, patientReader, pageProcessor);
+          }
+        });
+  }
+
   /** Stops all requests, completes a pending erasure, and closes the storage and the runtime. */
   @Override
   public void close() {
@@ -149,10 +174,11 @@ public final class SyncClient implements AutoCloseable {
         return;
       }
       context.isClosed = true;
-      engine.close();
+      engine.close("the client was closed");
       context.runtime.transport().close();
       context.runtime.scheduler().close();
       try (Storage storage = context.storage) {
+        pageProcessor.saveRemovals();
         storage.completeErasure();
       }
     }

@@ -1,10 +1,13 @@
 package io.epochsync.client;
 
 import io.epochsync.client.routing.Backoff;
+import io.epochsync.client.routing.NodeHealth;
 import io.epochsync.client.routing.Route;
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.store.LocalStore;
 import io.epochsync.client.store.Storage;
+import io.epochsync.client.store.StorageException;
+import io.epochsync.client.wire.Problem;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +23,8 @@ final class SyncContext {
   final ClientRuntime runtime;
   final Storage storage;
   final LocalStore store;
+  final UnsavedRemovals unsavedRemovals;
+  final NodeHealth nodeHealth;
   final List<SyncListener> listeners = new CopyOnWriteArrayList<>();
 
   /**
@@ -27,6 +32,9 @@ final class SyncContext {
    * response includes everything that happened before that generation began.
    */
   long generation;
+
+  /** A wipe replaces it, so that a token of the former owner cannot bind the store again. */
+  TokenSource tokenSource;
 
   boolean isFollowing;
   boolean isClosed;
@@ -36,6 +44,13 @@ final class SyncContext {
     this.runtime = runtime;
     this.storage = storage;
     this.store = new LocalStore(storage);
+    this.unsavedRemovals = new UnsavedRemovals(storage, store);
+    this.nodeHealth = new NodeHealth(runtime.scheduler()::getMonotonicMillis);
+    this.tokenSource = new TokenSource(this);
+  }
+
+  long getMonotonicMillis() {
+    return runtime.scheduler().getMonotonicMillis();
   }
 
   Route createRoute(List<String> baseUrls) {
@@ -63,6 +78,10 @@ final class SyncContext {
     for (SyncListener listener : listeners) {
       runCallback(() -> notification.accept(listener));
     }
+  }
+
+  void reportStorageFailure(StorageException failure) {
+    notifyListeners(listener -> listener.onProblem(Problem.ofStorageFailure(failure)));
   }
 
   void notifyPatientsChanged(Set<String> patients) {

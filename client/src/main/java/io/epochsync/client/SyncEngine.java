@@ -4,17 +4,20 @@ import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
-import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the request loops of a client: the team directory, a puller for each team, and an uploader
- * for each team with writes. They run while the client follows or a sync is unfinished.
+ * Runs the request loops of a client: the team directory, the status checker, a puller for each
+ * team, and an uploader for each team with writes. They run while the client follows or a sync is
+ * unfinished.
  *
  * <p>Every state change ends in {@link #advance}, which starts what is due and completes the syncs
  * that are done. All methods run under the client's lock.
@@ -23,15 +26,13 @@ final class SyncEngine implements RequestLoop.Observer {
   /** The uploader of writes to patients that are in none of the stored teams. */
   private static final String NO_TEAM = "";
 
-  private static final long HELD_RECHECK_INTERVAL_MILLIS = 60 * 60_000;
-
   /** One call of {@link SyncClient#sync}: it waits for the uploads, and then for a later pull. */
   private static final class Sync {
     final CompletableFuture<Void> future = new CompletableFuture<>();
+    final Set<RequestLoop> failedLoops = new HashSet<>();
     final long lastSequence;
     final long startGeneration;
     long pullGeneration = Long.MAX_VALUE;
-    boolean hasUploadFailed;
     @Nullable Problem permanentProblem;
     @Nullable Problem lastProblem;
     @Nullable Cancellable timeoutTimer;
@@ -47,19 +48,26 @@ final class SyncEngine implements RequestLoop.Observer {
   private final PageProcessor pageProcessor;
   private final Maintenance maintenance;
   private final TeamDirectory directory;
+  private final StatusChecker statusChecker;
   private final Map<String, TeamPuller> pullers = new TreeMap<>();
   private final Map<String, TeamUploader> uploaders = new TreeMap<>();
   private final List<Sync> syncs = new ArrayList<>();
   private long requiredDirectoryGeneration;
   private boolean hasDirectoryFailed;
-  private long nextHeldRecheckMillis = Long.MIN_VALUE;
 
-  SyncEngine(SyncContext context, WriteQueue writeQueue, PatientReader patientReader) {
+  SyncEngine(
+      SyncContext context,
+      WriteQueue writeQueue,
+      PatientReader patientReader,
+      PageProcessor pageProcessor) {
     this.context = context;
     this.writeQueue = writeQueue;
-    pageProcessor = new PageProcessor(context, writeQueue, patientReader);
-    maintenance = new Maintenance(context, patientReader);
-    directory = new TeamDirectory(context, this, this::updateTeams);
+    this.pageProcessor = pageProcessor;
+    maintenance = new Maintenance(context, patientReader, pageProcessor);
+    directory = new TeamDirectory(context, this, this::handleTeamList);
+    statusChecker =
+        new StatusChecker(
+            context, this, directory.getReplicas(NO_TEAM), writeQueue, this::addUpload);
     updateTeams(context.store.listTeams());
     context.store.getWrites().listWrites().stream()
         .filter(LocalWrite::isQueued)
@@ -82,16 +90,8 @@ final class SyncEngine implements RequestLoop.Observer {
         .addWrite(write);
   }
 
-  /**
-   * Pushes the held writes again. Only that reveals a release, a discard, or the purge of a patient
-   * that has left this device's teams.
-   */
   void recheckHeldWrites() {
-    nextHeldRecheckMillis =
-        context.runtime.scheduler().getMonotonicMillis() + HELD_RECHECK_INTERVAL_MILLIS;
-    context.store.getWrites().listWrites().stream()
-        .filter(write -> write.hasStatus(MutationResult.Status.HELD))
-        .forEach(this::addUpload);
+    statusChecker.requestRound();
   }
 
   void setFollowing(boolean isFollowing) {
@@ -105,7 +105,7 @@ final class SyncEngine implements RequestLoop.Observer {
   CompletableFuture<Void> startSync(long timeoutMillis) {
     requiredDirectoryGeneration = ++context.generation;
     Sync sync = new Sync(writeQueue.getLastSequence(), context.generation);
-    recheckHeldWritesIfDue();
+    statusChecker.requestRound();
     if (!hasUploads(sync)) {
       sync.pullGeneration = context.generation;
     }
@@ -125,10 +125,10 @@ final class SyncEngine implements RequestLoop.Observer {
     return sync.future;
   }
 
-  void close() {
+  /** Ends all requests and timers, and fails the unfinished syncs with {@code reason}. */
+  void close(String reason) {
     context.isFollowing = false;
-    new ArrayList<>(syncs)
-        .forEach(sync -> finishSync(sync, new SyncException("the client was closed", null)));
+    new ArrayList<>(syncs).forEach(sync -> finishSync(sync, new SyncException(reason, null)));
     cancelRequests();
     maintenance.close();
   }
@@ -136,16 +136,8 @@ final class SyncEngine implements RequestLoop.Observer {
   @Override
   public void advance() {
     pullers.values().removeIf(puller -> puller.isTeamRemoved);
-    try {
-      if (isActive()) {
-        advanceRequests();
-      }
-    } catch (StorageException e) {
-      Problem problem = Problem.ofStorageFailure(e);
-      context.notifyListeners(listener -> listener.onProblem(problem));
-      new ArrayList<>(syncs)
-          .forEach(sync -> finishSync(sync, new SyncException("sync failed", problem)));
-      directory.pause(context.config.backoff().maxDelayMillis());
+    if (isActive()) {
+      advanceRequests();
     }
     if (!isActive()) {
       cancelRequests();
@@ -161,7 +153,7 @@ final class SyncEngine implements RequestLoop.Observer {
       if (isPermanent) {
         // The sync continues with the pulls, which deliver a removal even to an expired token.
         sync.permanentProblem = problem;
-        sync.hasUploadFailed |= source instanceof TeamUploader;
+        sync.failedLoops.add(source);
       }
     }
     if (problem.replicas().isEmpty()) {
@@ -182,28 +174,31 @@ final class SyncEngine implements RequestLoop.Observer {
       // The first list names the leaders, which saves the other requests a redirect.
       return;
     }
-    recheckHeldWritesIfDue();
-    uploaders.values().forEach(RequestLoop::poll);
+    ConnectionScheduler.startPushes(uploaders.values());
+    if (writeQueue.takeUncheckedLoss()) {
+      statusChecker.requestRound();
+    }
+    statusChecker.poll();
     for (Sync sync : syncs) {
-      if (sync.pullGeneration == Long.MAX_VALUE && !hasUploads(sync)) {
+      if (hasUploads(sync)) {
+        // A status call can queue a write again.
+        sync.pullGeneration = Long.MAX_VALUE;
+      } else if (sync.pullGeneration == Long.MAX_VALUE) {
         sync.pullGeneration = ++context.generation;
       }
     }
-    long settledGeneration = context.generation;
-    long currentGeneration = context.generation;
-    for (TeamPuller puller : pullers.values()) {
-      puller.poll();
-      settledGeneration = Math.min(settledGeneration, puller.settledGeneration);
-      currentGeneration = Math.min(currentGeneration, puller.currentGeneration);
-    }
+    ConnectionScheduler.startPulls(pullers.values(), context.isFollowing);
+    long settledGeneration = findOldestGeneration(puller -> puller.settledGeneration);
+    long currentGeneration = findOldestGeneration(puller -> puller.currentGeneration);
     if (directory.settledGeneration > 0) {
-      writeQueue.settleWrites(currentGeneration);
+      updateStorage(() -> writeQueue.settleWrites(currentGeneration));
     }
     for (Sync sync : new ArrayList<>(syncs)) {
       if (sync.future.isDone()
           || (directory.settledGeneration >= sync.startGeneration
+              && statusChecker.settledGeneration >= sync.startGeneration
               && settledGeneration >= sync.pullGeneration)) {
-        context.storage.completeErasure();
+        updateStorage(maintenance::eraseRemovedData);
         finishSync(
             sync,
             sync.permanentProblem == null
@@ -213,16 +208,26 @@ final class SyncEngine implements RequestLoop.Observer {
     }
   }
 
-  private void recheckHeldWritesIfDue() {
-    if (context.runtime.scheduler().getMonotonicMillis() >= nextHeldRecheckMillis) {
-      recheckHeldWrites();
+  private long findOldestGeneration(ToLongFunction<TeamPuller> generationGetter) {
+    return pullers.values().stream().mapToLong(generationGetter).min().orElse(context.generation);
+  }
+
+  /** If {@code update} fails, so do the syncs, but only after they have received all removals. */
+  private void updateStorage(Runnable update) {
+    try {
+      update.run();
+    } catch (StorageException e) {
+      context.reportStorageFailure(e);
+      syncs.forEach(sync -> sync.permanentProblem = Problem.ofStorageFailure(e));
     }
   }
 
   private boolean hasUploads(Sync sync) {
-    return !sync.hasUploadFailed
-        && uploaders.values().stream()
-            .anyMatch(uploader -> uploader.hasWritesThrough(sync.lastSequence));
+    return uploaders.values().stream()
+        .anyMatch(
+            uploader ->
+                !sync.failedLoops.contains(uploader)
+                    && uploader.hasWritesThrough(sync.lastSequence));
   }
 
   private void finishSync(Sync sync, @Nullable SyncException failure) {
@@ -240,6 +245,18 @@ final class SyncEngine implements RequestLoop.Observer {
         });
   }
 
+  /** A following client uses each periodic list for the checks that a sync would make. */
+  private void handleTeamList(List<String> teams) {
+    updateTeams(teams);
+    if (syncs.isEmpty()) {
+      statusChecker.requestRound();
+      if (writeQueue.hasAppliedWrites()) {
+        // After a restore of the server, no page will include them. New pulls settle them.
+        context.generation++;
+      }
+    }
+  }
+
   /** Adds the pullers that {@code teams} lack, and updates all routes from the directory. */
   private void updateTeams(List<String> teams) {
     for (String team : teams) {
@@ -250,10 +267,12 @@ final class SyncEngine implements RequestLoop.Observer {
     }
     pullers.forEach((key, puller) -> puller.route.updateReplicas(directory.getReplicas(key)));
     uploaders.forEach((key, uploader) -> uploader.route.updateReplicas(directory.getReplicas(key)));
+    statusChecker.route.updateReplicas(directory.getReplicas(NO_TEAM));
   }
 
   private void cancelRequests() {
     directory.cancel();
+    statusChecker.cancel();
     pullers.values().forEach(RequestLoop::cancel);
     uploaders.values().forEach(RequestLoop::cancel);
   }

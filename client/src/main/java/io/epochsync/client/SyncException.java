@@ -3,7 +3,10 @@ package io.epochsync.client;
 import io.epochsync.client.wire.Problem;
 import org.jspecify.annotations.Nullable;
 
-/** The failure of {@link SyncClient#sync}. Queued writes and applied pages are kept. */
+/**
+ * The failure of {@link SyncClient#sync}, or a refused {@link SyncClient#wipe}. Queued writes and
+ * applied pages are kept.
+ */
 public final class SyncException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

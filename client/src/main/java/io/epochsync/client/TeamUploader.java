@@ -1,39 +1,43 @@
 package io.epochsync.client;
 
 import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
-import io.epochsync.protocol.ErrorCode;
-import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
-import io.epochsync.protocol.MutationResult.Status;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Pushes writes to one team's leader. There is one push at a time, and each starts with the oldest
- * unanswered write, so the server sees a patient's writes in order however often a push is
- * repeated.
+ * Pushes writes to one team's leader. There is one push at a time, and each has the oldest
+ * unanswered writes of its patients, so the server sees a patient's writes in order however often a
+ * push is repeated.
+ *
+ * <p>A write that gets {@code retry}, or whose request is refused, stays queued. Its patient is
+ * deferred until the other writes that were queued by then have been pushed.
  */
-final class TeamUploader extends RequestLoop {
-  private static final int MAX_BATCH_WRITES = 1000;
-
-  /**
-   * A bound on encoded operations that keeps even their largest JSON form below a request's limit.
-   */
-  private static final int MAX_BATCH_BYTES = 512 << 10;
-
+final class TeamUploader extends BatchLoop {
   private final WriteQueue writeQueue;
   private final TreeMap<Long, String> patientsBySequence = new TreeMap<>();
   private final Map<String, Integer> writeCountsByPatient = new HashMap<>();
-  private List<LocalWrite> batch = Collections.emptyList();
-  private int batchLimit = MAX_BATCH_WRITES;
+
+  /** The results that the storage has refused so far, by sequence. */
+  private final TreeMap<Long, MutationResult> unsavedResults = new TreeMap<>();
+
+  private final Set<String> deferredPatients = new HashSet<>();
+
+  /** The last write that is pushed before those of the deferred patients. */
+  private long deferralEndSequence = Long.MAX_VALUE;
+
+  private @Nullable Problem deferredRefusal;
 
   TeamUploader(
       SyncContext context, Observer observer, List<String> replicas, WriteQueue writeQueue) {
@@ -52,84 +56,104 @@ final class TeamUploader extends RequestLoop {
   }
 
   boolean hasWritesThrough(long sequence) {
-    return patientsBySequence.floorKey(sequence) != null;
+    return patientsBySequence.floorKey(sequence) != null
+        || unsavedResults.floorKey(sequence) != null;
   }
 
   @Override
   void sendIfNeeded() {
-    batch = new ArrayList<>();
-    List<Mutation> mutations = new ArrayList<>();
-    List<Long> obsoleteSequences = new ArrayList<>();
-    int byteCount = 0;
-    for (Iterator<Long> sequences = patientsBySequence.keySet().iterator();
-        sequences.hasNext() && batch.size() < batchLimit && byteCount < MAX_BATCH_BYTES; ) {
-      long sequence = sequences.next();
-      LocalWrite write = context.store.getWrites().getWrite(sequence);
-      if (write != null && (write.isQueued() || write.hasStatus(Status.HELD))) {
-        batch.add(write);
-        mutations.add(write.mutation());
-        byteCount += write.mutation().operations().getByteCount();
-      } else {
-        obsoleteSequences.add(sequence);
-      }
-    }
-    obsoleteSequences.forEach(this::removeWrite);
-    if (batch.isEmpty()) {
-      batchLimit = MAX_BATCH_WRITES;
+    selectBatch();
+    if (!batch.isEmpty()) {
+      send(
+          RequestEncoder.PUSH_PATH,
+          JSON_MEDIA_TYPE,
+          RequestEncoder.encodePush(
+              batch.stream().map(LocalWrite::toPushedMutation).collect(Collectors.toList())));
+    } else if (!deferredPatients.isEmpty()) {
+      endDeferral();
     } else {
-      send(RequestEncoder.PUSH_PATH, JSON_MEDIA_TYPE, RequestEncoder.encodePush(mutations));
+      saveResults();
     }
   }
 
   @Override
-  void handleSuccess(String baseUrl, byte[] body) {
-    handleResults(baseUrl, ResponseDecoder.decodePushResults(body, batch.size()));
+  int estimateBytes(LocalWrite write) {
+    return write.mutation().operations().getByteCount();
   }
 
-  /** Halves a push that is refused as a whole, so that one write cannot block the others. */
   @Override
-  void handleRefusal(String baseUrl, Problem problem) {
-    boolean isTooLarge = problem.status() == ErrorCode.TOO_LARGE.getHttpStatus();
-    if (!isTooLarge && !problem.hasCode(ErrorCode.INVALID_REQUEST)) {
-      super.handleRefusal(baseUrl, problem);
-    } else if (batch.size() > 1) {
-      batchLimit = batch.size() / 2;
-    } else {
-      handleResults(
-          baseUrl,
-          Collections.singletonList(
-              MutationResult.refused(
-                  isTooLarge ? MutationResult.Reason.TOO_LARGE : MutationResult.Reason.INVALID,
-                  problem.detail())));
-    }
-  }
-
-  private void handleResults(String baseUrl, List<MutationResult> results) {
-    writeQueue.storeResults(batch, results);
+  void handleResults(String baseUrl, byte[] body) {
+    List<MutationResult> results = ResponseDecoder.decodePushResults(body, batch.size());
     int retryCount = 0;
     for (int index = 0; index < batch.size(); index++) {
-      if (results.get(index).status() == Status.RETRY) {
+      LocalWrite write = batch.get(index);
+      if (results.get(index).status() == MutationResult.Status.RETRY) {
+        deferPatient(write);
         retryCount++;
       } else {
-        removeWrite(batch.get(index).sequence());
+        unsavedResults.put(write.sequence(), results.get(index));
+        removeWrite(write.sequence());
       }
     }
-    if (retryCount < batch.size()) {
-      route.recordSuccess();
+    trySaveResults();
+    finishBatch(baseUrl, retryCount);
+  }
+
+  @Override
+  void handleRefusedWrite(String baseUrl, LocalWrite write, Problem problem) {
+    deferPatient(write);
+    deferredRefusal = problem;
+    trySaveResults();
+  }
+
+  private void selectBatch() {
+    List<Long> resolvedSequences = new ArrayList<>();
+    fillBatch(
+        patientsBySequence.headMap(deferralEndSequence, true).keySet().stream()
+            .filter(
+                sequence -> {
+                  LocalWrite write = context.store.getWrites().getWrite(sequence);
+                  if (write == null || !write.isQueued()) {
+                    resolvedSequences.add(sequence);
+                    return false;
+                  }
+                  return !deferredPatients.contains(write.mutation().patient());
+                })
+            .iterator());
+    resolvedSequences.forEach(this::removeWrite);
+  }
+
+  private void deferPatient(LocalWrite write) {
+    deferredPatients.add(write.mutation().patient());
+    deferralEndSequence = Math.min(deferralEndSequence, writeQueue.getLastSequence());
+  }
+
+  private void endDeferral() {
+    Problem refusal = deferredRefusal;
+    deferredRefusal = null;
+    deferredPatients.clear();
+    deferralEndSequence = Long.MAX_VALUE;
+    if (refusal == null) {
+      sendIfNeeded();
+    } else {
+      retryLater(route.getBaseUrl(), refusal, true);
     }
-    if (retryCount > 0) {
-      retryLater(
-          baseUrl,
-          Problem.withoutResponse(
-              retryCount
-                  + " of "
-                  + batch.size()
-                  + " writes pushed to "
-                  + baseUrl
-                  + " have the status retry"),
-          false);
+  }
+
+  /** Lets the later writes reach the server even if the disk is full. */
+  private void trySaveResults() {
+    try {
+      saveResults();
+    } catch (StorageException e) {
+      context.reportStorageFailure(e);
     }
-    batch = Collections.emptyList();
+  }
+
+  private void saveResults() {
+    if (!unsavedResults.isEmpty()) {
+      writeQueue.storeResults(unsavedResults);
+      unsavedResults.clear();
+    }
   }
 
   private void removeWrite(long sequence) {

@@ -3,92 +3,82 @@ package io.epochsync.client;
 import io.epochsync.client.store.LocalStore;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.PatientCopy;
-import io.epochsync.client.wire.RequestEncoder;
-import io.epochsync.protocol.ByteWriter;
-import io.epochsync.protocol.Limits;
+import io.epochsync.client.wire.WriteStatus;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.MutationResult.Status;
-import io.epochsync.protocol.Operation;
-import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Random;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state transitions of local writes.
  *
  * <ul>
- *   <li>A queued write stays queued until the server answers it or its target is purged.
- *   <li>An applied write is kept, and stays visible, until a copy of the patient includes it.
- *   <li>A held or rejected write is kept until the application dismisses it.
+ *   <li>A queued write stays queued until the server answers it or all its records are purged.
+ *   <li>An applied write is kept, and stays visible, until a copy of the patient includes it. That
+ *       page may never come, so it also ends when every team has been pulled by a later request.
+ *   <li>A held or rejected write is kept until the application dismisses it. A status call can
+ *       resolve a held one, or queue it again if the server has lost it.
  *   <li>No write keeps an operation on a patient or record that is known to be purged.
+ *   <li>A held or discarded write keeps no operation once the device has lost its patient.
  * </ul>
- *
- * <p>Two states depend on a page that may never come: applied, and rejected as purged without the
- * record being known. They end when every team has been pulled by a request sent after the result.
  */
 final class WriteQueue {
   private final SyncContext context;
   private final LocalStore store;
   private final PatientReader patientReader;
+  private final MutationFactory mutationFactory;
 
-  /** The sequences of the writes that wait for a page, by the generation of their result. */
-  private final TreeMap<Long, Set<Long>> awaitingPage = new TreeMap<>();
+  /** The generation of each applied write's result by its sequence, in order of generation. */
+  private final Map<Long, Long> appliedGenerations = new LinkedHashMap<>();
+
+  /** By team, the patients whose copies an unfinished resync deleted. They are not lost yet. */
+  private final Map<String, Set<String>> resyncedPatients = new HashMap<>();
 
   private long lastSequence;
+  private boolean hasUncheckedLoss;
 
   WriteQueue(SyncContext context, PatientReader patientReader) {
     this.context = context;
     this.store = context.store;
     this.patientReader = patientReader;
+    mutationFactory = new MutationFactory(context, patientReader);
     lastSequence = store.getWrites().getLastSequence();
-    store.getWrites().listWrites().forEach(this::trackIfAwaitingPage);
+    for (LocalWrite write : store.getWrites().listWrites()) {
+      if (write.hasStatus(Status.APPLIED)) {
+        appliedGenerations.put(write.sequence(), context.generation);
+      }
+    }
   }
 
   long getLastSequence() {
     return lastSequence;
   }
 
-  /** Stores {@code edit} durably. The result is already rejected if its target is purged. */
+  boolean hasAppliedWrites() {
+    return !appliedGenerations.isEmpty();
+  }
+
+  /** Stores {@code edit} durably. The result is already rejected if all its records are purged. */
   LocalWrite enqueue(Edit edit) {
-    PatientCopy copy = findBaseCopy(edit.patient());
-    String team =
-        edit.newPatientTeam() != null
-            ? edit.newPatientTeam()
-            : copy != null ? copy.getTeam() : findTeamOfLastWrite(edit.patient());
-    Mutation mutation =
-        new Mutation(
-            createKey(),
-            edit.patient(),
-            Operations.encode(edit.operations()),
-            copy == null ? Mutation.NO_BASE_VERSION : copy.getVersion(),
-            team,
-            edit.holdsOnConflict(),
-            edit.newPatientTeam() != null);
-    ByteWriter json = new ByteWriter();
-    RequestEncoder.writeMutation(mutation, json);
-    if (json.size() > Limits.MAX_MUTATION_BYTES) {
-      throw new IllegalArgumentException(
-          "the edit of patient "
-              + edit.patient()
-              + " has "
-              + json.size()
-              + " bytes, expected at most "
-              + Limits.MAX_MUTATION_BYTES);
-    }
-    LocalWrite write = excludePurgedData(new LocalWrite(++lastSequence, mutation, null, false));
-    store.runTransaction(
+    Mutation mutation = mutationFactory.createMutation(edit);
+    LocalWrite write =
+        patientReader.excludePurgedData(
+            new LocalWrite(++lastSequence, mutation, null, Collections.emptyList(), false));
+    store.runUpdate(
         () -> {
+          markSupersededWrites(edit);
           store.getWrites().putWrite(write);
-          return write;
+          store.setLastKeyMillis(MutationFactory.getKeyMillis(mutation.key()));
         });
     context.notifyPatientsChanged(Collections.singleton(edit.patient()));
     if (!write.isQueued()) {
@@ -97,67 +87,107 @@ final class WriteQueue {
     return write;
   }
 
-  /** Stores the results of a push, apart from those with the status {@code RETRY}. */
-  void storeResults(List<LocalWrite> batch, List<MutationResult> results) {
-    List<LocalWrite> resolvedWrites = new ArrayList<>();
+  /** Stores the results of a push by sequence. None has the status {@code RETRY}. */
+  void storeResults(Map<Long, MutationResult> results) {
     Set<String> patients = new LinkedHashSet<>();
-    store.runTransaction(
-        () -> {
-          for (int index = 0; index < batch.size(); index++) {
-            // A purge or a dismissal during the push takes precedence over the result.
-            LocalWrite write = store.getWrites().getWrite(batch.get(index).sequence());
-            MutationResult result = results.get(index);
-            if (write != null
-                && write.equals(batch.get(index))
-                && result.status() != Status.RETRY
-                && !result.equals(write.result())) {
-              resolvedWrites.add(storeResult(write, result));
-              patients.add(write.mutation().patient());
-            }
-          }
-          return patients;
-        });
-    resolvedWrites.forEach(
-        write -> context.notifyListeners(listener -> listener.onWriteResolved(write)));
+    store.runUpdate(
+        () ->
+            results.forEach(
+                (sequence, result) -> {
+                  // A purge during the push may have resolved the write.
+                  LocalWrite write = store.getWrites().getWrite(sequence);
+                  if (write != null && write.isQueued()) {
+                    replaceWrite(
+                        write,
+                        excludeReportedPurges(
+                            write.withResult(result), result, result.purgedRecords()));
+                    patients.add(write.mutation().patient());
+                  }
+                }));
     context.notifyPatientsChanged(patients);
-    if (resolvedWrites.stream().anyMatch(this::needsNewPull)) {
+    if (results.keySet().stream().anyMatch(this::needsNewPull)) {
       context.generation++;
     }
   }
 
+  /** Returns the writes whose outcome, or the purge of whose text, no page will report. */
+  List<LocalWrite> listWritesToCheck() {
+    List<LocalWrite> writes = store.getWrites().listWrites();
+    writes.removeIf(write -> !needsStatusCheck(write));
+    return writes;
+  }
+
+  /** Returns whether a write that needs a status call has lost its patient since the last call. */
+  boolean takeUncheckedLoss() {
+    boolean hadUncheckedLoss = hasUncheckedLoss;
+    hasUncheckedLoss = false;
+    return hadUncheckedLoss;
+  }
+
+  /** Stores the response to a status call for {@code batch}. */
+  void storeStatuses(List<LocalWrite> batch, List<WriteStatus> statuses) {
+    Set<String> patients = new LinkedHashSet<>();
+    store.runUpdate(
+        () -> {
+          for (int index = 0; index < batch.size(); index++) {
+            if (storeStatus(batch.get(index), statuses.get(index))) {
+              patients.add(batch.get(index).mutation().patient());
+            }
+          }
+        });
+    context.notifyPatientsChanged(patients);
+  }
+
   /** Updates the patient's writes after a page, inside the page's transaction. */
-  void reconcileWrites(String patient, List<LocalWrite> rejectedWrites) {
+  void reconcileWrites(String patient) {
     for (LocalWrite write : store.getWrites().listWrites(patient)) {
-      LocalWrite remainder = excludePurgedData(write);
-      if (!write.hasStatus(Status.APPLIED)) {
-        if (!remainder.equals(write)) {
-          store.getWrites().putWrite(remainder);
-          store.getWrites().requestErasure();
-          rejectedWrites.add(remainder);
-        }
-      } else if (!remainder.equals(write)
-          || isIncludedInCopy(write)
-          || store.getCopies(patient).isEmpty()) {
-        deleteWrite(write);
+      if (write.hasStatus(Status.APPLIED) && !hasCopy(write)) {
+        deleteAppliedWrite(write);
+        store.getWrites().requestErasure();
+      } else {
+        replaceWrite(write, write);
+        hasUncheckedLoss |= !hasCopy(write) && needsStatusCheck(write);
       }
     }
   }
 
-  /** Stops waiting for a page for the results that arrived before {@code pulledGeneration}. */
+  /** Keeps the held writes of {@code patients} whole until the team's resync has ended. */
+  void beginResync(String team, Set<String> patients) {
+    resyncedPatients.computeIfAbsent(team, unused -> new HashSet<>()).addAll(patients);
+  }
+
+  /** Handles the patients that a resync did not bring back, inside its last page's transaction. */
+  void finishPull(String team) {
+    resyncedPatients.remove(team);
+    for (LocalWrite write : store.getWrites().listWrites()) {
+      if (mustEraseOperations(write)) {
+        replaceWrite(write, write);
+      }
+    }
+  }
+
+  /** Deletes the applied writes whose results arrived before {@code pulledGeneration}. */
   void settleWrites(long pulledGeneration) {
     List<LocalWrite> writes = new ArrayList<>();
-    for (Set<Long> sequences : awaitingPage.headMap(pulledGeneration).values()) {
-      for (long sequence : sequences) {
-        LocalWrite write = store.getWrites().getWrite(sequence);
-        if (write != null && isAwaitingPage(write)) {
-          writes.add(write);
-        }
+    Set<String> patients = new LinkedHashSet<>();
+    for (Map.Entry<Long, Long> entry : appliedGenerations.entrySet()) {
+      if (entry.getValue() >= pulledGeneration) {
+        break;
+      }
+      LocalWrite write = store.getWrites().getWrite(entry.getKey());
+      if (write != null) {
+        writes.add(write);
+        patients.add(write.mutation().patient());
       }
     }
     if (!writes.isEmpty()) {
-      context.notifyPatientsChanged(store.runTransaction(() -> discardOperations(writes)));
+      store.runUpdate(
+          () -> {
+            writes.forEach(this::deleteAppliedWrite);
+            store.getWrites().requestErasure();
+          });
+      context.notifyPatientsChanged(patients);
     }
-    awaitingPage.headMap(pulledGeneration).clear();
   }
 
   /** Deletes a held or rejected write, and returns whether there was one with {@code key}. */
@@ -166,93 +196,120 @@ final class WriteQueue {
       if (write.mutation().key().equals(key)
           && !write.isQueued()
           && !write.hasStatus(Status.APPLIED)) {
-        return store.runTransaction(
+        store.runUpdate(
             () -> {
               store.getWrites().deleteWrite(write);
               store.getWrites().requestErasure();
-              return true;
             });
+        return true;
       }
     }
     return false;
   }
 
-  /** Falls back to a hidden copy, because an edit can be saved after its team has expired. */
-  private @Nullable PatientCopy findBaseCopy(String patient) {
-    PatientCopy newest = patientReader.findNewestCopy(patient);
-    return newest != null
-        ? newest
-        : store.getCopies(patient).stream()
-            .max(Comparator.comparingLong(PatientCopy::getVersion))
-            .orElse(null);
+  /** Deletes everything in the store, with what this queue remembers of its writes. */
+  void deleteAll() {
+    store.deleteAll();
+    appliedGenerations.clear();
+    resyncedPatients.clear();
   }
 
-  private @Nullable String findTeamOfLastWrite(String patient) {
-    List<LocalWrite> writes = store.getWrites().listWrites(patient);
-    return writes.isEmpty() ? null : writes.get(writes.size() - 1).mutation().team();
-  }
-
-  private Set<String> discardOperations(List<LocalWrite> writes) {
-    Set<String> patients = new LinkedHashSet<>();
-    for (LocalWrite write : writes) {
-      patients.add(write.mutation().patient());
-      if (write.awaitsPurgeNotice()) {
-        store.getWrites().putWrite(write.rejectAsPurged(Operations.EMPTY, false));
-      } else {
-        store.getWrites().deleteWrite(write);
+  private void markSupersededWrites(Edit edit) {
+    WriteSet writeSet = new WriteSet(edit);
+    for (LocalWrite write : store.getWrites().listWrites(edit.patient())) {
+      if (!write.isSuperseded() && writeSet.overlaps(write.mutation().operations())) {
+        store.getWrites().putWrite(write.markSuperseded());
       }
     }
-    store.getWrites().requestErasure();
-    return patients;
   }
 
-  private LocalWrite storeResult(LocalWrite write, MutationResult result) {
-    LocalWrite resolved = write.withResult(result);
-    if (result.reason() == MutationResult.Reason.PURGED) {
-      // The result does not name the purged record, so only a single target is known to be it.
-      boolean hasSingleTarget =
-          write.mutation().operations().decode().stream().map(Operation::record).distinct().count()
-              == 1;
-      resolved =
-          write.rejectAsPurged(
-              hasSingleTarget ? Operations.EMPTY : write.mutation().operations(), !hasSingleTarget);
+  private boolean needsStatusCheck(LocalWrite write) {
+    if (write.isQueued()) {
+      return !hasCopy(write)
+          && !(write.mutation().createPatient()
+              && store.listTeams().contains(write.mutation().team()));
+    }
+    return write.hasStatus(Status.HELD)
+        || (write.hasStatus(Status.REJECTED) && !write.mutation().operations().isEmpty());
+  }
+
+  /** Returns whether {@code status}, which answers a call for {@code requested}, changed it. */
+  private boolean storeStatus(LocalWrite requested, WriteStatus status) {
+    LocalWrite write = store.getWrites().getWrite(requested.sequence());
+    if (write == null) {
+      return false;
+    }
+    MutationResult result = status.result();
+    LocalWrite updated = write;
+    // The status of a write that was queued at the time of the call is older than its push result.
+    if (requested.hasStatus(Status.HELD) && write.hasStatus(Status.HELD)) {
+      if (result == null) {
+        // The server was restored from a backup, so the device has the only copy of the text.
+        // A device does not conflict with itself, so a superseded write would undo its correction.
+        boolean canPushAgain = !write.isSuperseded() && !write.mutation().operations().isEmpty();
+        updated = canPushAgain ? write.withResult(null) : write;
+      } else if (result.status() == Status.APPLIED) {
+        // A release may keep current values, so only a page can say what the chart has now.
+        updated = write.withResult(result).withoutOperations();
+      } else if (result.status() != Status.RETRY && !hasOutcome(write, result)) {
+        updated = write.withResult(result);
+      }
+    }
+    return replaceWrite(write, excludeReportedPurges(updated, result, status.purgedRecords()));
+  }
+
+  /**
+   * Replaces {@code stored} by what the device may keep of {@code updated}, and returns whether
+   * that differs from it.
+   */
+  private boolean replaceWrite(LocalWrite stored, LocalWrite updated) {
+    LocalWrite unpurged = patientReader.excludePurgedData(updated);
+    LocalWrite write = mustEraseOperations(unpurged) ? unpurged.withoutOperations() : unpurged;
+    boolean isApplied = write.hasStatus(Status.APPLIED);
+    if (isApplied && (write.mutation().operations().isEmpty() || isIncludedInCopy(write))) {
+      deleteAppliedWrite(write);
+    } else if (write.equals(stored)) {
+      return false;
+    } else {
+      store.getWrites().putWrite(write);
+      if (isApplied) {
+        store.runAfterCommit(
+            () -> appliedGenerations.putIfAbsent(write.sequence(), context.generation));
+      }
+    }
+    if (!write.mutation().operations().equals(stored.mutation().operations())) {
       store.getWrites().requestErasure();
     }
-    if (resolved.hasStatus(Status.APPLIED) && isIncludedInCopy(resolved)) {
-      deleteWrite(resolved);
-    } else {
-      store.getWrites().putWrite(resolved);
-      trackIfAwaitingPage(resolved);
+    MutationResult result = write.result();
+    if (result != null && !hasOutcome(stored, result)) {
+      store.runAfterCommit(
+          () -> context.notifyListeners(listener -> listener.onWriteResolved(write)));
     }
-    return resolved;
+    return true;
   }
 
-  private void deleteWrite(LocalWrite write) {
+  private void deleteAppliedWrite(LocalWrite write) {
     store.getWrites().deleteWrite(write);
-    // A following client can stay in one generation indefinitely, so the set must not only grow.
-    Set<Long> sequences = awaitingPage.get(context.generation);
-    if (sequences != null) {
-      sequences.remove(write.sequence());
-    }
+    store.runAfterCommit(() -> appliedGenerations.remove(write.sequence()));
   }
 
-  private void trackIfAwaitingPage(LocalWrite write) {
-    if (isAwaitingPage(write)) {
-      awaitingPage
-          .computeIfAbsent(context.generation, unused -> new LinkedHashSet<>())
-          .add(write.sequence());
-    }
+  /** Returns whether {@code write} has text that the server has too, of a patient that is lost. */
+  private boolean mustEraseOperations(LocalWrite write) {
+    return write.isHeldOrDiscarded()
+        && !write.mutation().operations().isEmpty()
+        && !hasCopy(write)
+        && resyncedPatients.values().stream()
+            .noneMatch(patients -> patients.contains(write.mutation().patient()));
   }
 
-  private static boolean isAwaitingPage(LocalWrite write) {
-    return write.awaitsPurgeNotice() || write.hasStatus(Status.APPLIED);
+  /** Returns whether an open stream might never deliver the page that includes the write. */
+  private boolean needsNewPull(long sequence) {
+    LocalWrite write = store.getWrites().getWrite(sequence);
+    return write != null && write.hasStatus(Status.APPLIED) && !hasCopy(write);
   }
 
-  /** Returns whether an open stream might never deliver the page that {@code write} waits for. */
-  private boolean needsNewPull(LocalWrite write) {
-    return write.awaitsPurgeNotice()
-        || (write.hasStatus(Status.APPLIED)
-            && store.getCopies(write.mutation().patient()).isEmpty());
+  private boolean hasCopy(LocalWrite write) {
+    return !store.getCopies(write.mutation().patient()).isEmpty();
   }
 
   private boolean isIncludedInCopy(LocalWrite write) {
@@ -261,22 +318,18 @@ final class WriteQueue {
     return result != null && copy != null && copy.getVersion() >= result.version();
   }
 
-  /** Returns {@code write}, rejected and without those operations if some are on purged data. */
-  private LocalWrite excludePurgedData(LocalWrite write) {
-    String patient = write.mutation().patient();
-    Operations operations = write.mutation().operations();
-    Operations remainder =
-        store.isPatientPurged(patient)
-            ? Operations.EMPTY
-            : operations.excludeRecords(store.getPurgedRecords(patient));
-    return remainder.equals(operations) ? write : write.rejectAsPurged(remainder, false);
+  private static boolean hasOutcome(LocalWrite write, MutationResult result) {
+    MutationResult stored = write.result();
+    return stored != null
+        && stored.status() == result.status()
+        && stored.reason() == result.reason();
   }
 
-  /** Returns a UUIDv7, whose timestamp lets the server expire the key. */
-  private String createKey() {
-    Random random = context.runtime.random();
-    long mostSignificantBits =
-        context.runtime.scheduler().getWallClockMillis() << 16 | 0x7000 | random.nextInt(0x1000);
-    return new UUID(mostSignificantBits, random.nextLong() >>> 2 | Long.MIN_VALUE).toString();
+  /** The reason {@code PURGED} without any record stands for the whole patient. */
+  private static LocalWrite excludeReportedPurges(
+      LocalWrite write, @Nullable MutationResult result, List<String> purgedRecords) {
+    return result != null && result.reason() == Reason.PURGED && purgedRecords.isEmpty()
+        ? write.purgeAllOperations()
+        : write.excludePurgedRecords(purgedRecords::contains);
   }
 }

@@ -30,7 +30,23 @@ final class FixtureParser {
     return new Page(events, page.get("cursor").textValue(), page.get("hasMore").asBoolean());
   }
 
-  static List<Operation> parseOperations(JsonNode operations) {
+  static Edit parseEdit(JsonNode write) {
+    Edit edit =
+        Edit.of(
+            write.get("patient").asText(),
+            parseOperations(write.get("operations")).toArray(Operation[]::new));
+    if (write.has("baseVersion")) {
+      edit = edit.withBaseVersion(write.get("baseVersion").asLong());
+    }
+    if (write.has("newPatientTeam")) {
+      edit = edit.createPatientIn(write.get("newPatientTeam").asText());
+    }
+    return write.path("onConflict").asText().equals("overwrite")
+        ? edit.overwriteOnConflict()
+        : edit;
+  }
+
+  private static List<Operation> parseOperations(JsonNode operations) {
     return operations
         .valueStream()
         .map(

@@ -8,10 +8,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.client.replica.PageOutcome;
 import io.epochsync.client.sqlite.SqliteStorage;
+import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.MemoryStorage;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.wire.PageReader;
+import io.epochsync.client.wire.Problem;
+import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
 import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.MutationResult;
@@ -26,6 +29,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -51,6 +55,7 @@ final class FixtureTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final Map<String, String> namesByKey = new HashMap<>();
   private OfflineClient client;
+  private long lastKeyMillis;
 
   static List<Path> listFixtures() throws IOException {
     try (Stream<Path> files = Files.list(FIXTURE_DIRECTORY)) {
@@ -123,6 +128,18 @@ final class FixtureTest {
       case "page" -> applyPage(argument);
       case "write" -> enqueueWrite(argument);
       case "push" -> pushWrites(argument);
+      case "status" -> checkStatuses(argument);
+      case "identity" ->
+          assertRefusedAsExpected(
+              argument,
+              Problem.IDENTITY_MISMATCH,
+              () ->
+                  client.context.tokenSource.requireOwner(
+                      new Identity(
+                          argument.get("user").asText(), argument.get("device").asText())));
+      case "wipe" ->
+          assertRefusedAsExpected(argument, Problem.UNSENT_WRITES, () -> wipeStore(argument));
+      case "shiftClockMillis" -> scheduler.shiftWallClock(argument.asLong());
       case "expect" -> checkState(argument);
       case "advanceMillis" -> scheduler.advance(argument.asLong());
       case "restart" -> {
@@ -148,28 +165,78 @@ final class FixtureTest {
   }
 
   private void enqueueWrite(JsonNode step) {
-    Edit edit =
-        new Edit(
-            step.get("patient").asText(),
-            FixtureParser.parseOperations(step.get("operations")),
-            false,
-            null);
-    namesByKey.put(client.queue.enqueue(edit).mutation().key(), step.get("name").asText());
+    if (step.path("refused").asBoolean()) {
+      assertThatThrownBy(() -> client.queue.enqueue(FixtureParser.parseEdit(step)))
+          .isInstanceOf(IllegalArgumentException.class);
+      return;
+    }
+    String key = client.queue.enqueue(FixtureParser.parseEdit(step)).mutation().key();
+    assertThat(MutationFactory.getKeyMillis(key)).isGreaterThan(lastKeyMillis);
+    lastKeyMillis = MutationFactory.getKeyMillis(key);
+    namesByKey.put(key, step.get("name").asText());
   }
 
   private void pushWrites(JsonNode step) throws IOException {
     List<LocalWrite> batch = client.listWrites().stream().filter(LocalWrite::isQueued).toList();
-    assertSameJson(
-        batch.stream()
-            .map(
-                write ->
-                    describeName(write)
-                        .put("team", write.mutation().team())
-                        .put("baseVersion", write.mutation().baseVersion()))
-            .toList(),
-        step.get("expect"));
-    client.queue.storeResults(
-        batch, ResponseDecoder.decodePushResults(JSON.writeValueAsBytes(step), batch.size()));
+    JsonNode mutations =
+        JSON.readTree(
+                RequestEncoder.encodePush(
+                    batch.stream().map(LocalWrite::toPushedMutation).toList()))
+            .get("mutations");
+    for (JsonNode mutation : mutations) {
+      ((ObjectNode) mutation)
+          .put("createPatient", mutation.path("createPatient").asBoolean())
+          .putPOJO(
+              "records",
+              mutation
+                  .get("operations")
+                  .valueStream()
+                  .map(operation -> operation.get("record"))
+                  .toList());
+    }
+    assertRequestEntries(mutations, step.get("expect"));
+    Iterator<MutationResult> results =
+        ResponseDecoder.decodePushResults(JSON.writeValueAsBytes(step), batch.size()).iterator();
+    Map<Long, MutationResult> resultsBySequence = new TreeMap<>();
+    batch.forEach(write -> resultsBySequence.put(write.sequence(), results.next()));
+    resultsBySequence.values().removeIf(result -> result.status() == MutationResult.Status.RETRY);
+    client.queue.storeResults(resultsBySequence);
+  }
+
+  private void checkStatuses(JsonNode step) throws IOException {
+    List<LocalWrite> batch = client.queue.listWritesToCheck();
+    assertRequestEntries(
+        JSON.readTree(RequestEncoder.encodeStatusCall(batch)).get("writes"), step.get("expect"));
+    client.queue.storeStatuses(
+        batch, ResponseDecoder.decodeStatuses(JSON.writeValueAsBytes(step), batch.size()));
+  }
+
+  private void wipeStore(JsonNode step) {
+    StoreWiper wiper = new StoreWiper(client.context, client.reader, client.queue);
+    wiper.requirePermission(step.path("force").asBoolean());
+    wiper.wipeStore();
+  }
+
+  /** Compares each entry of a request on the members that {@code expected} has for it. */
+  private void assertRequestEntries(JsonNode entries, JsonNode expected) throws IOException {
+    for (int index = 0; index < entries.size(); index++) {
+      ObjectNode entry = (ObjectNode) entries.get(index);
+      entry
+          .put("name", namesByKey.get(entry.get("key").asText()))
+          .retain(expected.path(index).propertyStream().map(Map.Entry::getKey).toList());
+    }
+    assertSameJson(entries, expected);
+  }
+
+  private static void assertRefusedAsExpected(JsonNode step, String expectedCode, Runnable action) {
+    if (step.get("outcome").asText().equals("refused")) {
+      assertThatThrownBy(action::run)
+          .isInstanceOfSatisfying(
+              SyncException.class,
+              refusal -> assertThat(refusal.getProblem().code()).isEqualTo(expectedCode));
+    } else {
+      action.run();
+    }
   }
 
   private void checkState(JsonNode expected) throws IOException {
@@ -184,12 +251,16 @@ final class FixtureTest {
           view == null ? null : Map.of("version", view.version(), "records", view.records()),
           patient.getValue());
     }
+    for (Map.Entry<String, JsonNode> patient : expected.path("heldWrites").properties()) {
+      assertSameJson(
+          client.reader.listHeldWrites(patient.getKey()).stream()
+              .map(write -> namesByKey.get(write.mutation().key()))
+              .toList(),
+          patient.getValue());
+    }
     if (expected.has("writes")) {
       assertSameJson(
-          client.listWrites().stream()
-              .filter(write -> !write.hasStatus(MutationResult.Status.APPLIED))
-              .map(this::describeWrite)
-              .toList(),
+          client.reader.listUnappliedWrites().stream().map(this::describeWrite).toList(),
           expected.get("writes"));
     }
   }

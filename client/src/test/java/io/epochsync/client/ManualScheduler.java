@@ -16,6 +16,9 @@ final class ManualScheduler implements Scheduler {
   private long wallClockOffsetMillis = 1_800_000_000_000L;
   private long nextSequence;
 
+  /** If set, a blocking task never returns, and its timeout passes at once. */
+  boolean blocksTasks;
+
   @Override
   public long getWallClockMillis() {
     return nowMillis + wallClockOffsetMillis;
@@ -31,6 +34,15 @@ final class ManualScheduler implements Scheduler {
     Task task = new Task(nowMillis + delayMillis, nextSequence++, action);
     tasks.add(task);
     return () -> tasks.remove(task);
+  }
+
+  @Override
+  public void runBlockingTask(Runnable task) {
+    if (blocksTasks) {
+      nowMillis += TokenSource.TIMEOUT_MILLIS;
+    } else {
+      task.run();
+    }
   }
 
   void advance(long millis) {

@@ -48,6 +48,17 @@ final class ManualTransport implements Transport {
       handler.onData(ByteBuffer.wrap(Pages.encode(page)));
     }
 
+    /** Returns the request's token, or fails the request and returns null. */
+    String fetchToken() {
+      try {
+        return request.tokenSupplier().get();
+      } catch (SyncException e) {
+        openExchanges.remove(this);
+        handler.onFailure(e.getMessage());
+        return null;
+      }
+    }
+
     void resetConnection() {
       openExchanges.remove(this);
       handler.onFailure("connection reset");

@@ -87,13 +87,21 @@ final class ReleasedStoreTest {
             "queued",
             "01a31893-3e80-7fb9-b844-86c2017a2c41",
             "\"createPatient\":true")
-        .doesNotContain("acknowledged");
+        .doesNotContain("acknowledged", "lost patient", "overwrite");
     assertThat(transport.getOpen("/south/pull").getBody()).contains("\"cursor\":\"s1\"");
     assertThat(transport.getOpen("/north/pull").getBody()).contains("\"cursor\":\"n2\"");
     transport
         .getOpen("/north/pull")
         .streamPage(createPage("n3", createChange("p1", 5, Operation.create("visit-1"))));
     assertThat(client.getPatient("p1").orElseThrow().version()).isEqualTo(5);
+    assertThat(client.listHeldWrites("p3").get(0).listRecords()).isEmpty();
+  }
+
+  @Test
+  void createsKeysAboveStoredOnes() {
+    String storedKey = client.listWrites().get(4).mutation().key();
+    assertThat(MutationFactory.getKeyMillis(client.write(Edit.of("p1", Operation.delete("chart")))))
+        .isEqualTo(MutationFactory.getKeyMillis(storedKey) + 1);
   }
 
   private SyncClient openClient() {

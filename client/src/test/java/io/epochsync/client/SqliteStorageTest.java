@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochsync.client.replica.PageApplier;
 import io.epochsync.client.replica.PageOutcome;
 import io.epochsync.client.sqlite.SqliteStorage;
+import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.store.WriteTable;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
+import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Page;
 import java.io.IOException;
@@ -21,9 +23,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -77,7 +81,7 @@ final class SqliteStorageTest {
     client.queue.enqueue(
         Edit.of("p1", createMarker("p1", "r1", 1), createMarker("p1", "queued", 1)));
     assertErased("<p1 r1>", new Event.RemoveRecord("p1", "r1"));
-    assertThat(client.reader.readPatient("p1").records()).containsOnlyKeys("r0", "r2");
+    assertThat(client.reader.readPatient("p1").records()).containsOnlyKeys("queued", "r0", "r2");
     assertThat(containsMarker("<p1 queued>")).isTrue();
   }
 
@@ -124,6 +128,24 @@ final class SqliteStorageTest {
   @Test
   void erasesRemovedTeam() throws IOException {
     assertErased("<p5 ", new Event.RemoveTeam(Event.RemoveReason.DEVICE_REVOKED));
+  }
+
+  @Test
+  void erasesHeldWriteOfLostPatient() throws IOException {
+    long sequence = client.queue.enqueue(Edit.of("p5", createMarker("p5", "held", 1))).sequence();
+    client.queue.storeResults(
+        Map.of(sequence, MutationResult.refused(MutationResult.Reason.CONFLICT)));
+    assertErased("<p5 held>", new Event.RemovePatient("p5", Event.RemoveReason.ACCESS_REVOKED));
+  }
+
+  @Test
+  void wipeErasesRecordsWritesAndOwner() throws IOException {
+    client.context.tokenSource.requireOwner(new Identity("former-owner", "tablet-1"));
+    client.queue.enqueue(Edit.of("p5", createMarker("p5", "queued", 1)));
+    new StoreWiper(client.context, client.reader, client.queue).wipeStore();
+    for (String marker : List.of("<p0 r", "<p5 queued>", "north", "former-owner")) {
+      assertThat(containsMarker(marker)).as(marker).isFalse();
+    }
   }
 
   @Test
@@ -207,11 +229,7 @@ final class SqliteStorageTest {
   /** Deletes the rows of the patient's writes, as a successful upload does. */
   private void deleteWrites(String patient) {
     WriteTable writes = client.context.store.getWrites();
-    client.context.store.runTransaction(
-        () -> {
-          writes.listWrites(patient).forEach(writes::deleteWrite);
-          return true;
-        });
+    client.context.store.runUpdate(() -> writes.listWrites(patient).forEach(writes::deleteWrite));
   }
 
   private void assertErased(String marker, Event removal) throws IOException {
@@ -223,7 +241,7 @@ final class SqliteStorageTest {
   }
 
   private Storage openStorage() {
-    return SqliteStorage.open(directory.resolve("client #1?.db"));
+    return SqliteStorage.open(directory.resolve("client #1?.db"), Duration.ofMillis(50));
   }
 
   private static Operation createMarker(String patient, String record, int repeatCount) {

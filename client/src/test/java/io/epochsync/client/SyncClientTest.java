@@ -1,66 +1,26 @@
 package io.epochsync.client;
 
 import static io.epochsync.client.Pages.INITIAL_SYNC;
-import static io.epochsync.client.Pages.createChange;
 import static io.epochsync.client.Pages.createPage;
 import static io.epochsync.client.Pages.createState;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.client.store.LocalWrite;
-import io.epochsync.client.store.MemoryStorage;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
-import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.Page;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Tests the request loops against scripted responses, on a manual clock. */
-final class SyncClientTest {
-  private static final String TEAMS = "/v1/teams";
-  private static final String PULL = "/north/pull";
-  private static final String PUSH = "/v1/push";
-  private static final String NORTH =
-      "{'teams':[{'team':'north','replicas':['leader','follower']}]}";
-  private static final Page REMOVAL =
-      createPage(null, new Event.RemoveTeam(Event.RemoveReason.MEMBERSHIP_REVOKED));
-
-  private final ManualScheduler scheduler = new ManualScheduler();
-  private final ManualTransport transport = new ManualTransport();
-  private final MemoryStorage storage = new MemoryStorage();
-  private final Random random = new Random(1);
-  private final List<String> notifications = new ArrayList<>();
-  private SyncClient client;
-
-  @BeforeEach
-  void runFirstSync() {
-    openClient();
-    CompletableFuture<Void> sync = startSync();
-    transport
-        .getOpen(PULL)
-        .respond(
-            createPage(
-                "c1",
-                INITIAL_SYNC,
-                createState(
-                    "p1",
-                    3,
-                    Operation.create("chart", Field.of("pulse", "60")),
-                    Operation.create("visit"))));
-    assertSucceeded(sync);
-  }
-
+final class SyncClientTest extends ScriptedClientTest {
   @Test
   void notifiesOfNoticesChangesAndProgress() {
     assertThat(notifications)
@@ -134,7 +94,7 @@ final class SyncClientTest {
     stalled.respond(createPage("c9", createState("p1", 4)));
     assertSucceeded(sync);
     assertThat(client.getPatient("p1")).isEmpty();
-    scheduler.advance(Duration.ofMinutes(5).toMillis());
+    scheduler.advance(Duration.ofMinutes(1).toMillis());
     startSync();
     assertThat(transport.getOpen(PULL).request.baseUrl()).isEqualTo("leader");
   }
@@ -232,52 +192,74 @@ final class SyncClientTest {
   }
 
   @Test
-  void isolatesWriteThatMakesWholePushFail() {
-    String refusedKey = writePulse(1);
-    String validKey = writePulse(2);
-    startSync();
-    transport.getOpen(PUSH).respond(413, "{'code':'too_large'}");
-    assertThat(transport.getOpen(PUSH).getBody()).contains(refusedKey).doesNotContain(validKey);
-    transport.getOpen(PUSH).respond(413, "{'code':'too_large'}");
-    assertThat(transport.getOpen(PUSH).getBody()).contains(validKey).doesNotContain(refusedKey);
-    assertThat(client.listWrites().get(0).result().reason())
-        .isEqualTo(MutationResult.Reason.TOO_LARGE);
-    assertThat(client.dismissWrite(validKey)).isFalse();
-    assertThat(client.dismissWrite(refusedKey)).isTrue();
-  }
-
-  @Test
-  void erasesHeldWriteWhenRecheckRevealsPurge() {
-    writePulse(72);
-    CompletableFuture<Void> sync = startSync();
-    transport
-        .getOpen(PULL)
-        .respond(
-            createPage("c2", new Event.RemovePatient("p1", Event.RemoveReason.ACCESS_REVOKED)));
-    transport
-        .getOpen(PUSH)
-        .respond(200, "{'results':[{'status':'held','reason':'access_revoked'}]}");
-    transport.getOpen(PULL).respond(createPage("c2"));
-    assertSucceeded(sync);
-    scheduler.advance(Duration.ofHours(1).toMillis());
-    startSync();
-    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'rejected','reason':'purged'}]}");
-    assertThat(client.listWrites().get(0).mutation().operations()).isEqualTo(Operations.EMPTY);
-  }
-
-  @Test
-  void keepsOtherOperationsWhenPurgedResultPrecedesNotice() {
-    Operation kept = Operation.update("chart", Field.of("pulse", "72"));
-    client.write(Edit.of("p1", kept, Operation.update("visit", Field.of("size", "2"))));
+  void asksForHeldWriteByIdInsteadOfPushingIt() {
+    String key = writePulse(72);
     CompletableFuture<Void> sync = startSync();
     transport.getOpen(PULL).respond(createPage("c1"));
-    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'rejected','reason':'purged'}]}");
-    transport
-        .getOpen(PULL)
-        .respond(createPage("c2", new Event.RemoveRecord("p1", "visit"), createChange("p1", 4)));
-    transport.getOpen(PULL).respond(createPage("c2"));
+    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'held','reason':'conflict'}]}");
+    transport.getOpen(PULL).respond(createPage("c1"));
     assertSucceeded(sync);
-    assertThat(client.listWrites().get(0).mutation().operations().decode()).containsExactly(kept);
+    sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c1"));
+    scheduler.advance(0);
+    assertThat(sync).isNotDone();
+    assertThat(transport.listOpen(PUSH)).isEmpty();
+    assertThat(transport.getOpen(STATUS).getBody()).contains(key).doesNotContain("pulse");
+    transport.getOpen(STATUS).respond(200, "{'results':[{'status':'applied','version':4}]}");
+    assertSucceeded(sync);
+    assertThat(client.listHeldWrites("p1")).isEmpty();
+    assertThat(notifications).containsSubsequence("resolved HELD", "resolved APPLIED");
+  }
+
+  @Test
+  void followingConvergesAfterServerHasLostAnsweredWrites() {
+    writePulse(72);
+    String heldKey = writeNote("p1", 1);
+    startFollowing();
+    transport.getOpen(PULL).streamPage(createPage("c1"));
+    transport
+        .getOpen(PUSH)
+        .respond(
+            200,
+            "{'results':[{'status':'applied','version':4},{'status':'held','reason':'conflict'}]}");
+    for (int count = 0; count < 2; count++) {
+      scheduler.advance(15_000);
+      transport.getOpen(PULL).streamPage(createPage("c1"));
+    }
+    assertThat(getPulse()).isEqualTo("72");
+    transport.getOpen(TEAMS).respond(200, NORTH);
+    transport.getOpen(PULL).streamPage(createPage("c1"));
+    assertThat(getPulse()).isEqualTo("60");
+    transport.getOpen(STATUS).respond(200, "{'results':[{'status':'unknown'}]}");
+    assertThat(transport.getOpen(PUSH).getBody()).contains(heldKey);
+  }
+
+  @Test
+  void asksWhetherTextWasPurgedAsSoonAsItsPatientIsLost() {
+    writePulse(72);
+    startFollowing();
+    transport
+        .getOpen(PUSH)
+        .respond(200, "{'results':[{'status':'rejected','reason':'too_large'}]}");
+    transport.getOpen(PULL).streamPage(createPage("c2", createRemoval("p1")));
+    transport.getOpen(STATUS).respond(200, "{'results':[{'status':'rejected','reason':'purged'}]}");
+    assertThat(client.listWrites().get(0).listRecords()).isEmpty();
+  }
+
+  @Test
+  void acceptsUnknownReasons() {
+    writePulse(72);
+    writePulse(74);
+    startSync();
+    transport
+        .getOpen(PUSH)
+        .respond(
+            200,
+            "{'results':[{'status':'held','reason':'audit','more':[1]},{'status':'retry','reason':'quota'}]}");
+    LocalWrite held = LocalWrite.decode(client.listWrites().get(0).encode());
+    assertThat(held.result().status()).isEqualTo(MutationResult.Status.HELD);
+    assertThat(held.result().detail()).isEqualTo("audit");
+    assertThat(client.listWrites().get(1).isQueued()).isTrue();
   }
 
   @Test
@@ -288,7 +270,7 @@ final class SyncClientTest {
     stream.streamPage(createPage("c2", createPulseChange(4, 64)));
     stream.streamPage(createPage("c3", createPulseChange(5, 65)));
     assertThat(getPulse()).isEqualTo("65");
-    scheduler.advance(60_100);
+    scheduler.advance(30_000);
     assertThat(transport.getOpen(PULL).getBody()).contains("\"c3\"");
     transport.getOpen(TEAMS).respond(200, "{'teams':[{'team':'south','replicas':['other']}]}");
     assertThat(transport.getOpen("/south/pull").request.baseUrl()).isEqualTo("other");
@@ -340,88 +322,5 @@ final class SyncClientTest {
     client.write(Edit.of("p2", Operation.create("chart")).createPatientIn("north"));
     assertThat(client.listPatients("north")).containsExactly("p1", "p2");
     assertThat(client.getPatient("p2").orElseThrow().records()).containsOnlyKeys("chart");
-  }
-
-  private void openClient() {
-    client =
-        SyncClient.open(
-            ClientConfig.of(List.of("seed"), () -> "token"),
-            storage,
-            new ClientRuntime(transport, scheduler, random));
-    client.addListener(
-        new SyncListener() {
-          @Override
-          public void onPatientsChanged(Set<String> patients) {
-            notifications.add("changed " + patients);
-          }
-
-          @Override
-          public void onProgress(String team, long eventCount, boolean isCurrent) {
-            notifications.add("progress " + team + " " + eventCount + " " + isCurrent);
-          }
-
-          @Override
-          public void onNotice(String team, Event notice) {
-            notifications.add("notice " + notice.getClass().getSimpleName());
-          }
-
-          @Override
-          public void onWriteResolved(LocalWrite write) {
-            notifications.add("resolved " + write.result().status());
-          }
-
-          @Override
-          public void onGap(String team, String patient, String detail) {
-            notifications.add("gap " + patient + ": " + detail);
-          }
-        });
-  }
-
-  private CompletableFuture<Void> startSync() {
-    CompletableFuture<Void> sync = client.sync(Duration.ofMinutes(1));
-    transport.getOpen(TEAMS).respond(200, NORTH);
-    return sync;
-  }
-
-  private void startFollowing() {
-    client.startFollowing();
-    transport.getOpen(TEAMS).respond(200, NORTH);
-  }
-
-  private long measureDelayMillis(String path) {
-    long delayMillis = 0;
-    for (scheduler.advance(0); transport.listOpen(path).isEmpty(); scheduler.advance(1)) {
-      assertThat(++delayMillis).isLessThan(20_000);
-    }
-    return delayMillis;
-  }
-
-  private void assertSucceeded(CompletableFuture<Void> sync) {
-    scheduler.advance(0);
-    assertThat(sync).isCompleted();
-  }
-
-  private void assertFailed(CompletableFuture<Void> sync, String expectedMessage) {
-    scheduler.advance(0);
-    assertThatThrownBy(() -> sync.getNow(null))
-        .cause()
-        .isInstanceOf(SyncException.class)
-        .hasMessageContaining(expectedMessage);
-  }
-
-  private String writePulse(int pulse) {
-    return client.write(Edit.of("p1", createPulseUpdate(pulse)));
-  }
-
-  private String getPulse() {
-    return client.getPatient("p1").orElseThrow().records().get("chart").get("pulse");
-  }
-
-  private static Event.Change createPulseChange(long version, int pulse) {
-    return createChange("p1", version, createPulseUpdate(pulse));
-  }
-
-  private static Operation createPulseUpdate(int pulse) {
-    return Operation.update("chart", Field.of("pulse", Integer.toString(pulse)));
   }
 }

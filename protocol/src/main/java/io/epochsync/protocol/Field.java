@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param json the value as UTF-8 JSON text without surrounding whitespace; never modified
  */
 public record Field(String name, byte[] json) {
+  /** Refuses {@code json} with a lone surrogate, which the encoder would replace by "?". */
   public static Field of(String name, String json) {
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(json)) {
+      throw new IllegalArgumentException(
+          "the value of field \"" + name + "\" has a lone surrogate, which UTF-8 cannot encode");
+    }
     return new Field(name, json.getBytes(StandardCharsets.UTF_8));
   }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The records of one patient, and the effect of each operation on them. Not thread-safe. */
 public final class RecordSet {
@@ -36,6 +37,10 @@ public final class RecordSet {
         }
       }
     }
+  }
+
+  public void removeRecords(Predicate<String> recordFilter) {
+    fieldsByRecord.keySet().removeIf(recordFilter);
   }
 
   /** Returns one {@code CREATE} operation for each record. */

@@ -3,6 +3,7 @@ package io.epochsync.client.routing;
 import io.epochsync.client.wire.Problem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Chooses the node and the delay for one sequence of requests, such as the pulls of one team.
@@ -15,6 +16,7 @@ public final class Route {
   private final Backoff backoff;
   private List<String> replicas;
   private int replicaIndex;
+  private int consecutiveFailureCount;
   private boolean wasRedirected;
 
   /**
@@ -36,6 +38,22 @@ public final class Route {
     return replicas.get(replicaIndex);
   }
 
+  public String getLeaderUrl() {
+    return replicas.get(0);
+  }
+
+  /**
+   * Moves past the replicas that {@code isUnresponsive} accepts, unless each of the others has had
+   * its attempt since the last success.
+   */
+  public void skipReplicas(Predicate<String> isUnresponsive) {
+    if (consecutiveFailureCount <= replicas.stream().filter(isUnresponsive.negate()).count()) {
+      for (int count = 0; count < replicas.size() && isUnresponsive.test(getBaseUrl()); count++) {
+        replicaIndex = (replicaIndex + 1) % replicas.size();
+      }
+    }
+  }
+
   /** Returns to the leader if {@code newReplicas} is not empty and differs from the known list. */
   public void updateReplicas(List<String> newReplicas) {
     if (!isRedirectPending && !newReplicas.isEmpty() && !newReplicas.equals(replicas)) {
@@ -50,6 +68,7 @@ public final class Route {
 
   public void recordSuccess() {
     backoff.reset();
+    consecutiveFailureCount = 0;
     wasRedirected = false;
     isRedirectPending = false;
   }
@@ -59,7 +78,8 @@ public final class Route {
     isRedirectPending = false;
     updateReplicas(problem.replicas());
     isRedirectPending = !problem.replicas().isEmpty();
-    if (problem.isTransient() && baseUrl.equals(getBaseUrl())) {
+    consecutiveFailureCount++;
+    if (problem.isTransient() && !problem.isLocal() && baseUrl.equals(getBaseUrl())) {
       replicaIndex = (replicaIndex + 1) % replicas.size();
     }
     if (!problem.replicas().isEmpty() && !wasRedirected) {

@@ -15,6 +15,7 @@ import okhttp3.MediaType;
 import okhttp3.OkHttpClient;
 import okhttp3.RequestBody;
 import okhttp3.Response;
+import okio.BufferedSink;
 import org.jspecify.annotations.Nullable;
 
 /** A transport on OkHttp with one daemon thread for each open request. Thread-safe. */
@@ -24,6 +25,7 @@ public final class HttpTransport implements Transport {
 
   private static final MediaType JSON = MediaType.get("application/json");
   private static final int READ_BUFFER_BYTES = 16 << 10;
+  private static final int WRITE_CHUNK_BYTES = 8 << 10;
 
   private final OkHttpClient httpClient;
   private final ExecutorService executor =
@@ -33,7 +35,7 @@ public final class HttpTransport implements Transport {
   public HttpTransport(@Nullable KeyStore trustStore) {
     OkHttpClient.Builder builder =
         new OkHttpClient.Builder()
-            .socketFactory(new NoDelaySocketFactory())
+            .socketFactory(new TunedSocketFactory())
             .followRedirects(false)
             .connectTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             .readTimeout(0, TimeUnit.SECONDS)
@@ -58,9 +60,44 @@ public final class HttpTransport implements Transport {
   }
 
   @Override
+  public void closeIdleConnections() {
+    // Closing a TLS connection writes to it, which can block.
+    executor.execute(httpClient.connectionPool()::evictAll);
+  }
+
+  @Override
   public void close() {
     executor.shutdown();
     httpClient.connectionPool().evictAll();
+  }
+
+  /** A JSON body that reports each chunk that the connection has accepted. */
+  private static final class ProgressBody extends RequestBody {
+    private final byte[] bytes;
+    private final ResponseHandler handler;
+
+    ProgressBody(byte[] bytes, ResponseHandler handler) {
+      this.bytes = bytes;
+      this.handler = handler;
+    }
+
+    @Override
+    public MediaType contentType() {
+      return JSON;
+    }
+
+    @Override
+    public long contentLength() {
+      return bytes.length;
+    }
+
+    @Override
+    public void writeTo(BufferedSink sink) throws IOException {
+      for (int offset = 0; offset < bytes.length; offset += WRITE_CHUNK_BYTES) {
+        sink.write(bytes, offset, Math.min(WRITE_CHUNK_BYTES, bytes.length - offset));
+        handler.onUploadProgress();
+      }
+    }
   }
 
   private final class Exchange implements Runnable, Cancellable {
@@ -118,7 +155,7 @@ public final class HttpTransport implements Transport {
               .header("Authorization", "Bearer " + request.tokenSupplier().get())
               .header("Accept", request.accept());
       byte[] body = request.body();
-      return (body == null ? builder : builder.post(RequestBody.create(body, JSON))).build();
+      return (body == null ? builder : builder.post(new ProgressBody(body, handler))).build();
     }
   }
 }

@@ -14,6 +14,14 @@ public interface Scheduler extends AutoCloseable {
    */
   Cancellable schedule(long delayMillis, Runnable task);
 
+  /**
+   * Starts {@code task}, which calls the application's token supplier and may block for ever. The
+   * default runs it inside this call, which suits only a supplier that does not block.
+   */
+  default void runBlockingTask(Runnable task) {
+    task.run();
+  }
+
   @Override
   default void close() {}
 }

@@ -4,7 +4,10 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** The system's clocks, and timers that run on one daemon thread. Thread-safe. */
+/**
+ * The system's clocks, timers that run on one daemon thread, and a daemon thread for each blocking
+ * task. Thread-safe.
+ */
 public final class ThreadScheduler implements Scheduler {
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(1, new DaemonThreadFactory("epochsync-client"));
@@ -29,6 +32,11 @@ public final class ThreadScheduler implements Scheduler {
     Future<?> future =
         executor.schedule(() -> runAndReport(task), delayMillis, TimeUnit.MILLISECONDS);
     return () -> future.cancel(false);
+  }
+
+  @Override
+  public void runBlockingTask(Runnable task) {
+    new DaemonThreadFactory("epochsync-token").newThread(task).start();
   }
 
   /** Lets the tasks that are due finish and drops the others. */

@@ -10,7 +10,7 @@ public interface Transport extends AutoCloseable {
    * A GET if {@code body} is null, otherwise a POST of JSON.
    *
    * @param tokenSupplier gives the bearer token; it can block, so {@link #send} must not wait for
-   *     it
+   *     it. If it throws, the request must fail without being sent
    */
   record Request(
       String baseUrl,
@@ -25,6 +25,9 @@ public interface Transport extends AutoCloseable {
    * #send}. They return when the data is stored, which is the client's backpressure.
    */
   interface ResponseHandler {
+    /** A further part of the request body was written to the connection. */
+    default void onUploadProgress() {}
+
     void onHeaders(int status, @Nullable String retryAfter);
 
     /** Consumes all of {@code data}, which the transport can reuse afterwards. */
@@ -39,6 +42,9 @@ public interface Transport extends AutoCloseable {
    * Starts {@code request} without blocking. The client ignores calls that follow a cancellation.
    */
   Cancellable send(Request request, ResponseHandler handler);
+
+  /** Closes the pooled connections, which may be half-open after another one has timed out. */
+  default void closeIdleConnections() {}
 
   @Override
   default void close() {}

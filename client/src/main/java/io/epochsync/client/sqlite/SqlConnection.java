@@ -10,6 +10,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,11 +32,11 @@ final class SqlConnection implements AutoCloseable {
   private final Map<String, PreparedStatement> statements = new HashMap<>();
 
   /** Opens or creates the database {@code file}, whose directory must exist. */
-  SqlConnection(Path file) {
+  SqlConnection(Path file, Duration lockTimeout) {
     this.file = file;
     SQLiteConfig config = new SQLiteConfig();
     config.setGetGeneratedKeys(false);
-    config.setBusyTimeout(0);
+    config.setBusyTimeout(Math.toIntExact(lockTimeout.toMillis()));
     try {
       createPrivateFile(file);
       connection = config.createConnection("jdbc:sqlite:" + file.toUri());

@@ -1,10 +1,14 @@
 package io.epochsync.client.sqlite;
 
+import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * survives a crash. See journal/client-erasure.md.
  */
 public final class SqliteStorage implements Storage {
-  private static final int SCHEMA_VERSION = 2;
+  private static final int SCHEMA_VERSION = 3;
+  private static final String METADATA_SCHEMA =
+      "CREATE TABLE metadata (id INTEGER PRIMARY KEY, user TEXT, device TEXT, last_key_millis INTEGER NOT NULL)";
   private static final String[] SCHEMA = {
     "CREATE TABLE team (team TEXT PRIMARY KEY, cursor TEXT, last_sync_millis INTEGER NOT NULL)",
     "CREATE TABLE copy (id INTEGER PRIMARY KEY, team TEXT NOT NULL, patient TEXT NOT NULL, is_partial INTEGER NOT NULL, version INTEGER NOT NULL, through_version INTEGER NOT NULL, base_bytes INTEGER NOT NULL, delta_bytes INTEGER NOT NULL)",
@@ -27,24 +33,46 @@ public final class SqliteStorage implements Storage {
     "CREATE TABLE purge (patient TEXT, record TEXT, PRIMARY KEY (patient, record)) WITHOUT ROWID",
     "CREATE TABLE local_write (sequence INTEGER PRIMARY KEY, data BLOB NOT NULL)",
     "CREATE TABLE erasure_request (id INTEGER PRIMARY KEY)",
+    METADATA_SCHEMA,
     "PRAGMA user_version = " + SCHEMA_VERSION
   };
 
+  private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final String[] DATA_TABLES = {
+    "metadata", "team", "copy", "pack", "purge", "local_write"
+  };
   private static final String[] TABLES_REWRITTEN_BY_ERASURE = {"team", "copy", "local_write"};
 
   /** Erasure also shrinks a file in which more than this fraction of the pages is free. */
   private static final double MAX_FREE_PAGE_FRACTION = 0.75;
 
   private final SqlConnection connection;
+
+  /** An empty file, which a file system without free blocks can still create. */
+  private final Path removalMarker;
+
   private @Nullable SegmentStore segments;
 
-  private SqliteStorage(SqlConnection connection) {
-    this.connection = connection;
+  /** Whether a transaction has failed since the write-ahead log was last restarted. */
+  private boolean hasFailedTransaction;
+
+  private SqliteStorage(Path file, Duration lockTimeout) {
+    connection = new SqlConnection(file, lockTimeout);
+    removalMarker = file.resolveSibling(file.getFileName() + "-unsaved-removals");
   }
 
-  /** Opens or creates the database {@code file}, whose directory must exist. */
+  /**
+   * Opens or creates the database {@code file}, whose directory must exist. Waits up to 10 s for
+   * another client to close it.
+   */
   public static SqliteStorage open(Path file) {
-    SqliteStorage storage = new SqliteStorage(new SqlConnection(file));
+    return open(file, DEFAULT_LOCK_TIMEOUT);
+  }
+
+  /** As {@link #open(Path)}, but waits up to {@code lockTimeout} for another client. */
+  public static SqliteStorage open(Path file, Duration lockTimeout) {
+    SqliteStorage storage = new SqliteStorage(file, lockTimeout);
     try {
       storage.initialize();
     } catch (StorageException e) {
@@ -75,6 +103,9 @@ public final class SqliteStorage implements Storage {
       for (String statement : SCHEMA) {
         connection.execute(statement);
       }
+    } else if (schemaVersion == 2) {
+      connection.execute(METADATA_SCHEMA);
+      connection.execute("PRAGMA user_version = 3");
     } else if (schemaVersion != SCHEMA_VERSION) {
       throw connection.wrap(
           new SQLException("schema version is " + schemaVersion + ", expected " + SCHEMA_VERSION));
@@ -98,7 +129,17 @@ public final class SqliteStorage implements Storage {
 
   @Override
   public Contents load() {
+    List<MetadataRow> metadata =
+        connection.query(
+            "SELECT user, device, last_key_millis FROM metadata",
+            row ->
+                new MetadataRow(
+                    row.getString(1) == null
+                        ? null
+                        : new Identity(row.getString(1), row.getString(2)),
+                    row.getLong(3)));
     return new Contents(
+        metadata.isEmpty() ? MetadataRow.INITIAL : metadata.get(0),
         connection.query(
             "SELECT * FROM team",
             row -> new TeamRow(row.getString(1), row.getString(2), row.getLong(3))),
@@ -122,6 +163,10 @@ public final class SqliteStorage implements Storage {
 
   @Override
   public void begin() {
+    if (hasFailedTransaction) {
+      // On a full disk, this lets the transaction reuse the space of the write-ahead log.
+      hasFailedTransaction = !tryExecute("PRAGMA wal_checkpoint(RESTART)");
+    }
     connection.execute("BEGIN IMMEDIATE");
   }
 
@@ -136,9 +181,20 @@ public final class SqliteStorage implements Storage {
   @Override
   public void rollback() {
     segments = null;
+    hasFailedTransaction = true;
     // SQLite has already rolled back after some errors. The savepoint opens a transaction if so.
     connection.execute("SAVEPOINT before_rollback");
     connection.execute("ROLLBACK");
+  }
+
+  @Override
+  public void putMetadata(MetadataRow row) {
+    Identity owner = row.owner();
+    connection.update(
+        "REPLACE INTO metadata VALUES (1, ?, ?, ?)",
+        owner == null ? null : owner.user(),
+        owner == null ? null : owner.device(),
+        row.lastKeyMillis());
   }
 
   @Override
@@ -202,6 +258,33 @@ public final class SqliteStorage implements Storage {
   }
 
   @Override
+  public void deleteAll() {
+    segments = null;
+    for (String table : DATA_TABLES) {
+      connection.execute("DELETE FROM " + table);
+    }
+  }
+
+  @Override
+  public boolean trySetRemovalMarker(boolean isSet) {
+    try {
+      if (isSet) {
+        Files.write(removalMarker, new byte[0]);
+      } else {
+        Files.deleteIfExists(removalMarker);
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public boolean hasRemovalMarker() {
+    return Files.exists(removalMarker);
+  }
+
+  @Override
   public void requestErasure() {
     connection.update("INSERT OR IGNORE INTO erasure_request VALUES (1)");
   }
@@ -214,7 +297,8 @@ public final class SqliteStorage implements Storage {
     runTransaction(() -> Arrays.stream(TABLES_REWRITTEN_BY_ERASURE).forEach(this::rewriteTable));
     if (connection.readPragma("freelist_count")
         > MAX_FREE_PAGE_FRACTION * connection.readPragma("page_count")) {
-      connection.execute("VACUUM");
+      // This only shrinks the file, so a lack of space for the copy must not fail the erasure.
+      tryExecute("VACUUM");
     }
     // The exclusive lock rules out the readers that could leave a checkpoint incomplete.
     connection.execute("PRAGMA wal_checkpoint(TRUNCATE)");
@@ -233,6 +317,15 @@ public final class SqliteStorage implements Storage {
     connection.execute("DELETE FROM " + table);
     connection.execute("INSERT INTO " + table + " SELECT * FROM live_row");
     connection.execute("DROP TABLE live_row");
+  }
+
+  private boolean tryExecute(String sql) {
+    try {
+      connection.execute(sql);
+      return true;
+    } catch (StorageException e) {
+      return false;
+    }
   }
 
   private void runTransaction(Runnable action) {

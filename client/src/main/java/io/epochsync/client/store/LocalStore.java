@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that a client stores: teams, patient copies, purged IDs and local writes.
+ * Everything that a client stores: its owner, teams, patient copies, purged IDs and local writes.
  *
  * <p>All rows except record data are cached, so checking a change's version reads no storage. State
  * changes only inside {@link #runTransaction}. If a transaction fails, the cache is loaded again
@@ -42,6 +42,8 @@ public final class LocalStore implements ReplicaStore {
     final Map<String, Set<String>> purgedRecords = new HashMap<>();
     final Set<PatientCopy> dirtyCopies = new LinkedHashSet<>();
     final WriteTable writes;
+    final List<Runnable> commitActions = new ArrayList<>();
+    Storage.MetadataRow metadata = Storage.MetadataRow.INITIAL;
     long nextCopyId = 1;
 
     Cache(Storage storage) {
@@ -85,6 +87,8 @@ public final class LocalStore implements ReplicaStore {
       dirtyCopies.clear();
       storage.commit();
       isCommitted = true;
+      getCache().commitActions.forEach(Runnable::run);
+      getCache().commitActions.clear();
       return result;
     } finally {
       if (!isCommitted) {
@@ -92,6 +96,46 @@ public final class LocalStore implements ReplicaStore {
         storage.rollback();
       }
     }
+  }
+
+  /** Runs a transaction without a result. */
+  public void runUpdate(Runnable action) {
+    runTransaction(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  /** Runs {@code action} when the current transaction is durable, and never if it fails. */
+  public void runAfterCommit(Runnable action) {
+    getCache().commitActions.add(action);
+  }
+
+  public Storage.MetadataRow getMetadata() {
+    return getCache().metadata;
+  }
+
+  public void setOwner(Identity owner) {
+    putMetadata(new Storage.MetadataRow(owner, getMetadata().lastKeyMillis()));
+  }
+
+  public void setLastKeyMillis(long lastKeyMillis) {
+    putMetadata(new Storage.MetadataRow(getMetadata().owner(), lastKeyMillis));
+  }
+
+  /**
+   * Deletes everything in a transaction of its own, except the last key timestamp, which the keys
+   * of the same device must still exceed.
+   */
+  public void deleteAll() {
+    runUpdate(
+        () -> {
+          storage.deleteAll();
+          putMetadata(new Storage.MetadataRow(null, getMetadata().lastKeyMillis()));
+          storage.requestErasure();
+        });
+    cache = null;
   }
 
   /** Returns the local writes. The table is valid until a transaction fails. */
@@ -266,6 +310,11 @@ public final class LocalStore implements ReplicaStore {
     }
   }
 
+  private void putMetadata(Storage.MetadataRow row) {
+    getCache().metadata = row;
+    storage.putMetadata(row);
+  }
+
   private boolean addPurge(Storage.PurgeRow row) {
     boolean isNew = getCache().addPurge(row);
     if (isNew) {
@@ -312,6 +361,7 @@ public final class LocalStore implements ReplicaStore {
   private Cache loadCache() {
     Storage.Contents contents = storage.load();
     Cache loaded = new Cache(storage);
+    loaded.metadata = contents.metadata();
     for (Storage.TeamRow row : contents.teams()) {
       Team team = loaded.getOrCreateTeam(row.team());
       team.cursor = row.cursor();

@@ -20,10 +20,13 @@ public final class MemoryStorage implements Storage {
   private final Map<PurgeRow, PurgeRow> purges = new LinkedHashMap<>();
   private final Map<Long, LocalWrite> writes = new LinkedHashMap<>();
   private final Deque<Runnable> undoLog = new ArrayDeque<>();
+  private MetadataRow metadata = MetadataRow.INITIAL;
+  private boolean hasRemovalMarker;
 
   @Override
   public Contents load() {
     return new Contents(
+        metadata,
         new ArrayList<>(teams.values()),
         new ArrayList<>(copies.values()),
         new ArrayList<>(purges.values()),
@@ -45,6 +48,13 @@ public final class MemoryStorage implements Storage {
     while (!undoLog.isEmpty()) {
       undoLog.pop().run();
     }
+  }
+
+  @Override
+  public void putMetadata(MetadataRow row) {
+    MetadataRow previous = metadata;
+    undoLog.push(() -> metadata = previous);
+    metadata = row;
   }
 
   @Override
@@ -100,6 +110,27 @@ public final class MemoryStorage implements Storage {
   }
 
   @Override
+  public void deleteAll() {
+    putMetadata(MetadataRow.INITIAL);
+    clearTable(teams);
+    clearTable(copies);
+    clearTable(segments);
+    clearTable(purges);
+    clearTable(writes);
+  }
+
+  @Override
+  public boolean trySetRemovalMarker(boolean isSet) {
+    hasRemovalMarker = isSet;
+    return true;
+  }
+
+  @Override
+  public boolean hasRemovalMarker() {
+    return hasRemovalMarker;
+  }
+
+  @Override
   public void requestErasure() {
     // There are no files to erase.
   }
@@ -112,6 +143,10 @@ public final class MemoryStorage implements Storage {
   @Override
   public void close() {
     // The rows stay, like those of a database file.
+  }
+
+  private <K, V> void clearTable(Map<K, V> table) {
+    new ArrayList<>(table.keySet()).forEach(key -> update(table, key, null));
   }
 
   private <K, V> void update(Map<K, V> table, K key, @Nullable V value) {

@@ -35,9 +35,24 @@ public interface Storage extends AutoCloseable {
   /** A purged record, or a purged patient if {@code record} is empty. */
   record PurgeRow(String patient, String record) {}
 
+  /**
+   * The row that describes the whole store.
+   *
+   * @param owner null until the first token has named a user
+   * @param lastKeyMillis the timestamp of the newest idempotency key
+   */
+  record MetadataRow(@Nullable Identity owner, long lastKeyMillis) {
+    /** The value before the first {@link #putMetadata}. */
+    public static final MetadataRow INITIAL = new MetadataRow(null, 0);
+  }
+
   /** Every row except the segments. */
   record Contents(
-      List<TeamRow> teams, List<CopyRow> copies, List<PurgeRow> purges, List<LocalWrite> writes) {}
+      MetadataRow metadata,
+      List<TeamRow> teams,
+      List<CopyRow> copies,
+      List<PurgeRow> purges,
+      List<LocalWrite> writes) {}
 
   Contents load();
 
@@ -47,6 +62,8 @@ public interface Storage extends AutoCloseable {
   void commit();
 
   void rollback();
+
+  void putMetadata(MetadataRow row);
 
   void putTeam(TeamRow row);
 
@@ -69,6 +86,17 @@ public interface Storage extends AutoCloseable {
   void putWrite(LocalWrite write);
 
   void deleteWrite(long sequence);
+
+  /** Deletes every row and segment. */
+  void deleteAll();
+
+  /**
+   * Sets or clears a flag that survives a restart, and returns whether that succeeded. It is not
+   * part of a transaction, and should need no free space.
+   */
+  boolean trySetRemovalMarker(boolean isSet);
+
+  boolean hasRemovalMarker();
 
   /** Records, as part of the transaction, that deleted data must be erased from the files. */
   void requestErasure();

@@ -8,7 +8,8 @@ import java.util.List;
  * A request that failed, with or without a response.
  *
  * @param status the HTTP status, or {@link #NO_RESPONSE}
- * @param code the stable code of a problem response, or the empty string
+ * @param code the stable code of a problem response or of a failure on the device, or the empty
+ *     string
  * @param replicas the base URLs to use after status 421
  * @param retryAfterMillis the response's {@code Retry-After}, or 0
  */
@@ -17,17 +18,31 @@ public record Problem(
   /** The status of a request that ended without a complete, well-formed response. */
   public static final int NO_RESPONSE = 0;
 
+  public static final String STORAGE_FAILED = "storage_failed";
+  public static final String TOKEN_FAILED = "token_failed";
+  public static final String IDENTITY_MISMATCH = "identity_mismatch";
+  public static final String UNSENT_WRITES = "unsent_writes";
+
   public static Problem withoutResponse(String detail) {
     return new Problem(NO_RESPONSE, "", detail, Collections.emptyList(), 0);
   }
 
+  public static Problem ofLocalFailure(String code, String detail) {
+    return new Problem(NO_RESPONSE, code, detail, Collections.emptyList(), 0);
+  }
+
   public static Problem ofStorageFailure(RuntimeException cause) {
-    return new Problem(
-        NO_RESPONSE,
-        "storage_failed",
-        String.valueOf(cause.getMessage()),
-        Collections.emptyList(),
-        0);
+    return ofLocalFailure(STORAGE_FAILED, String.valueOf(cause.getMessage()));
+  }
+
+  /** Returns whether the cause is on the device, so that another node would not help. */
+  public boolean isLocal() {
+    return status == NO_RESPONSE && !code.isEmpty();
+  }
+
+  /** Returns whether the link, a proxy or the storage failed, any of which may take less data. */
+  public boolean canDependOnSize() {
+    return code.isEmpty() || code.equals(STORAGE_FAILED);
   }
 
   public boolean hasCode(ErrorCode errorCode) {
@@ -36,7 +51,7 @@ public record Problem(
 
   /** Returns whether the same request can succeed later or on another node. */
   public boolean isTransient() {
-    return status == NO_RESPONSE
+    return (status == NO_RESPONSE && !code.equals(IDENTITY_MISMATCH) && !code.equals(UNSENT_WRITES))
         || status == 408
         || status == 421
         || status == 429

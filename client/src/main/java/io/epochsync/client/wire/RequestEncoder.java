@@ -1,6 +1,7 @@
 package io.epochsync.client.wire;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.epochsync.client.store.LocalWrite;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
@@ -17,6 +18,7 @@ import java.util.List;
 public final class RequestEncoder {
   public static final String TEAMS_PATH = "/v1/teams";
   public static final String PUSH_PATH = "/v1/push";
+  public static final String STATUS_PATH = "/v1/writes/status";
 
   private static final byte[] PUSH_START = toBytes("{\"mutations\":[");
   private static final byte[] KEY = toBytes("{\"key\":");
@@ -57,6 +59,25 @@ public final class RequestEncoder {
       output.writeRaw(toBytes(",\"follow\":true"));
     }
     return output.writeByte('}').toByteArray();
+  }
+
+  /** Encodes a status call, which has only the IDs of {@code writes}. */
+  public static byte[] encodeStatusCall(List<LocalWrite> writes) {
+    ByteWriter output = new ByteWriter().writeRaw(toBytes("{\"writes\":["));
+    String writeSeparator = "";
+    for (LocalWrite write : writes) {
+      writeString(write.mutation().key(), output.writeRaw(toBytes(writeSeparator)).writeRaw(KEY));
+      writeString(write.mutation().patient(), output.writeRaw(PATIENT));
+      output.writeRaw(toBytes(",\"records\":["));
+      String recordSeparator = "";
+      for (String record : write.listRecords()) {
+        writeString(record, output.writeRaw(toBytes(recordSeparator)));
+        recordSeparator = ",";
+      }
+      output.writeByte(']').writeByte('}');
+      writeSeparator = ",";
+    }
+    return output.writeByte(']').writeByte('}').toByteArray();
   }
 
   public static byte[] encodePush(List<Mutation> mutations) {

@@ -3,12 +3,14 @@ package io.epochsync.client.wire;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.epochsync.client.store.Identity;
 import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.TeamRoute;
 import io.epochsync.protocol.WireName;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +18,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes the JSON responses that a tablet receives. Unknown members are skipped, so that a server
- * can add some. A body of another shape causes {@link MalformedDataException}. Stateless.
+ * Decodes the JSON responses and tokens that a tablet receives. Unknown members are skipped, so
+ * that a server can add some. A body of another shape causes {@link MalformedDataException}.
+ * Stateless.
  */
 public final class ResponseDecoder {
   private static final JsonFactory JSON = new JsonFactory();
@@ -34,12 +37,40 @@ public final class ResponseDecoder {
 
   /** Returns the results of a push of {@code mutationCount} mutations, in order. */
   public static List<MutationResult> decodePushResults(byte[] body, int mutationCount) {
-    List<MutationResult> results = readArrayMember(body, "results", ResponseDecoder::readResult);
-    if (results.size() != mutationCount) {
-      throw new MalformedDataException(
-          "response has " + results.size() + " results, expected " + mutationCount);
+    return readResults(
+        body, mutationCount, parser -> requireMember(readStatus(parser).result(), "status"));
+  }
+
+  /** Returns the results of a status call for {@code writeCount} writes, in order. */
+  public static List<WriteStatus> decodeStatuses(byte[] body, int writeCount) {
+    return readResults(body, writeCount, ResponseDecoder::readStatus);
+  }
+
+  /**
+   * Returns the claims {@code sub} and {@code device} of {@code token}, or null if it is not a JWT
+   * with a subject. Only the server verifies the signature.
+   */
+  public static @Nullable Identity decodeIdentity(String token) {
+    String[] parts = token.split("\\.", -1);
+    if (parts.length != 3) {
+      return null;
     }
-    return results;
+    String user = null;
+    String device = "";
+    try (JsonParser parser = JSON.createParser(Base64.getUrlDecoder().decode(parts[1]))) {
+      parser.nextToken();
+      requireToken(parser, JsonToken.START_OBJECT);
+      for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
+        switch (name) {
+          case "sub" -> user = readString(parser);
+          case "device" -> device = readString(parser);
+          default -> parser.skipChildren();
+        }
+      }
+    } catch (IOException | MalformedDataException | IllegalArgumentException e) {
+      return null;
+    }
+    return user == null ? null : new Identity(user, device);
   }
 
   public static List<TeamRoute> decodeTeams(byte[] body) {
@@ -77,6 +108,16 @@ public final class ResponseDecoder {
     return new Problem(status, code, detail, replicas, retryAfterMillis);
   }
 
+  private static <T> List<T> readResults(
+      byte[] body, int expectedCount, ElementReader<T> elementReader) {
+    List<T> results = readArrayMember(body, "results", elementReader);
+    if (results.size() != expectedCount) {
+      throw new MalformedDataException(
+          "response has " + results.size() + " results, expected " + expectedCount);
+    }
+    return results;
+  }
+
   private static <T> List<T> readArrayMember(
       byte[] body, String memberName, ElementReader<T> elementReader) {
     List<T> elements = null;
@@ -97,18 +138,20 @@ public final class ResponseDecoder {
     return requireMember(elements, memberName);
   }
 
-  private static MutationResult readResult(JsonParser parser) throws IOException {
+  private static WriteStatus readStatus(JsonParser parser) throws IOException {
     requireToken(parser, JsonToken.START_OBJECT);
-    MutationResult.Status status = null;
-    MutationResult.Reason reason = null;
+    String statusName = "";
+    String reasonName = null;
+    List<String> purgedRecords = Collections.emptyList();
     long version = 0;
     boolean duplicate = false;
     List<MutationResult.Conflict> conflicts = Collections.emptyList();
     String detail = null;
     for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
       switch (name) {
-        case "status" -> status = STATUSES.get(readString(parser));
-        case "reason" -> reason = REASONS.get(readString(parser));
+        case "status" -> statusName = readString(parser);
+        case "reason" -> reasonName = readString(parser);
+        case "purgedRecords" -> purgedRecords = readArray(parser, ResponseDecoder::readString);
         case "version" -> version = parser.getLongValue();
         case "duplicate" -> duplicate = parser.getBooleanValue();
         case "conflicts" -> conflicts = readArray(parser, ResponseDecoder::readConflict);
@@ -116,22 +159,26 @@ public final class ResponseDecoder {
         default -> parser.skipChildren();
       }
     }
+    if (statusName.equals("unknown")) {
+      return new WriteStatus(null, purgedRecords);
+    }
+    MutationResult.Status status = requireMember(STATUSES.get(statusName), "status");
+    MutationResult.Reason reason = reasonName == null ? null : REASONS.get(reasonName);
     boolean isConsistent =
-        requireMember(status, "status") == MutationResult.Status.APPLIED
-            ? version > 0 && reason == null
-            : requireMember(reason, "reason").getStatus() == status;
+        status == MutationResult.Status.APPLIED
+            ? version > 0 && reasonName == null
+            : reasonName != null && (reason == null || reason.getStatus() == status);
     if (!isConsistent) {
       throw new MalformedDataException(
           "result with status " + status + " has reason " + reason + " and version " + version);
     }
-    return new MutationResult(
-        requireMember(status, "status"),
-        reason,
-        version,
-        duplicate,
-        conflicts,
-        detail,
-        Collections.emptyList());
+    if (reasonName != null && reason == null) {
+      // A newer server has reasons for which this client has no constant.
+      detail = detail == null ? reasonName : reasonName + ": " + detail;
+    }
+    return new WriteStatus(
+        new MutationResult(status, reason, version, duplicate, conflicts, detail, purgedRecords),
+        purgedRecords);
   }
 
   private static MutationResult.Conflict readConflict(JsonParser parser) throws IOException {
@@ -145,8 +192,7 @@ public final class ResponseDecoder {
         default -> parser.skipChildren();
       }
     }
-    return new MutationResult.Conflict(
-        requireMember(record, "record"), requireMember(field, "field"));
+    return new MutationResult.Conflict(requireMember(record, "record"), field);
   }
 
   private static TeamRoute readTeam(JsonParser parser) throws IOException {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -74,7 +75,7 @@ final class SegmentStoreTest {
       storage.commit();
     }
     List<Integer> overflowPages;
-    try (SqlConnection connection = new SqlConnection(getFile())) {
+    try (SqlConnection connection = new SqlConnection(getFile(), Duration.ZERO)) {
       overflowPages =
           connection.query(
               "SELECT pageno FROM dbstat WHERE pagetype = 'overflow'", row -> row.getInt(1));
@@ -85,7 +86,7 @@ final class SegmentStoreTest {
       Arrays.fill(content, (page - 1) * 8192 + 4, page * 8192, (byte) 0);
     }
     Files.write(getFile(), content);
-    try (SqlConnection connection = new SqlConnection(getFile())) {
+    try (SqlConnection connection = new SqlConnection(getFile(), Duration.ZERO)) {
       List<byte[]> packs = connection.query("SELECT segments FROM pack", row -> row.getBytes(1));
       assertThat(packs.stream().mapToLong(pack -> pack.length).sum()).isGreaterThan(segmentBytes);
       assertThat(packs).allMatch(pack -> Arrays.equals(pack, new byte[pack.length]));
@@ -95,11 +96,12 @@ final class SegmentStoreTest {
   @Test
   void upgradesVersion1AndErasesItsFreePages() throws IOException {
     List<String> expected = List.of(createMarkedText(20_000), createMarkedText(10));
-    try (SqlConnection connection = new SqlConnection(getFile())) {
+    try (SqlConnection connection = new SqlConnection(getFile(), Duration.ZERO)) {
       SqliteStorage.open(getFile()).close();
       connection.execute("PRAGMA secure_delete = OFF");
       connection.execute("PRAGMA user_version = 1");
       connection.execute("DROP TABLE pack");
+      connection.execute("DROP TABLE metadata");
       connection.execute(
           "CREATE TABLE segment (id INTEGER PRIMARY KEY, copy_id INTEGER NOT NULL, data BLOB NOT NULL)");
       connection.execute("INSERT INTO copy VALUES (1, 'north', 'p1', 0, 2, 2, 20000, 10)");

@@ -1,0 +1,89 @@
+package io.epochsync.client;
+
+import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.wire.Problem;
+import io.epochsync.client.wire.RequestEncoder;
+import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.client.wire.WriteStatus;
+import io.epochsync.protocol.MutationResult;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Asks by ID for the outcome of held writes, and whether text that the device still stores was
+ * purged. A round covers the writes that needed a check when it began.
+ */
+final class StatusChecker extends BatchLoop {
+  private final WriteQueue writeQueue;
+  private final Consumer<LocalWrite> uploadConsumer;
+  private final Set<Long> uncheckedSequences = new LinkedHashSet<>();
+  private boolean isRoundRequested;
+  private long roundGeneration;
+
+  /** Creates a checker that passes each write that is queued again to {@code uploadConsumer}. */
+  StatusChecker(
+      SyncContext context,
+      Observer observer,
+      List<String> nodes,
+      WriteQueue writeQueue,
+      Consumer<LocalWrite> uploadConsumer) {
+    super(context, observer, nodes);
+    this.writeQueue = writeQueue;
+    this.uploadConsumer = uploadConsumer;
+  }
+
+  void requestRound() {
+    isRoundRequested = true;
+  }
+
+  @Override
+  void sendIfNeeded() {
+    uncheckedSequences.removeIf(sequence -> context.store.getWrites().getWrite(sequence) == null);
+    if (isRoundRequested) {
+      writeQueue.listWritesToCheck().forEach(write -> uncheckedSequences.add(write.sequence()));
+      isRoundRequested = false;
+      roundGeneration = context.generation;
+    }
+    fillBatch(uncheckedSequences.iterator());
+    if (batch.isEmpty()) {
+      settledGeneration = Math.max(settledGeneration, roundGeneration);
+    } else {
+      send(RequestEncoder.STATUS_PATH, JSON_MEDIA_TYPE, RequestEncoder.encodeStatusCall(batch));
+    }
+  }
+
+  @Override
+  int estimateBytes(LocalWrite write) {
+    return write.listRecords().stream().mapToInt(String::length).sum();
+  }
+
+  @Override
+  void handleResults(String baseUrl, byte[] body) {
+    List<WriteStatus> statuses = ResponseDecoder.decodeStatuses(body, batch.size());
+    writeQueue.storeStatuses(batch, statuses);
+    int retryCount = 0;
+    for (int index = 0; index < batch.size(); index++) {
+      long sequence = batch.get(index).sequence();
+      LocalWrite write = context.store.getWrites().getWrite(sequence);
+      if (write != null && write.isQueued() && !batch.get(index).isQueued()) {
+        uploadConsumer.accept(write);
+      }
+      MutationResult result = statuses.get(index).result();
+      uncheckedSequences.remove(sequence);
+      if (result != null && result.status() == MutationResult.Status.RETRY) {
+        // At the end of the round, it does not delay the other writes.
+        uncheckedSequences.add(sequence);
+        retryCount++;
+      }
+    }
+    finishBatch(baseUrl, retryCount);
+  }
+
+  @Override
+  void handleRefusedWrite(String baseUrl, LocalWrite write, Problem problem) {
+    uncheckedSequences.remove(write.sequence());
+    retryLater(baseUrl, problem, true);
+  }
+}

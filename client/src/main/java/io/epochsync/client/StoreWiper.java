@@ -1,0 +1,37 @@
+package io.epochsync.client;
+
+import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.wire.Problem;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Erases a whole store, so that another user or device can own it. */
+record StoreWiper(SyncContext context, PatientReader patientReader, WriteQueue writeQueue) {
+  /** Throws {@link SyncException} if writes are queued and {@code force} is false. */
+  void requirePermission(boolean force) {
+    long queuedCount =
+        context.store.getWrites().listWrites().stream().filter(LocalWrite::isQueued).count();
+    if (queuedCount > 0 && !force) {
+      throw new SyncException(
+          "wipe refused",
+          Problem.ofLocalFailure(
+              Problem.UNSENT_WRITES,
+              "the number of unsent writes is " + queuedCount + ", and force is false"));
+    }
+  }
+
+  /** Removes the teams first, which hides them at once and needs little free space. */
+  void wipeStore() {
+    Set<String> patients = new TreeSet<>();
+    for (String team : context.store.listTeams()) {
+      patients.addAll(patientReader.listPatients(team));
+      context.unsavedRemovals.addTeam(team);
+      context.unsavedRemovals.markVerified(team);
+    }
+    context.notifyPatientsChanged(patients);
+    context.unsavedRemovals.saveRemovals(writeQueue::reconcileWrites);
+    writeQueue.deleteAll();
+    context.tokenSource = new TokenSource(context);
+    context.storage.completeErasure();
+  }
+}

@@ -1,0 +1,172 @@
+package io.epochsync.client;
+
+import io.epochsync.client.store.LocalStore;
+import io.epochsync.client.store.Storage;
+import io.epochsync.client.store.StorageException;
+import io.epochsync.protocol.Event;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The removals of pages that the storage refused, for example on a full disk. Reads exclude their
+ * data at once, and {@link #saveRemovals} deletes it when the storage permits. No cursor advances,
+ * so the server sends each removal again.
+ *
+ * <p>They are kept in memory. A marker in the storage tells the next process that it lacks some,
+ * and that process hides each team until the team's removals have arrived again.
+ */
+final class UnsavedRemovals {
+  private static final int MAX_REMOVALS_PER_TRANSACTION = 64;
+
+  private sealed interface Removal {
+    String patient();
+  }
+
+  private record LostCopy(String team, String patient) implements Removal {}
+
+  private record PurgedPatient(String patient) implements Removal {}
+
+  private record PurgedRecord(String patient, String record) implements Removal {}
+
+  private final Storage storage;
+  private final LocalStore store;
+  private final Set<Removal> removals = new LinkedHashSet<>();
+
+  /** The teams that lose all their patients, and whose cursor is still stored. */
+  private final Set<String> clearedTeams = new LinkedHashSet<>();
+
+  /** The teams for which an earlier process may have had unsaved removals. */
+  private final Set<String> unverifiedTeams = new HashSet<>();
+
+  private boolean isMarkerSet;
+
+  UnsavedRemovals(Storage storage, LocalStore store) {
+    this.storage = storage;
+    this.store = store;
+    isMarkerSet = storage.hasRemovalMarker();
+    if (isMarkerSet) {
+      unverifiedTeams.addAll(store.listTeams());
+    }
+  }
+
+  /** Returns whether {@code event} deletes all patients of its team. */
+  static boolean clearsTeam(Event event) {
+    return event instanceof Event.RemoveTeam
+        || (event instanceof Event.Resync resync
+            && resync.reason().getScope() == Event.ResyncScope.TEAM);
+  }
+
+  boolean isEmpty() {
+    return removals.isEmpty() && clearedTeams.isEmpty();
+  }
+
+  boolean isTeamHidden(String team) {
+    return clearedTeams.contains(team) || unverifiedTeams.contains(team);
+  }
+
+  boolean isCopyHidden(String team, String patient) {
+    return removals.contains(new LostCopy(team, patient)) || isPatientPurged(patient);
+  }
+
+  boolean isPatientPurged(String patient) {
+    return removals.contains(new PurgedPatient(patient));
+  }
+
+  boolean isRecordPurged(String patient, String record) {
+    return removals.contains(new PurgedRecord(patient, record));
+  }
+
+  /** Adds the removals among the team's {@code events}. */
+  void addRemovals(String team, List<Event> events) {
+    for (Event event : events) {
+      if (event instanceof Event.RemovePatient removal) {
+        removals.add(
+            removal.reason() == Event.RemoveReason.PURGED
+                ? new PurgedPatient(removal.patient())
+                : new LostCopy(team, removal.patient()));
+      } else if (event instanceof Event.RemoveRecord removal) {
+        removals.add(new PurgedRecord(removal.patient(), removal.record()));
+      } else if (clearsTeam(event) && store.listTeams().contains(team)) {
+        addTeam(team);
+      }
+    }
+    updateMarker();
+  }
+
+  /** Adds the removal of the team's cursor and of all its patients. */
+  void addTeam(String team) {
+    clearedTeams.add(team);
+    store.listPatients(team).forEach(patient -> removals.add(new LostCopy(team, patient)));
+    updateMarker();
+  }
+
+  /** Records that this process has received all removals of {@code team}. */
+  void markVerified(String team) {
+    unverifiedTeams.remove(team);
+    updateMarker();
+  }
+
+  /**
+   * Deletes the data, or throws {@link StorageException} after deleting as much as it can. A
+   * transaction needs as much free space as it deletes, so a failed one is repeated at half the
+   * size.
+   *
+   * @param patientConsumer is called in the transaction for each patient that lost data
+   */
+  void saveRemovals(Consumer<String> patientConsumer) {
+    if (!clearedTeams.isEmpty()) {
+      store.runUpdate(() -> clearedTeams.forEach(this::resetTeam));
+      clearedTeams.clear();
+    }
+    List<Removal> pending = new ArrayList<>(removals);
+    int batchSize = MAX_REMOVALS_PER_TRANSACTION;
+    boolean hasJustFailed = false;
+    for (int start = 0; start < pending.size(); ) {
+      List<Removal> batch = pending.subList(start, Math.min(pending.size(), start + batchSize));
+      try {
+        store.runUpdate(() -> batch.forEach(removal -> applyRemoval(removal, patientConsumer)));
+        batch.forEach(removals::remove);
+        start += batch.size();
+        hasJustFailed = false;
+      } catch (StorageException e) {
+        // A failure makes the storage reclaim space, so only a second one shows that the batch is
+        // too large.
+        if (hasJustFailed && batch.size() == 1) {
+          throw e;
+        } else if (hasJustFailed) {
+          batchSize = batch.size() / 2;
+        }
+        hasJustFailed = true;
+      }
+    }
+    updateMarker();
+  }
+
+  private void resetTeam(String team) {
+    store.setCursor(team, null);
+    store.setLastSyncMillis(team, 0);
+    store.removePartialStates(team);
+  }
+
+  private void applyRemoval(Removal removal, Consumer<String> patientConsumer) {
+    if (removal instanceof LostCopy copy) {
+      store.removePatient(copy.team(), copy.patient());
+    } else if (removal instanceof PurgedRecord purge) {
+      store.purgeRecord(purge.patient(), purge.record());
+    } else {
+      store.purgePatient(removal.patient());
+    }
+    patientConsumer.accept(removal.patient());
+  }
+
+  private void updateMarker() {
+    boolean isNeeded = !isEmpty() || !unverifiedTeams.isEmpty();
+    if (isNeeded != isMarkerSet && storage.trySetRemovalMarker(isNeeded)) {
+      isMarkerSet = isNeeded;
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.epochsync.client.wire;
+
+import io.epochsync.protocol.MutationResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of the response to a status call.
+ *
+ * @param result null if the server does not know the key
+ * @param purgedRecords those of the requested records that are purged
+ */
+public record WriteStatus(@Nullable MutationResult result, List<String> purgedRecords) {}

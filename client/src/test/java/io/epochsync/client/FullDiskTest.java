@@ -1,0 +1,120 @@
+package io.epochsync.client;
+
+import static io.epochsync.client.Pages.createPage;
+import static io.epochsync.client.Pages.createState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.StorageException;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Page;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Tests that removals and pushes get through while transactions fail. */
+final class FullDiskTest extends ScriptedClientTest {
+
+  @Test
+  void hidesRemovalsOfAllPagesAndErasesThemOfflineOnceThereIsSpace() {
+    storePatients(2);
+    disk.maxRowChanges = 0;
+    CompletableFuture<Void> sync = startSync();
+    ManualTransport.Exchange pull = transport.getOpen(PULL);
+    pull.streamPage(new Page(List.of(createRemoval("q0")), "c3", true));
+    pull.respond(
+        createPage(
+            "c4",
+            new Event.RemovePatient("q1", Event.RemoveReason.PURGED),
+            new Event.RemoveRecord("p1", "visit")));
+    assertFailed(sync, "disk is full");
+    assertThat(client.listPatients("north")).containsExactly("p1");
+    assertThat(client.getPatient("q0")).isEmpty();
+    assertThat(client.getPatient("p1").orElseThrow().records()).containsOnlyKeys("chart");
+    assertThat(storage.load().copies()).hasSize(3);
+    disk.maxRowChanges = Integer.MAX_VALUE;
+    scheduler.advance(62_000);
+    assertThat(storage.load().copies()).hasSize(1);
+    assertThat(storage.load().purges()).hasSize(2);
+    assertThat(storage.hasRemovalMarker()).isFalse();
+  }
+
+  @Test
+  void hidesTeamAfterRestartUntilItsRemovalsArriveAgain() {
+    storePatients(1);
+    disk.maxRowChanges = 0;
+    startFollowing();
+    transport.getOpen(PULL).streamPage(createPage("c3", createRemoval("q0")));
+    assertThatThrownBy(client::close).isInstanceOf(StorageException.class);
+    openClient();
+    assertThat(client.listTeams()).isEmpty();
+    startFollowing();
+    transport.getOpen(PULL).streamPage(createPage("c3", createRemoval("q0")));
+    assertThat(client.listPatients("north")).containsExactly("p1");
+  }
+
+  @Test
+  void removesTeamThatIsLargerThanFreeSpace() {
+    storePatients(100);
+    disk.maxRowChanges = 10;
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(REMOVAL);
+    assertSucceeded(sync);
+    assertThat(storage.load().copies()).isEmpty();
+    assertThat(storage.load().teams()).isEmpty();
+    assertThat(notifications).contains("notice RemoveTeam");
+  }
+
+  @Test
+  void pushesAllBatchesWithoutStoringResults() {
+    List<String> keys = List.of(writeNote("p1", 100_000), writeNote("p1", 100_000));
+    disk.maxRowChanges = 0;
+    startFollowing();
+    for (String key : keys) {
+      assertThat(transport.getOpen(PUSH).getBody()).contains(key);
+      transport.getOpen(PUSH).respond(200, "{'results':[{'status':'applied','version':4}]}");
+    }
+    assertThat(client.listWrites()).hasSize(2).allMatch(LocalWrite::isQueued);
+    disk.maxRowChanges = Integer.MAX_VALUE;
+    scheduler.advance(1000);
+    assertThat(client.listWrites()).isEmpty();
+    assertThat(transport.listOpen(PUSH)).isEmpty();
+  }
+
+  @Test
+  void getsRemovalsWithoutConfirmingPurgeThatItCannotErase() {
+    storePatients(2);
+    disk.failsErasure = true;
+    startFollowing();
+    Event purge = new Event.RemoveRecord("p1", "visit");
+    transport
+        .getOpen(PULL)
+        .streamPage(createPage("c3", purge, createRemoval("q0"), createState("q0", 2)));
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"c2\"");
+    transport
+        .getOpen(PULL)
+        .streamPage(
+            createPage(
+                "c4", purge, createRemoval("q0"), createRemoval("q1"), createState("q0", 2)));
+    assertThat(client.listPatients("north")).containsExactly("p1", "q0");
+    disk.failsErasure = false;
+    measureDelayMillis(PULL);
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"c3\"");
+  }
+
+  private void storePatients(int patientCount) {
+    CompletableFuture<Void> sync = startSync();
+    transport
+        .getOpen(PULL)
+        .respond(
+            createPage(
+                "c2",
+                IntStream.range(0, patientCount)
+                    .mapToObj(index -> createState("q" + index, 1, Operation.create("chart")))
+                    .toArray(Event[]::new)));
+    assertSucceeded(sync);
+  }
+}

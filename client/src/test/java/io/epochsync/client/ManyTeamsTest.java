@@ -1,0 +1,104 @@
+package io.epochsync.client;
+
+import static io.epochsync.client.Pages.createPage;
+import static io.epochsync.client.Pages.createState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Page;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Tests that removals and pushes get through on a bounded number of connections. */
+final class ManyTeamsTest extends ScriptedClientTest {
+
+  private static final String ANY_PULL = "/pull";
+  private static final int TEAM_COUNT = 50;
+
+  @Test
+  void followsThreeTeamsByStreamAndPollsTheOthers() {
+    client.startFollowing();
+    listManyTeams();
+    answerPolls(team -> createState(team, 1));
+    assertThat(client.listPatients("team-49")).containsExactly("team-49");
+    assertThat(transport.listOpen(ANY_PULL)).hasSize(3).allMatch(ManyTeamsTest::isStream);
+    scheduler.advance(5100);
+    String key = writePulse(72);
+    assertThat(transport.getOpen(PUSH).getBody()).contains(key);
+    assertThat(answerPolls(ScriptedClientTest::createRemoval)).isEqualTo(TEAM_COUNT - 2);
+    assertThat(client.listTeams()).flatMap(client::listPatients).containsExactly("p1");
+  }
+
+  @Test
+  void getsRemovalsOfAllTeamsBeforeAnyBacklogEnds() {
+    CompletableFuture<Void> sync = client.sync(Duration.ofMinutes(1));
+    listManyTeams();
+    Set<String> answeredTeams = new HashSet<>();
+    for (int round = 0; round < TEAM_COUNT; round++) {
+      for (ManualTransport.Exchange pull : transport.listOpen(ANY_PULL)) {
+        if (answeredTeams.add(getTeam(pull))) {
+          pull.streamPage(new Page(List.of(createState("p9", 1)), "next", true));
+        }
+      }
+      assertThat(transport.listOpen(ANY_PULL)).hasSize(4);
+    }
+    assertThat(answeredTeams).hasSize(TEAM_COUNT + 1);
+    assertThat(sync).isNotDone();
+  }
+
+  @Test
+  void pushesToFourTeamsAtOnce() {
+    for (int index = 0; index < TEAM_COUNT; index++) {
+      client.write(
+          Edit.of("new-" + index, Operation.create("chart")).createPatientIn("team-" + index));
+    }
+    startFollowing();
+    for (int remainingCount = TEAM_COUNT; remainingCount > 0; remainingCount--) {
+      assertThat(transport.listOpen(PUSH)).hasSize(Math.min(4, remainingCount));
+      transport
+          .listOpen(PUSH)
+          .get(0)
+          .respond(200, "{'results':[{'status':'applied','version':1}]}");
+    }
+    assertThat(client.listWrites()).isEmpty();
+  }
+
+  private void listManyTeams() {
+    transport
+        .getOpen(TEAMS)
+        .respond(
+            200,
+            IntStream.range(0, TEAM_COUNT)
+                .mapToObj(index -> "{'team':'team-" + index + "','replicas':['leader']}")
+                .collect(Collectors.joining(",", "{'teams':[", "]}")));
+  }
+
+  /** Answers polls until none is open, and returns their number. */
+  private int answerPolls(Function<String, Event> eventByTeam) {
+    for (int pollCount = 0; ; pollCount++) {
+      List<ManualTransport.Exchange> polls =
+          transport.listOpen(ANY_PULL).stream().filter(pull -> !isStream(pull)).toList();
+      if (polls.isEmpty()) {
+        return pollCount;
+      }
+      assertThat(polls).hasSizeLessThanOrEqualTo(4);
+      polls.get(0).respond(createPage("next", eventByTeam.apply(getTeam(polls.get(0)))));
+    }
+  }
+
+  private static boolean isStream(ManualTransport.Exchange pull) {
+    return pull.getBody().contains("follow");
+  }
+
+  private static String getTeam(ManualTransport.Exchange pull) {
+    return pull.request.path().split("/", -1)[3];
+  }
+}

@@ -1,0 +1,131 @@
+package io.epochsync.client;
+
+import static io.epochsync.client.Pages.createPage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.client.store.LocalWrite;
+import io.epochsync.protocol.Operation;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests refused requests, slow or breaking links, and nodes that do not answer. */
+final class RequestFailureTest extends ScriptedClientTest {
+
+  private static final String APPLIED = "{'results':[{'status':'applied','version':4}]}";
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 401, 403, 404, 413, 431})
+  void keepsWriteQueuedIfRequestIsRefused(int status) {
+    writePulse(72);
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c1"));
+    transport.getOpen(PUSH).respond(status, "{'code':'invalid_request'}");
+    transport.getOpen(PULL).respond(createPage("c1"));
+    assertFailed(sync, "HTTP " + status);
+    assertThat(client.listWrites()).singleElement().matches(LocalWrite::isQueued);
+  }
+
+  @Test
+  void refusedWriteBlocksOnlyItsOwnPatient() {
+    String refusedKey = writeNote("p1", 1000);
+    String laterKey = writePulse(72);
+    String otherKey =
+        client.write(Edit.of("p2", Operation.create("chart")).createPatientIn("north"));
+    startFollowing();
+    transport.getOpen(PUSH).respond(413, "<html>");
+    assertThat(transport.getOpen(PUSH).getBody()).contains(refusedKey).doesNotContain(laterKey);
+    transport.getOpen(PUSH).respond(413, "<html>");
+    assertThat(transport.getOpen(PUSH).getBody()).contains(otherKey).doesNotContain(laterKey);
+    transport.getOpen(PUSH).respond(200, APPLIED);
+    assertThat(measureDelayMillis(PUSH)).isPositive();
+    assertThat(transport.getOpen(PUSH).getBody()).contains(refusedKey);
+  }
+
+  @Test
+  void writeWithStatusRetryBlocksOnlyItsOwnPatient() {
+    String retriedKey = writeNote("p1", 100_000);
+    String otherKey =
+        client.write(Edit.of("p2", Operation.create("chart")).createPatientIn("north"));
+    startFollowing();
+    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'retry','reason':'unavailable'}]}");
+    measureDelayMillis(PUSH);
+    assertThat(transport.getOpen(PUSH).getBody()).contains(otherKey);
+    transport.getOpen(PUSH).respond(200, APPLIED);
+    assertThat(transport.getOpen(PUSH).getBody()).contains(retriedKey);
+  }
+
+  @Test
+  void batchShrinksAfterFailureAndGrowsAfterSuccess() {
+    IntStream.range(0, 10).forEach(index -> writeNote("p1", 30_000));
+    startFollowing();
+    assertThat(transport.getOpen(PUSH).getBody()).hasSizeBetween(60_000, 61_000);
+    transport.getOpen(PUSH).resetConnection();
+    measureDelayMillis(PUSH);
+    assertThat(transport.getOpen(PUSH).getBody()).hasSizeBetween(30_000, 31_000);
+    transport.getOpen(PUSH).respond(200, APPLIED);
+    assertThat(transport.getOpen(PUSH).getBody()).hasSizeBetween(60_000, 61_000);
+  }
+
+  @Test
+  void pageShrinksToMinimumOnlyIfResponsesBreakOff() {
+    startFollowing();
+    for (int expectedKibibytes : new int[] {512, 256, 128, 64, 64}) {
+      resetPull(expectedKibibytes);
+    }
+    for (int expectedKibibytes : new int[] {32, 16, 8, 4, 2, 1, 1}) {
+      transport.getOpen(PULL).handler.onHeaders(200, null);
+      resetPull(expectedKibibytes);
+    }
+  }
+
+  @Test
+  void uploadTimesOutOnlyWithoutProgress() {
+    writePulse(72);
+    startFollowing();
+    ManualTransport.Exchange push = transport.getOpen(PUSH);
+    for (int count = 0; count < 10; count++) {
+      scheduler.advance(19_000);
+      push.handler.onUploadProgress();
+    }
+    assertThat(transport.getOpen(PUSH)).isSameAs(push);
+    scheduler.advance(21_000);
+    assertThat(transport.listOpen(PUSH)).doesNotContain(push);
+  }
+
+  @Test
+  void avoidsSilentNodeForOneMinuteAndThenReturnsStreamToLeader() {
+    startFollowing();
+    transport.getOpen(PULL).streamPage(createPage("c1"));
+    scheduler.advance(20_100);
+    writePulse(72);
+    assertThat(transport.getOpen(PUSH).request.baseUrl()).isEqualTo("follower");
+    transport.getOpen(PUSH).respond(200, APPLIED);
+    for (int count = 0; count < 4; count++) {
+      assertThat(transport.getOpen(PULL).request.baseUrl()).isEqualTo("follower");
+      scheduler.advance(15_000);
+      transport.getOpen(PULL).streamPage(createPage("c2", createPulseChange(4, 72)));
+      transport.listOpen(TEAMS).forEach(exchange -> exchange.respond(200, NORTH));
+    }
+    assertThat(transport.getOpen(PULL).request.baseUrl()).isEqualTo("leader");
+  }
+
+  @Test
+  void triesSilentNodeIfOthersFail() {
+    startFollowing();
+    transport.getOpen(PULL).resetConnection();
+    measureDelayMillis(PULL);
+    transport.getOpen(PULL).respond(503, "{'code':'unavailable'}");
+    measureDelayMillis(PULL);
+    assertThat(transport.getOpen(PULL).request.baseUrl()).isEqualTo("leader");
+  }
+
+  private void resetPull(int expectedKibibytes) {
+    transport.getOpen(PULL).resetConnection();
+    measureDelayMillis(PULL);
+    assertThat(transport.getOpen(PULL).getBody())
+        .contains("\"maxBytes\":" + (expectedKibibytes << 10) + ",");
+  }
+}

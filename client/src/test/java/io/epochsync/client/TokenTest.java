@@ -1,0 +1,74 @@
+package io.epochsync.client;
+
+import static io.epochsync.client.Pages.createPage;
+import static io.epochsync.client.Pages.createState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsync.client.store.Storage;
+import io.epochsync.client.wire.Problem;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Tests tokens of another identity, and a token supplier that fails. */
+final class TokenTest extends ScriptedClientTest {
+
+  @Test
+  void sendsNothingUnderAnotherIdentity() {
+    writePulse(72);
+    Storage.Contents expected = storage.load();
+    for (String otherToken :
+        List.of(createToken("nurse-2", "tablet-1"), createToken("nurse-1", "tablet-2"), "opaque")) {
+      token = otherToken;
+      CompletableFuture<Void> sync = client.sync(Duration.ofMinutes(1));
+      while (!sync.isDone()) {
+        transport.listOpen("").forEach(exchange -> assertThat(exchange.fetchToken()).isNull());
+        scheduler.advance(100);
+      }
+      assertFailed(
+          sync, "sync failed: the store belongs to user \"nurse-1\" on device \"tablet-1\"");
+    }
+    assertThat(problems).extracting(Problem::code).containsOnly(Problem.IDENTITY_MISMATCH);
+    assertThat(storage.load()).isEqualTo(expected);
+  }
+
+  @Test
+  void wipeStopsRequestsAndAcceptsNewOwner() {
+    writePulse(72);
+    startFollowing();
+    assertThatThrownBy(() -> client.wipe(false)).hasMessageContaining("unsent writes is 1");
+    ManualTransport.Exchange latePull = transport.getOpen(PULL);
+    client.wipe(true);
+    latePull.respond(createPage("c2", createState("p2", 1)));
+    assertThat(transport.listOpen("")).isEmpty();
+    assertThat(storage.load().copies()).isEmpty();
+    token = createToken("nurse-2", "tablet-1");
+    startFollowing();
+    assertThat(transport.getOpen(PULL).fetchToken()).isEqualTo(token);
+    assertThat(transport.listOpen(PUSH)).isEmpty();
+  }
+
+  @Test
+  void usesLastTokenWhileSupplierBlocks() {
+    String lastToken = token;
+    writePulse(72);
+    startFollowing();
+    token = lastToken + "-renewed";
+    scheduler.blocksTasks = true;
+    assertThat(transport.getOpen(PULL).fetchToken()).isEqualTo(lastToken);
+    scheduler.blocksTasks = false;
+    assertThat(transport.getOpen(PUSH).fetchToken()).isEqualTo(token);
+  }
+
+  @Test
+  void repeatsRequestAtSameNodeIfThereIsNoToken() {
+    startFollowing();
+    scheduler.blocksTasks = true;
+    assertThat(transport.getOpen(PULL).fetchToken()).isNull();
+    measureDelayMillis(PULL);
+    assertThat(transport.getOpen(PULL).request.baseUrl()).isEqualTo("leader");
+    assertThat(problems).extracting(Problem::code).containsExactly(Problem.TOKEN_FAILED);
+  }
+}
