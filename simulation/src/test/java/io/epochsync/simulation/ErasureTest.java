@@ -29,7 +29,7 @@ final class ErasureTest {
 
   private static final long HOUR_MILLIS = 3_600_000;
   private static final ClusterShape FOUR_NODES =
-      new ClusterShape(4, 4, 3, 1 << 20, 1L << 30, HOUR_MILLIS);
+      new ClusterShape(4, 4, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, HOUR_MILLIS);
 
   @Test
   void sweepResumesAfterAPowerLossOfAllNodes() {

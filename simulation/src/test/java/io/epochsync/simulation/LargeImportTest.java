@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 final class LargeImportTest {
   /** With this heap, the queue of bulk writes holds fewer creations than the import has. */
   private static final ClusterShape SMALL_HEAP =
-      new ClusterShape(3, 1, 3, 1 << 20, 4L << 20, 300_000);
+      new ClusterShape(3, 1, 3, 1 << 20, 4L << 20, Long.MAX_VALUE, 300_000);
 
   private static final int PATIENT_COUNT = 12_000;
 

@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 
 /** Bugs that random seeds and fault tests have found, each reduced to the steps that cause it. */
 final class RegressionTest {
-  private static final ClusterShape SMALL_LOG = new ClusterShape(3, 1, 3, 2048, 1L << 30, 300_000);
+  private static final ClusterShape SMALL_LOG =
+      new ClusterShape(3, 1, 3, 2048, 1L << 30, Long.MAX_VALUE, 300_000);
 
   private final Scenario scenario = new Scenario(SMALL_LOG);
   private final DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");

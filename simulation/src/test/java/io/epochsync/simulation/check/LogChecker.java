@@ -26,6 +26,7 @@ public final class LogChecker {
   private final WriteChecker writes;
   private final Statistics statistics;
   private final Map<Position, AppliedEntry> entries = new HashMap<>();
+  private final Map<Position, Long> digests = new HashMap<>();
 
   LogChecker(Checkers checkers) {
     this.checkers = checkers;
@@ -53,18 +54,33 @@ public final class LogChecker {
       violations.scheduler().addToTrace(Arrays.hashCode(payload));
       statistics.countEvent("log entries");
       LogEntry entry = LogEntry.decode(payload);
-      writes.startEntry(entry.timeMillis());
+
       List<Command> commands = entry.commands();
       for (int commandIndex = 0; commandIndex < commands.size(); commandIndex++) {
         if (results.get(commandIndex) instanceof CommandResult.Written written) {
+          writes.setCommandTime(entry.timeMillis());
           checkOutcomes(commands.get(commandIndex), written.outcomes());
         }
       }
     }
   }
 
+  public void checkDigest(int node, int partition, long index, Long digest) {
+    Position position = new Position(partition, index);
+    Long first = digests.putIfAbsent(position, digest);
+    if (first != null && digest != null) {
+      statistics.countEvent("compared digests");
+      violations.require(
+          first.equals(digest), "I1: replicas have different digests", position, node);
+    }
+  }
+
   private void checkOutcomes(Command command, List<WriteOutcome> outcomes) {
     switch (command) {
+      case Command.DecidedPush decided -> {
+        writes.setCommandTime(decided.timeMillis());
+        checkOutcomes(decided.push(), outcomes);
+      }
       case Command.Push push when push.authority() instanceof Authority.AsImporter ->
           checkImport(push.mutations().getFirst().patient(), outcomes.getFirst());
       case Command.Push push -> checkPush(push, outcomes);

@@ -203,8 +203,8 @@ public final class WriteChecker {
     return clientLibraries.contains(author);
   }
 
-  /** Takes the wall time of the log entry whose results are recorded next. */
-  void startEntry(long timeMillis) {
+  /** Takes the wall time of the command whose results are recorded next. */
+  void setCommandTime(long timeMillis) {
     entryMillis = timeMillis;
     maxEntryMillis = Math.max(maxEntryMillis, timeMillis);
   }

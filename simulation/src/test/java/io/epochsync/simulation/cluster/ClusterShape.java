@@ -2,21 +2,27 @@ package io.epochsync.simulation.cluster;
 
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.consensus.ConsensusConfig;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** The size and settings of a simulated cluster. Small budgets force compaction and eviction. */
+/**
+ * The size and settings of a simulated cluster. Small budgets force compaction and eviction.
+ *
+ * @param stateCacheBytes limits the budgets for rosters, patient indexes and decoded patients
+ */
 public record ClusterShape(
     int nodeCount,
     int partitionCount,
     int replicationFactor,
     int segmentBytes,
     long heapBytes,
+    long stateCacheBytes,
     long replacementTimeoutMillis) {
   /** Returns three nodes whose budgets a short test does not reach. */
   public static ClusterShape createDefault(int partitionCount) {
-    return new ClusterShape(3, partitionCount, 3, 1 << 20, 1L << 30, 300_000);
+    return new ClusterShape(3, partitionCount, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000);
   }
 
   public static ClusterShape createRandom(RandomGenerator random) {
@@ -27,6 +33,7 @@ public record ClusterShape(
         replicationFactor,
         2048 << random.nextInt(4),
         1L << random.nextInt(18, 24),
+        random.nextInt(3) == 0 ? 1L << random.nextInt(9, 14) : Long.MAX_VALUE,
         random.nextBoolean() ? 5_000 : 300_000);
   }
 
@@ -50,6 +57,21 @@ public record ClusterShape(
             /* snapshotInterval= */ 16,
             /* minFreeDiskBytes= */ 2_048,
             /* snapshotBytesPerSecond= */ 256 << 10));
+  }
+
+  DataPlaneConfig createDataPlaneConfig() {
+    DataPlaneConfig config = DataPlaneConfig.createDefault(heapBytes);
+    return new DataPlaneConfig(
+        config.leaseMillis(),
+        config.requestTimeoutMillis(),
+        config.retentionMillis(),
+        config.cacheBytes(),
+        config.pageBytes(),
+        Math.min(stateCacheBytes, config.rosterBytes()),
+        Math.min(stateCacheBytes, config.indexBytes()),
+        Math.min(stateCacheBytes, config.imageBytes()),
+        config.checkpointBytes(),
+        config.pushBytes());
   }
 
   private static String getPeerAddress(int node) {

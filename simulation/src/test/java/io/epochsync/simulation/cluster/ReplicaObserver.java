@@ -1,6 +1,7 @@
 package io.epochsync.simulation.cluster;
 
 import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.simulation.check.Checkers;
@@ -66,7 +67,8 @@ final class ReplicaObserver {
   }
 
   private DataPlane.Replica observeReplica(int partition, DataPlane.Replica replica) {
-    ReplicatedStateMachine stateMachine = observeStateMachine(partition, replica.getStateMachine());
+    ReplicatedStateMachine stateMachine =
+        observeStateMachine(partition, (PartitionReplica) replica);
     return createProxy(
         DataPlane.Replica.class,
         replica,
@@ -78,11 +80,10 @@ final class ReplicaObserver {
         });
   }
 
-  private ReplicatedStateMachine observeStateMachine(
-      int partition, ReplicatedStateMachine stateMachine) {
+  private ReplicatedStateMachine observeStateMachine(int partition, PartitionReplica replica) {
     return createProxy(
         ReplicatedStateMachine.class,
-        stateMachine,
+        replica.getStateMachine(),
         (methodName, arguments, result) -> {
           switch (methodName) {
             case "applyEntry" -> {
@@ -94,6 +95,13 @@ final class ReplicaObserver {
                       (long) arguments[0],
                       (byte[]) arguments[1],
                       (List<?>) result);
+              checkers
+                  .log()
+                  .checkDigest(
+                      node,
+                      partition,
+                      (long) arguments[0],
+                      replica.getState().findDigest((long) arguments[0]));
               countPostponement(partition);
               if (replicas.get(partition).isLeader()) {
                 leaderListener.accept(LeaderEvent.COMMIT);

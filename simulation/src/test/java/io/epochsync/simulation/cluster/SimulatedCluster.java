@@ -54,8 +54,7 @@ public final class SimulatedCluster {
     for (int node = 0; node < shape.nodeCount(); node++) {
       ClusterNodeConfig config = shape.createNodeConfig(node);
       nodes.add(
-          new SimulatedNode(
-              config, shape.heapBytes(), network.addMachine(config.peerAddress()), checkers));
+          new SimulatedNode(config, shape, network.addMachine(config.peerAddress()), checkers));
     }
     network.setFrameFilter(
         (source, _, _) -> {

@@ -3,7 +3,6 @@ package io.epochsync.simulation.cluster;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.NodeRuntime;
-import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.NodeDataPlane;
 import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicaStatus;
@@ -26,7 +25,7 @@ public final class SimulatedNode {
   public record Backup(SimulatedDisk disk, InMemoryStoreProvider stores) {}
 
   private final ClusterNodeConfig config;
-  private final long heapBytes;
+  private final ClusterShape shape;
   private final SimulatedMachine machine;
   private final Checkers checkers;
   private final SplittableRandom random;
@@ -41,9 +40,9 @@ public final class SimulatedNode {
   private boolean isExemptFromErasure;
 
   SimulatedNode(
-      ClusterNodeConfig config, long heapBytes, SimulatedMachine machine, Checkers checkers) {
+      ClusterNodeConfig config, ClusterShape shape, SimulatedMachine machine, Checkers checkers) {
     this.config = config;
-    this.heapBytes = heapBytes;
+    this.shape = shape;
     this.machine = machine;
     this.checkers = checkers;
     Scheduler scheduler = checkers.violations().scheduler();
@@ -70,11 +69,12 @@ public final class SimulatedNode {
     process =
         ClusterNode.start(
             config,
-            new NodeRuntime(loop, machine.getDisk(), machine.getNetwork(), stores, heapBytes),
+            new NodeRuntime(
+                loop, machine.getDisk(), machine.getNetwork(), stores, shape.heapBytes()),
             process == null,
             (host, view) ->
                 observer.observeDataPlane(
-                    new NodeDataPlane(loop, host, view, DataPlaneConfig.createDefault(heapBytes))));
+                    new NodeDataPlane(loop, host, view, shape.createDataPlaneConfig())));
   }
 
   public void killProcess() {

@@ -115,7 +115,16 @@ public final class Tablet implements SyncListener {
   /** Returns the key of the write. It creates the patient if {@code newPatientTeam} is not null. */
   String writeEdit(String patient, List<Operation> operations, String newPatientTeam) {
     long seenVersion = client.getPatient(patient).map(PatientView::version).orElse(-1L);
-    Edit edit = new Edit(patient, operations, choices.drawBoolean(holdProbability), newPatientTeam);
+    Edit edit =
+        new Edit(
+            patient,
+            operations,
+            !choices.drawBoolean(holdProbability),
+            Mutation.NO_BASE_VERSION,
+            newPatientTeam);
+    if (seenVersion > 0 && choices.drawBoolean(0.1)) {
+      edit = edit.withBaseVersion(--seenVersion);
+    }
     String key = client.write(edit);
     editsByKey.put(key, new PendingEdit(edit, seenVersion));
     return key;
@@ -201,7 +210,7 @@ public final class Tablet implements SyncListener {
       checkers
           .violations()
           .require(
-              committed.holdOnConflict() == edit.holdsOnConflict()
+              committed.holdOnConflict() != edit.overwritesOnConflict()
                   && committed.baseVersion() >= 0
                   && (pending.seenVersion < 0 || committed.baseVersion() <= pending.seenVersion),
               "I13: a client did not send the version that its application saw",

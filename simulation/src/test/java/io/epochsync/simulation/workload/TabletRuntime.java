@@ -100,7 +100,7 @@ final class TabletRuntime implements Transport, Scheduler {
                   cluster.pushMutations(node, author, push.mutations()),
                   push::encodeResults,
                   handler));
-    } else if (request.path().equals("/v1/writes/status")) {
+    } else if (request.path().equals(RequestEncoder.STATUS_PATH)) {
       List<SyncService.WriteQuery> queries =
           List.of(
               JSON.convertValue(parseBody(request).path("writes"), SyncService.WriteQuery[].class));
