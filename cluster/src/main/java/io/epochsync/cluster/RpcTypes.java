@@ -11,8 +11,8 @@ public final class RpcTypes {
   /** Succeeds unless the receiver is stopping. */
   public static final int CHECK_RUNNING = 18;
 
-  /** Releases the receiver's restart guards, and returns their number. */
-  public static final int CONFIRM_DISK = 19;
+  /** Returns the receiver's replicas and their conditions. It needs no controller. */
+  public static final int LIST_REPLICAS = 19;
 
   // Writes, access changes and the fence.
   public static final int EXECUTE_COMMAND = 32;

@@ -1,6 +1,7 @@
 package io.epochsync.consensus;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -62,6 +63,20 @@ public interface RaftHost {
    * entries, so request the erasure of all groups together. Fails after a minute.
    */
   CompletableFuture<Void> eraseLog(int group, long index);
+
+  /** Returns the nodes that this node knows to be declared lost, in ascending order. */
+  List<Integer> getLostNodes();
+
+  /**
+   * Records that the keys of {@code groupsByNode} never return, and completes when that is durable.
+   * The restart guards of the listed groups then wait only for the other voters, which fetch the
+   * declaration. A lost node halts if it contacts one that has it. Entries that no remaining disk
+   * holds are lost.
+   */
+  CompletableFuture<Void> declareLost(Map<Integer, List<Integer>> groupsByNode);
+
+  /** Completes when this node and {@code node} have stored each other's lost nodes. */
+  CompletableFuture<Void> exchangeLostNodes(int node);
 
   /** Stops all replicas and closes the log. */
   CompletableFuture<Void> close();

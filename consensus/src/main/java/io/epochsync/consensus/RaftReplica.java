@@ -25,12 +25,6 @@ public interface RaftReplica extends RaftGroup {
    */
   CompletableFuture<Void> transferLeadership(int node);
 
-  /**
-   * Releases the restart guard on an operator's word that this replica's disk is current. If that
-   * is false, acknowledged writes can be lost.
-   */
-  void confirmDisk();
-
   /** Stops the replica and keeps its log. It makes no further call to its state machine. */
   void close();
 }

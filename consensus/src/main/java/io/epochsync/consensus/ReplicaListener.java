@@ -9,6 +9,12 @@ public interface ReplicaListener {
   void onRebuildRequired(String reason);
 
   /**
+   * The replica's committed entries contradict its leader's log. Keep its data, which may hold the
+   * only copy of acknowledged writes.
+   */
+  void onDiverged(String reason);
+
+  /**
    * The replica has applied its own removal. Only a leader that removes itself is certain to get
    * this call, because a leader sends nothing to a member that it removes.
    */

@@ -491,19 +491,32 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/admin/cluster/nodes/{node}/confirm-disk:
+  /v1/admin/cluster/nodes/{node}/loss-assessment:
     parameters:
       - $ref: "#/components/parameters/node"
-    post:
-      operationId: confirmDisk
-      summary: State that a node's disk is not an old copy
+    get:
+      operationId: assessLoss
+      summary: List what could be lost if a stopped node never returns
       security: [{token: ["admin:cluster"]}]
-      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200":
           description: Success
           content:
-            application/json: {schema: {$ref: "#/components/schemas/DiskConfirmation"}}
+            application/json: {schema: {$ref: "#/components/schemas/LossAssessment"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/nodes/{node}/declare-lost:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    post:
+      operationId: declareLost
+      summary: State permanently that a node never returns
+      security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LossDeclaration"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/cluster/cursor-keys:
     post:
@@ -821,7 +834,8 @@ components:
         - {teams: [north]}
     UnchangedReason:
       enum: [already_exists, already_member, not_a_member, already_revoked, already_assigned, outdated_source_version, already_purged,
-        no_such_records, no_pending_purges, no_line_imported, no_older_changes, already_in_mode, already_committed, rotation_in_progress]
+        no_such_records, no_pending_purges, no_line_imported, no_older_changes, already_in_mode, already_lost,
+        already_committed, rotation_in_progress]
     CallResult:
       type: object
       required: [changed]
@@ -1112,7 +1126,7 @@ components:
         clientUrl: {type: string}
         zone: {type: string}
         mode: {enum: [active, spare, draining, removing, removed]}
-        health: {enum: [up, stopping, down, dead, unknown]}
+        health: {enum: [up, stopping, down, dead, unknown, lost]}
         replicaCount: {type: integer}
         leaderCount: {type: integer}
         loadPerSecond: {type: integer, format: int64}
@@ -1142,11 +1156,33 @@ components:
         replacement: {type: integer}
       examples:
         - {replacement: 3}
-    DiskConfirmation:
+    LossAssessment:
       type: object
-      required: [confirmedReplicas]
+      required: [node, confirmation, groups]
       properties:
-        confirmedReplicas: {type: integer}
+        node: {type: integer}
+        confirmation: {type: string, description: Changes with the risk of any group}
+        groups:
+          type: array
+          items:
+            type: object
+            required: [id, teamCount, risk, lastIndex, currentNodes, restartedNodes, emptyNodes, unreachableNodes]
+            properties:
+              id: {type: integer, description: "The partition, or -1 for the controller"}
+              teamCount: {type: integer}
+              risk: {enum: [none, if_disk_is_old, majority_lost]}
+              lastIndex: {type: integer, format: int64, description: The highest log index of a remaining replica}
+              currentNodes: {type: array, items: {type: integer}}
+              restartedNodes: {type: array, items: {type: integer}}
+              emptyNodes: {type: array, items: {type: integer}}
+              unreachableNodes: {type: array, items: {type: integer}}
+    LossDeclaration:
+      type: object
+      required: [confirmation]
+      properties:
+        confirmation: {type: string, description: From the node's loss assessment}
+      examples:
+        - {confirmation: 5c1f09ab}
     CursorKey:
       type: object
       required: [changed, keyId]

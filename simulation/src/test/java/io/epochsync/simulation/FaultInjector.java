@@ -56,7 +56,6 @@ final class FaultInjector {
     CLOCK_JUMP,
     DRAIN,
     NODE_REMOVAL,
-    DISK_CONFIRMATION,
     KEY_ROTATION
   }
 
@@ -191,13 +190,6 @@ final class FaultInjector {
       case NODE_REMOVAL -> {
         node.recordRemoval();
         yield evacuateNode(node, (service, id) -> service.removeNode(AdminCall.of("admin"), id));
-      }
-      case DISK_CONFIRMATION -> {
-        // An operator's confirmation must be true, so it never names a node that can lose its disk.
-        if (!backups.containsKey(node)) {
-          callClusterService(service -> service.confirmDisk(node.getId()));
-        }
-        yield () -> {};
       }
       case KEY_ROTATION -> {
         callClusterService(service -> service.rotateCursorKey(AdminCall.of("admin")));

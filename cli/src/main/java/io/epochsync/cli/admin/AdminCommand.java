@@ -41,7 +41,6 @@ import picocli.CommandLine.ScopeType;
       TruncateCommand.class,
       StatusCommand.class,
       NodeCommands.class,
-      NodeCommands.ConfirmDisk.class,
       RotateCursorKeyCommand.class,
       CommitFeatureLevelCommand.class
     })

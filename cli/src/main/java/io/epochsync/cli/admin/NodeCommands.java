@@ -3,16 +3,27 @@ package io.epochsync.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code admin node} commands. */
-@Command(name = "node", description = "Add, drain, remove and replace nodes.")
+@Command(name = "node", description = "Add, drain, remove and replace nodes, or declare them lost.")
 final class NodeCommands extends AdminSubcommand {
+  private static final List<Map.Entry<String, String>> RISK_EXPLANATIONS =
+      List.of(
+          Map.entry("none", "lose nothing."),
+          Map.entry(
+              "if_disk_is_old",
+              "can lose acknowledged writes only if the disk of a restarted or unreachable node was wiped or restored from a copy."),
+          Map.entry(
+              "majority_lost",
+              "LOSE every acknowledged write that only lost and empty nodes had."));
+
   /** The node that a command changes, and whether it waits. */
   static final class Target {
     @Parameters(index = "0", paramLabel = "NODE", description = "Node ID.")
@@ -54,6 +65,50 @@ final class NodeCommands extends AdminSubcommand {
     changeNode(target, "replace", Map.of("replacement", replacement));
   }
 
+  @Command(
+      name = "declare-lost",
+      description =
+          "State permanently that a node never returns, so that restarted replicas stop waiting for it. Without --confirm, print what could be lost and change nothing.")
+  int declareLost(
+      @Parameters(paramLabel = "NODE", description = "Node ID.") int node,
+      @Option(
+              names = "--confirm",
+              paramLabel = "CODE",
+              description = "The code that this command prints without --confirm.")
+          @Nullable String confirmation)
+      throws IOException {
+    String path = "/cluster/nodes/" + node;
+    if (confirmation == null) {
+      JsonNode assessment = getClient().send("GET", path + "/loss-assessment");
+      getOutput().printDocument(assessment);
+      explainAssessment(assessment);
+      return 1;
+    }
+    getOutput()
+        .printResult(
+            getClient().send("POST", path + "/declare-lost", Map.of("confirmation", confirmation)),
+            "Node " + node + " is declared lost. Replace or remove it to recreate its replicas.");
+    return 0;
+  }
+
+  private void explainAssessment(JsonNode assessment) {
+    List<String> risks = assessment.findValuesAsText("risk");
+    for (Map.Entry<String, String> explanation : RISK_EXPLANATIONS) {
+      int count = Collections.frequency(risks, explanation.getKey());
+      if (count > 0) {
+        getOutput()
+            .printDiagnostic(count + " of " + risks.size() + " groups " + explanation.getValue());
+      }
+    }
+    getOutput()
+        .printDiagnostic(
+            "Nothing has changed. If the disk of node "
+                + assessment.path("node")
+                + " can still be read, start the node. Otherwise repeat this command with --confirm "
+                + assessment.path("confirmation").asText()
+                + ", which cannot be undone.");
+  }
+
   private void changeNode(Target target, String action, Map<String, Integer> body)
       throws IOException {
     JsonNode response =
@@ -91,22 +146,5 @@ final class NodeCommands extends AdminSubcommand {
         + " replicas; "
         + Collections.frequency(status.findValuesAsText("role"), "learner")
         + " replicas are moving.";
-  }
-
-  /** The {@code admin confirm-disk} command. */
-  @Command(
-      name = "confirm-disk",
-      description =
-          "State that a restarted node's disk is current, so that it stops waiting for its peers. Confirming an old copy can lose acknowledged writes.")
-  static final class ConfirmDisk extends AdminSubcommand implements Callable<Integer> {
-    @Parameters(paramLabel = "NODE", description = "Node ID.")
-    private int node;
-
-    @Override
-    public Integer call() throws IOException {
-      JsonNode response = getClient().send("POST", "/cluster/nodes/" + node + "/confirm-disk");
-      getOutput().printResult(response, "The disk of node " + node + " is confirmed.");
-      return 0;
-    }
   }
 }

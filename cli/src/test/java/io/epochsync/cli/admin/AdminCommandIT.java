@@ -118,22 +118,25 @@ final class AdminCommandIT {
   }
 
   @Test
-  void movesReplicasAndConfirmsDisk() throws Exception {
+  void movesReplicasAndDeclaresNodeLost() throws Exception {
     admin.runSuccessfully("patient assign p4 north");
-    cluster.killNode(1);
-    cluster.killNode(2);
-    cluster.startNode(1);
-    while (admin.run("team grant north nurse-1 --timeout-seconds 4").exitCode() != 0) {
-      admin.runSuccessfully("confirm-disk 1");
-    }
-    cluster.restartNode(2);
-
     cluster.startNode(3);
     cluster.waitUntilReady(3);
     admin.runSuccessfully("node add 3 --wait");
     assertThat(admin.readJson("status").at("/nodes/3/replicaCount").asInt()).isEqualTo(3);
     admin.runSuccessfully("node drain 3 --wait");
     assertThat(admin.readJson("status").findValuesAsText("node")).containsOnly("0", "1", "2");
+
+    assertThat(admin.runUnsuccessfully("node declare-lost 2")).contains("node 2 is running");
+    cluster.killNode(1);
+    cluster.killNode(2);
+    assertThat(admin.runUnsuccessfully("node declare-lost 2 --confirm 0")).contains("HTTP 409");
+    String explanation = admin.runUnsuccessfully("node declare-lost 2");
+    assertThat(explanation).contains("can lose acknowledged writes only if");
+    admin.runSuccessfully(
+        "node declare-lost 2 " + explanation.replaceAll("(?s).*(--confirm \\w+).*", "$1"));
+    cluster.restartNode(1);
+    admin.runSuccessfully("team grant north nurse-1");
     admin.runSuccessfully("node replace 2 --with 3 --wait");
     assertThat(admin.readJson("status").findValuesAsText("node")).containsOnly("0", "1", "3");
     assertThat(admin.runUnsuccessfully("node remove 3")).contains("HTTP 409");

@@ -41,10 +41,18 @@ public interface ClusterService {
   CompletableFuture<Boolean> replaceNode(AdminCall call, int node, int replacementNode);
 
   /**
-   * States that the disk of {@code node} is not an old copy, so that its replicas stop waiting for
-   * answers from their peers. It works without the controller. Returns the number of such replicas.
+   * Returns what could be lost if {@code node} never returns, and changes nothing. It works without
+   * the controller. Fails if the node is running, or if a group cannot continue without it.
    */
-  CompletableFuture<Integer> confirmDisk(int node);
+  CompletableFuture<LossAssessment> assessLoss(int node);
+
+  /**
+   * States permanently that {@code node} never returns, so that no restarted replica waits for it.
+   * Returns false if that was known. It works without the controller.
+   *
+   * @param confirmation must equal that of a current {@link #assessLoss}
+   */
+  CompletableFuture<Boolean> declareLost(AdminCall call, int node, String confirmation);
 
   /** Starts to sign cursors with a new key, and returns its ID. Earlier cursors stay valid. */
   CompletableFuture<KeyRotation> rotateCursorKey(AdminCall call);

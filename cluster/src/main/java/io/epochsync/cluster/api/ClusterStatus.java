@@ -50,7 +50,9 @@ public record ClusterStatus(
     DOWN,
     /** It has been down for longer than the replacement timeout. */
     DEAD,
-    UNKNOWN
+    UNKNOWN,
+    /** An operator has declared that it never returns. Only the status has this value. */
+    LOST
   }
 
   /** A replica's part in its Raft group. */

@@ -2,24 +2,22 @@ package io.epochsync.cluster.control;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
-import io.epochsync.cluster.control.planning.NodePlanner;
+import io.epochsync.cluster.api.LossAssessment;
 import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.StateCache;
-import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
-import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ErrorCode;
 import java.util.Collections;
 import java.util.List;
@@ -30,13 +28,11 @@ import org.jspecify.annotations.Nullable;
 /** Carries operators' calls from any thread to the event loop, and from there to the controller. */
 record NodeClusterService(
     EventLoop loop,
-    PeerRpc rpc,
+    RaftHost host,
     StateCache cache,
     ControllerClient controller,
     ReplicaManager replicas)
     implements ClusterService {
-  private static final long CONFIRM_DISK_TIMEOUT_MILLIS = 5_000;
-
   @Override
   public CompletableFuture<ClusterStatus> getStatus() {
     return ApiCalls.runOnLoop(
@@ -47,7 +43,8 @@ record NodeClusterService(
                 .handle(
                     (status, failure) ->
                         failure == null
-                            ? new StatusBuilder(cache.getState(), status.observation())
+                            ? new StatusBuilder(
+                                    cache.getState(), status.observation(), host.getLostNodes())
                                 .buildStatus(cache.getLocalNode(), true, status.isSettled())
                             : buildLocalStatus()));
   }
@@ -97,14 +94,14 @@ record NodeClusterService(
   }
 
   @Override
-  public CompletableFuture<Integer> confirmDisk(int node) {
+  public CompletableFuture<LossAssessment> assessLoss(int node) {
+    return ApiCalls.runOnLoop(loop, new LossDeclaration(loop, host, cache, node)::assessLoss);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> declareLost(AdminCall call, int node, String confirmation) {
     return ApiCalls.runOnLoop(
-        loop,
-        () -> {
-          NodePlanner.getKnownNode(cache.getState(), node);
-          return rpc.call(node, RpcTypes.CONFIRM_DISK, new byte[0], CONFIRM_DISK_TIMEOUT_MILLIS)
-              .thenApply(response -> new ByteReader(response).readVarintAsInt());
-        });
+        loop, () -> new LossDeclaration(loop, host, cache, node).declareLost(call, confirmation));
   }
 
   @Override
@@ -132,7 +129,17 @@ record NodeClusterService(
               ErrorCode.INVALID_REQUEST, "node must not be negative, but is " + lowestNode));
     }
     return ApiCalls.runOnLoop(
-        loop, () -> controller.changeModes(call, modes).thenApply(RecentCalls.Call::isChanged));
+        loop,
+        () -> {
+          for (int node : host.getLostNodes()) {
+            if (modes.get(node) == NodeMode.ACTIVE) {
+              throw new ApiException(
+                  ErrorCode.CONFLICT,
+                  "node " + node + " was declared lost; start a node with a new nodeId");
+            }
+          }
+          return controller.changeModes(call, modes).thenApply(RecentCalls.Call::isChanged);
+        });
   }
 
   private ClusterStatus buildLocalStatus() {
@@ -143,7 +150,8 @@ record NodeClusterService(
             0,
             cache.getSupportedLevels(),
             replicas.createReports());
-    return new StatusBuilder(cache.getState(), new Observation(List.of(localNode)))
+    return new StatusBuilder(
+            cache.getState(), new Observation(List.of(localNode)), host.getLostNodes())
         .buildStatus(cache.getLocalNode(), false, false);
   }
 }

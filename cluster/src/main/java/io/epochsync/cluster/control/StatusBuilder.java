@@ -19,8 +19,12 @@ import java.util.List;
 import java.util.Map;
 
 /** Combines the cluster state and an {@link Observation} into a {@link ClusterStatus}. */
-record StatusBuilder(ClusterState state, Observation observation) {
+record StatusBuilder(ClusterState state, Observation observation, List<Integer> lostNodes) {
   private static final int CONTROLLER_ID = -1;
+
+  static int getPublicId(Placement placement) {
+    return placement.isController() ? CONTROLLER_ID : placement.group();
+  }
 
   ClusterStatus buildStatus(int reportingNode, boolean isCurrent, boolean isSettled) {
     List<ClusterStatus.Group> partitions =
@@ -62,7 +66,9 @@ record StatusBuilder(ClusterState state, Observation observation) {
               node.clientUrl(),
               node.zone(),
               record.mode(),
-              observation.getHealth(node.id()),
+              lostNodes.contains(node.id())
+                  ? ClusterStatus.NodeHealth.LOST
+                  : observation.getHealth(node.id()),
               replicaCounts.getOrDefault(node.id(), 0),
               leaderCounts.getOrDefault(node.id(), 0),
               load,
@@ -94,10 +100,7 @@ record StatusBuilder(ClusterState state, Observation observation) {
               report.waitingFor()));
     }
     return new ClusterStatus.Group(
-        placement.isController() ? CONTROLLER_ID : group,
-        leader,
-        state.getTeamCount(group),
-        replicas);
+        getPublicId(placement), leader, state.getTeamCount(group), replicas);
   }
 
   private ReplicaReport getReport(int group, int node) {

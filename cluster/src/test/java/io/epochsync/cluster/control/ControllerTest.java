@@ -138,7 +138,7 @@ class ControllerTest {
         ErrorCode.NOT_FOUND,
         "node 9 has never joined");
     assertRefusal(
-        cluster.awaitFailure(service.confirmDisk(9)),
+        cluster.awaitFailure(service.assessLoss(9)),
         ErrorCode.NOT_FOUND,
         "node 9 has never joined");
     assertRefusal(

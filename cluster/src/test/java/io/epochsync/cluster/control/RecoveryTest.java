@@ -114,19 +114,4 @@ class RecoveryTest {
     node.startProcess(false);
     cluster.assertFullyReplicated();
   }
-
-  @Test
-  void confirmDiskResumesServiceWithoutTheThirdNode() {
-    cluster.getNode(1).killProcess();
-    cluster.getNode(2).killProcess();
-    cluster.runFor(5_000);
-    cluster.getNode(1).startProcess(false);
-    cluster.runFor(10_000);
-    assertThat(cluster.findLeader(0)).isEmpty();
-    assertThat(cluster.getNode(1).getWaitReason()).startsWith("6 of 6 replicas do not serve");
-
-    assertThat(cluster.awaitResult(cluster.getNode(0).getService().confirmDisk(1))).isEqualTo(7);
-    cluster.runFor(15_000);
-    cluster.assertWritable();
-  }
 }

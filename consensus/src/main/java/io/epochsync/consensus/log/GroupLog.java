@@ -257,6 +257,13 @@ public final class GroupLog {
     }
   }
 
+  /** Saves a changed commit index, so that no leader can replace those entries after a restart. */
+  public void saveCommitIndex() {
+    if (commitIndex > state.commitIndex() && !wal.isDiskFull()) {
+      saveTerm(state.term(), state.votedFor());
+    }
+  }
+
   public void saveTerm(int term, @Nullable Member votedFor) {
     save(
         new LogRecord.GroupState(

@@ -12,6 +12,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The wire format of {@link PeerMessage}: a length, a type byte and fixed-width, big-endian fields.
@@ -164,6 +165,8 @@ final class MessageCodec {
         Encoding.writeMembers(output, response.initialVoters());
         response.committedConfiguration().write(output);
         response.configuration().write(output);
+        output.writeInt(response.lostNodes().size());
+        response.lostNodes().forEach(output::writeInt);
       }
     }
   }
@@ -193,8 +196,13 @@ final class MessageCodec {
               input.readLong(),
               Encoding.readMembers(input),
               Configuration.read(input),
-              Configuration.read(input));
+              Configuration.read(input),
+              readNodes(input));
     };
+  }
+
+  private static List<Integer> readNodes(ByteBuf input) {
+    return Stream.generate(input::readInt).limit(Encoding.readCount(input, Integer.BYTES)).toList();
   }
 
   private static List<Entry> readEntries(ByteBuf input) {

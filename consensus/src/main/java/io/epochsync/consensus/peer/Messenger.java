@@ -12,10 +12,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -40,6 +42,7 @@ public final class Messenger implements PeerRpc, Network.Receiver {
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final NavigableMap<Integer, ByteBuf> openFrames = new TreeMap<>();
   private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
+  private final Set<Integer> blockedNodes = new HashSet<>();
   private final Runnable flushTask = this::flush;
   private long nextCallId;
   private boolean isFlushScheduled;
@@ -50,6 +53,9 @@ public final class Messenger implements PeerRpc, Network.Receiver {
 
     /** Reports that the process of {@code node} is not running. */
     void onNodeDown(int node);
+
+    /** Reports that a frame from the blocked {@code node} was dropped. */
+    void onBlockedFrame(int node);
 
     /** Gives a last chance to add messages to the frames that are about to be sent. */
     void beforeFlush();
@@ -70,8 +76,28 @@ public final class Messenger implements PeerRpc, Network.Receiver {
   public void send(int node, PeerMessage message) {
     if (node == localNode) {
       loop.execute(() -> dispatch(localNode, message));
-      return;
+    } else if (!isBlocked(node)) {
+      addToFrame(node, message);
     }
+  }
+
+  /** Drops all later messages to and from {@code node}, and fails the calls to it. */
+  public void blockNode(int node) {
+    if (blockedNodes.add(node)) {
+      onConnectionFailure(node, true);
+    }
+  }
+
+  /** Sends a request to a blocked {@code node}. Its response is dropped. */
+  public void notifyBlockedNode(int node, int type, byte[] request) {
+    addToFrame(node, new PeerMessage.RpcRequest(nextCallId++, type, request));
+  }
+
+  private boolean isBlocked(int node) {
+    return !blockedNodes.isEmpty() && blockedNodes.contains(node);
+  }
+
+  private void addToFrame(int node, PeerMessage message) {
     ByteBuf frame = openFrames.get(node);
     if (frame == null) {
       frame = spareBuffers.isEmpty() ? Encoding.allocate(1_024) : spareBuffers.pop();
@@ -125,6 +151,9 @@ public final class Messenger implements PeerRpc, Network.Receiver {
     if (request.length > MAX_RPC_BYTES) {
       return CompletableFuture.failedFuture(new UnavailableException(describeOversize(request)));
     }
+    if (isBlocked(node)) {
+      return Failures.createUnavailable("node " + node + " was declared lost");
+    }
     long callId = nextCallId++;
     CompletableFuture<byte[]> future = new CompletableFuture<>();
     EventLoop.Timer timer =
@@ -140,6 +169,10 @@ public final class Messenger implements PeerRpc, Network.Receiver {
 
   @Override
   public void onFrame(int sourceNode, byte[] frame) {
+    if (isBlocked(sourceNode)) {
+      listener.onBlockedFrame(sourceNode);
+      return;
+    }
     List<PeerMessage> messages;
     try {
       messages =

@@ -60,6 +60,7 @@ public sealed interface RaftMessage {
    * What a node durably knows about the group.
    *
    * @param committedConfiguration the configuration at {@code commitIndex}
+   * @param lostNodes the declared-lost nodes that the sender blocks, in ascending order
    */
   record ProbeResponse(
       long roundId,
@@ -68,7 +69,8 @@ public sealed interface RaftMessage {
       long commitIndex,
       List<Member> initialVoters,
       Configuration committedConfiguration,
-      Configuration configuration)
+      Configuration configuration,
+      List<Integer> lostNodes)
       implements RaftMessage {}
 
   /** How far the sender of a {@link ProbeResponse} can be trusted. Ordinals are on the wire. */

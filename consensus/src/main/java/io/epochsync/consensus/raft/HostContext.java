@@ -13,7 +13,8 @@ record HostContext(
     Messenger messenger,
     MessageSender sender,
     ReplicaScheduler scheduler,
-    SnapshotThrottle snapshotThrottle) {
+    SnapshotThrottle snapshotThrottle,
+    LostNodes lostNodes) {
   /** Returns the clock of all failure detection; see {@link ReplicaScheduler#getActiveMillis}. */
   long getActiveMillis() {
     return scheduler.getActiveMillis();

@@ -48,7 +48,12 @@ public final class MicroRaftHost implements RaftHost {
   private boolean isClosed;
 
   private MicroRaftHost(
-      EventLoop loop, WriteAheadLog wal, Network network, ConsensusConfig config, int localNode) {
+      EventLoop loop,
+      Disk disk,
+      WriteAheadLog wal,
+      Network network,
+      ConsensusConfig config,
+      int localNode) {
     this.loop = loop;
     this.localNode = localNode;
     this.wal = wal;
@@ -61,7 +66,8 @@ public final class MicroRaftHost implements RaftHost {
             messenger,
             new MessageSender(wal, messenger),
             new ReplicaScheduler(loop, messenger),
-            new SnapshotThrottle(config.snapshotBytesPerSecond()));
+            new SnapshotThrottle(config.snapshotBytesPerSecond()),
+            new LostNodes(loop, disk, messenger, localNode));
     this.compactor = new LogCompactor(context, replicas);
   }
 
@@ -78,11 +84,14 @@ public final class MicroRaftHost implements RaftHost {
       int localNode) {
     CommitQuorumPatch.install();
     return WriteAheadLog.open(loop, disk, config)
-        .thenApply(
+        .thenCompose(
             wal -> {
-              MicroRaftHost host = new MicroRaftHost(loop, wal, network, config, localNode);
-              host.start(network, clusterId);
-              return host;
+              MicroRaftHost host = new MicroRaftHost(loop, disk, wal, network, config, localNode);
+              return host.context
+                  .lostNodes()
+                  .loadFile()
+                  .thenRun(() -> host.start(network, clusterId))
+                  .thenApply(_ -> host);
             });
   }
 
@@ -176,11 +185,26 @@ public final class MicroRaftHost implements RaftHost {
   }
 
   @Override
+  public List<Integer> getLostNodes() {
+    return context.lostNodes().getNodes();
+  }
+
+  @Override
+  public CompletableFuture<Void> declareLost(Map<Integer, List<Integer>> groupsByNode) {
+    return context.lostNodes().declareLost(groupsByNode);
+  }
+
+  @Override
+  public CompletableFuture<Void> exchangeLostNodes(int node) {
+    return context.lostNodes().exchangeWith(node);
+  }
+
+  @Override
   public CompletableFuture<Void> close() {
     isClosed = true;
     List.copyOf(replicas.values()).forEach(Replica::close);
     compactor.close();
-    return wal.close();
+    return CompletableFuture.allOf(context.lostNodes().close(), wal.close());
   }
 
   private void start(Network network, long clusterId) {
@@ -277,7 +301,8 @@ public final class MicroRaftHost implements RaftHost {
               0,
               List.of(),
               Configuration.UNKNOWN,
-              Configuration.UNKNOWN);
+              Configuration.UNKNOWN,
+              getLostNodes());
       context
           .messenger()
           .send(
@@ -294,7 +319,10 @@ public final class MicroRaftHost implements RaftHost {
             log,
             sender,
             ProbeRound.describeLog(
-                roundId, replica == null ? inactiveStanding : replica.getStanding(), log));
+                roundId,
+                replica == null ? inactiveStanding : replica.getStanding(),
+                log,
+                getLostNodes()));
   }
 
   private final class Dispatcher implements Messenger.Listener {
@@ -312,7 +340,15 @@ public final class MicroRaftHost implements RaftHost {
       }
       if (message.body() instanceof RaftMessage.Probe probe) {
         answerProbe(sender, message.group(), probe.roundId());
+      } else if (message.body() instanceof RaftMessage.ProbeResponse response
+          && !response.lostNodes().equals(getLostNodes())) {
+        context.lostNodes().requestExchange(sourceNode);
       }
+    }
+
+    @Override
+    public void onBlockedFrame(int node) {
+      context.lostNodes().notifyLostNode(node);
     }
 
     @Override

@@ -79,6 +79,11 @@ final class Participant {
       election.onTermAdopted();
     }
     if (message.term() >= log.getCurrentTerm()) {
+      String contradiction = DivergenceCheck.findContradiction(log, body);
+      if (contradiction != null) {
+        replica.stopAsDiverged(contradiction);
+        return;
+      }
       dispatch(sender, body);
     } else if (body instanceof RaftMessage.Heartbeat) {
       respondToHeartbeat(sender, 0);

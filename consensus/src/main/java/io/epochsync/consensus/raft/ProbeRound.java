@@ -22,18 +22,29 @@ final class ProbeRound {
   private final Member member;
   private final long id;
   private final long startMillis;
+  private final List<Integer> lostNodes;
+
+  /** The lost nodes that were members of this group, and whose answers are not awaited. */
+  private final List<Integer> lostMemberNodes;
+
   private final Map<Integer, Answer> answers = new TreeMap<>();
 
   private record Answer(Member sender, int term, ProbeResponse response) {}
 
-  ProbeRound(long id, long startMillis, GroupLog log) {
+  ProbeRound(HostContext context, GroupLog log) {
     this.member = log.getMember();
-    this.id = id;
-    this.startMillis = startMillis;
-    addAnswer(log.getMember(), log.getCurrentTerm(), describeLog(id, Standing.RECOVERING, log));
+    this.id = context.loop().getRandom().nextLong();
+    this.startMillis = context.getActiveMillis();
+    this.lostNodes = context.lostNodes().getNodes();
+    this.lostMemberNodes = context.lostNodes().getMemberNodes(log.getGroup());
+    addAnswer(
+        log.getMember(),
+        log.getCurrentTerm(),
+        describeLog(id, Standing.RECOVERING, log, lostNodes));
   }
 
-  static ProbeResponse describeLog(long roundId, Standing standing, GroupLog log) {
+  static ProbeResponse describeLog(
+      long roundId, Standing standing, GroupLog log, List<Integer> lostNodes) {
     return new ProbeResponse(
         roundId,
         standing,
@@ -41,7 +52,8 @@ final class ProbeRound {
         log.getCommitIndex(),
         log.getInitialVoters(),
         log.getConfigurationAt(log.getCommitIndex()),
-        log.getConfiguration());
+        log.getConfiguration(),
+        lostNodes);
   }
 
   long getId() {
@@ -52,8 +64,17 @@ final class ProbeRound {
     return startMillis;
   }
 
+  /** Returns whether a declaration of {@code current} has arrived since this round started. */
+  boolean isOutdated(LostNodes current, int group) {
+    return !lostNodes.equals(current.getNodes())
+        || !lostMemberNodes.equals(current.getMemberNodes(group));
+  }
+
+  /** Ignores a sender that blocks other nodes than this one, as it may still follow a lost node. */
   void addAnswer(Member sender, int term, ProbeResponse response) {
-    answers.put(sender.node(), new Answer(sender, term, response));
+    if (response.lostNodes().equals(lostNodes)) {
+      answers.put(sender.node(), new Answer(sender, term, response));
+    }
   }
 
   /** Returns the answer with the most recent log. Its configurations say who must answer. */
@@ -71,27 +92,31 @@ final class ProbeRound {
         .toList();
   }
 
-  /** Returns the nodes of the voters that have not answered from a log of their own. */
+  /** Returns the nodes of the remaining voters that have not answered from a log of their own. */
   List<Integer> getAwaitedNodes() {
     return getVoters().stream()
-        .filter(voter -> getStanding(voter) == Standing.ABSENT)
+        .filter(voter -> getStanding(voter) == Standing.ABSENT && !isLost(voter))
         .map(Member::node)
         .toList();
   }
 
   /**
-   * Returns whether the nodes of all voters have answered, and every quorum includes another voter
-   * that still has a log. A configuration whose members were deleted may be long obsolete.
+   * Returns whether the nodes of all voters that are not lost have answered. A configuration whose
+   * members were deleted may be long obsolete, so if one has no log, every quorum must include
+   * another voter that has.
    */
   boolean hasAllAnswers() {
     List<Member> voters = getVoters();
     List<Member> latestVoters = getLatestResponse().configuration().voters();
-    return !voters.isEmpty()
-        && voters.stream().allMatch(voter -> answers.containsKey(voter.node()))
-        && intersectsEveryQuorum(
+    if (voters.isEmpty()
+        || !voters.stream().allMatch(voter -> answers.containsKey(voter.node()) || isLost(voter))) {
+      return false;
+    }
+    return latestVoters.stream()
+            .allMatch(voter -> getStanding(voter) != Standing.ABSENT || isLost(voter))
+        || intersectsEveryQuorum(
             voter ->
                 !latestVoters.contains(voter)
-                    || latestVoters.equals(List.of(member))
                     || (!voter.equals(member) && getStanding(voter) != Standing.ABSENT));
   }
 
@@ -127,6 +152,10 @@ final class ProbeRound {
     ProbeResponse latest = getLatestResponse();
     return !latest.committedConfiguration().hasMajority(isCounted.negate())
         && !latest.configuration().hasMajority(isCounted.negate());
+  }
+
+  private boolean isLost(Member voter) {
+    return lostMemberNodes.contains(voter.node());
   }
 
   private Standing getStanding(Member voter) {

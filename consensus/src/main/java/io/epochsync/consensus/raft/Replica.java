@@ -155,14 +155,6 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   }
 
   @Override
-  public void confirmDisk() {
-    if (!isStopped()) {
-      guard.confirmDisk();
-      finishEvent();
-    }
-  }
-
-  @Override
   public void close() {
     isLeader = false;
     rebuildMillis = Long.MAX_VALUE;
@@ -308,6 +300,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
         guard.repeatProbes();
       }
       snapshotReceiver.abortIfIdle();
+      log.saveCommitIndex();
       evictEntries();
       Leadership leadership = getLeadership();
       if (leadership != null && (context.wal().isStalled() || leadership.isReplaying())) {
@@ -329,16 +322,17 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   /** Stops the replica because its log or its state is damaged. */
   void fail(String reason, @Nullable Throwable cause) {
     if (!isStopped()) {
-      LOGGER.error(
-          "The replica of group {} has stopped: {}. It is rebuilt from its peers if they keep a leader.",
-          log.getGroup(),
-          reason,
-          cause);
+      LOGGER.error("The replica of group {} has stopped: {}.", log.getGroup(), reason, cause);
       rebuildMillis =
           context.getActiveMillis()
               + REBUILD_DELAY_FACTOR * context.config().electionTimeoutMillis();
       stop(reason);
     }
+  }
+
+  void stopAsDiverged(String reason) {
+    stop(reason);
+    listener.onDiverged(reason);
   }
 
   void onLeadershipEnded() {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *       reported. It does not serve.
  *   <li>Caught up: its own log has reached that position.
  * </ol>
+ *
+ * <p>No operator command skips a state. {@link LostNodes} only removes nodes from the rounds. The
+ * model in {@code src/test/spin} must change with these rules.
  */
 final class RestartGuard {
   private final HostContext context;
@@ -79,7 +82,7 @@ final class RestartGuard {
         ? "waiting for the group's leader to contact this new replica"
         : "waiting for nodes "
             + getAwaitedNodes()
-            + " to confirm that this disk is current; if they are lost, run 'epochsync admin confirm-disk'";
+            + " to report their logs; start them, or run 'epochsync admin node declare-lost' for those that can never return";
   }
 
   /**
@@ -107,16 +110,10 @@ final class RestartGuard {
     }
   }
 
-  /** Stops waiting for silent nodes. The answers of the others still count. */
-  void confirmDisk() {
-    if (isReleased()) {
-      isCaughtUp = true;
-    } else if (!round.getVoters().isEmpty()) {
-      release();
-    }
-  }
-
   private void evaluateRound() {
+    if (round.isOutdated(context.lostNodes(), log.getGroup())) {
+      round = createRound();
+    }
     if (!isRoundComplete()) {
       return;
     }
@@ -163,7 +160,7 @@ final class RestartGuard {
   }
 
   private ProbeRound createRound() {
-    return new ProbeRound(context.loop().getRandom().nextLong(), context.getActiveMillis(), log);
+    return new ProbeRound(context, log);
   }
 
   private void sendProbes() {

@@ -72,7 +72,8 @@ final class MessageCodecTest {
                 values.createLong(),
                 values.createMembers(),
                 values.createConfiguration(),
-                values.createConfiguration()));
+                values.createConfiguration(),
+                List.of(2, 7)));
     assertThat(bodies).hasSameSizeAs(RaftMessage.class.getPermittedSubclasses());
     List<PeerMessage> messages = new ArrayList<>();
     bodies.forEach(

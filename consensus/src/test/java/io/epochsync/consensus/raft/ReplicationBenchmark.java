@@ -108,6 +108,11 @@ public final class ReplicationBenchmark {
               }
 
               @Override
+              public void onDiverged(String reason) {
+                throw new IllegalStateException(reason);
+              }
+
+              @Override
               public void onRemoved() {
                 throw new IllegalStateException("group " + group + " removed its replica");
               }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.simulated.SimulatedDisk;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,31 +140,20 @@ final class RestartGuardTest {
     assertThat(cluster.writeEntries(1)).isGreaterThan(index);
   }
 
-  @Test
-  void confirmDiskEndsTheWaitForLostNode() {
-    TestCluster cluster = TestCluster.start(3, 0);
-    long index = cluster.writeEntries(5);
-    cluster.getNode(0).machine.cutPower();
-    cluster.getNode(1).machine.cutPower();
-    cluster.getNode(1).start();
-    cluster.scheduler.runFor(20_000);
-    assertThat(cluster.findLeader(0)).isEmpty();
-    assertThat(cluster.getNode(1).getReplica().getStatus().waitReason())
-        .contains("nodes [0]", "confirm-disk");
-
-    cluster.getNode(1).getReplica().confirmDisk();
-    assertThat(cluster.writeEntries(1)).isGreaterThan(index);
-  }
-
   /** Of the first voters, node 0 is rolled back, node 1 is stale and node 2 has deleted its log. */
-  @Test
-  void obsoleteConfigurationDoesNotComeBack() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void obsoleteConfigurationDoesNotComeBack(boolean isFormerVoterLost) {
     TestCluster cluster = TestCluster.start(3, 2);
     TestNode restored = cluster.getNode(0);
     SimulatedDisk copy = restored.machine.getDisk().copy();
     cluster.isolateNodes(1);
     replaceFollowers(cluster);
     cluster.getNode(2).rejoinAsNewMember();
+    if (isFormerVoterLost) {
+      cluster.getNode(2).machine.cutPower();
+      cluster.await(cluster.getNode(1).getHost().declareLost(Map.of(2, List.of())));
+    }
 
     restored.machine.killProcess();
     restored.machine.getDisk().restoreFrom(copy);

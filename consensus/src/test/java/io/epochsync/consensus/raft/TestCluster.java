@@ -153,6 +153,12 @@ final class TestCluster {
     await(leader.promoteLearner(member));
   }
 
+  /** Stops expecting the entries of group 0 after {@code index}, whose disks a test destroys. */
+  void acceptLossAfter(long index) {
+    acknowledgedIndexes[0] = index;
+    states.values().removeIf(state -> state.index() > index);
+  }
+
   void checkAgreement(int group, State state) {
     State expected = states.computeIfAbsent(List.of((long) group, state.index()), _ -> state);
     if (!expected.equals(state)) {

@@ -21,6 +21,9 @@ final class TestNode {
   final List<String> rebuildReasons = new ArrayList<>();
   long generation;
 
+  /** Whether this node may apply entries that the others have lost. */
+  boolean mayDiverge;
+
   private final TestCluster cluster;
   private final Map<Integer, RaftReplica> replicas = new TreeMap<>();
   private final Map<Integer, HashChainStateMachine> stateMachines = new TreeMap<>();
@@ -103,7 +106,11 @@ final class TestNode {
         new HashChainStateMachine(
             machine.getLoop(),
             new MetadataFile(machine.getDisk(), "state-" + group),
-            state -> cluster.checkAgreement(group, state));
+            state -> {
+              if (!mayDiverge) {
+                cluster.checkAgreement(group, state);
+              }
+            });
     stateMachines.put(group, stateMachine);
     ReplicaListener listener = createListener(group);
     if (member.equals(host.getStoredGroups().get(group))) {
@@ -124,6 +131,13 @@ final class TestNode {
         host.deleteGroup(group);
         machine.getDisk().deleteFile("state-" + group);
         openReplica(group, List.of());
+      }
+
+      @Override
+      public void onDiverged(String reason) {
+        if (!mayDiverge) {
+          cluster.scheduler.reportFailure(new AssertionError("node " + id + ": " + reason));
+        }
       }
 
       @Override

@@ -12,7 +12,6 @@ import io.epochsync.server.http.Response;
 import io.epochsync.server.http.Route;
 import io.epochsync.server.json.Documents;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -41,8 +40,13 @@ final class ClusterRoutes {
         Route.create(
             "POST /v1/admin/cluster/nodes/{node}/replace", this::replaceNode, Permission.CLUSTER),
         Route.create(
-            "POST /v1/admin/cluster/nodes/{node}/confirm-disk",
-            this::confirmDisk,
+            "GET /v1/admin/cluster/nodes/{node}/loss-assessment",
+            request ->
+                service.get().assessLoss(getNode(request)).thenApply(Response::createDocument),
+            Permission.CLUSTER),
+        Route.create(
+            "POST /v1/admin/cluster/nodes/{node}/declare-lost",
+            this::declareLost,
             Permission.CLUSTER),
         Route.create(
             "POST /v1/admin/cluster/cursor-keys", this::rotateCursorKey, Permission.CLUSTER),
@@ -70,12 +74,14 @@ final class ClusterRoutes {
         .thenApply(ClusterRoutes::describeModeChange);
   }
 
-  private CompletableFuture<Response> confirmDisk(Request request) {
-    request.parseBody();
+  private CompletableFuture<Response> declareLost(Request request) {
+    String confirmation = request.parseBody("confirmation").getString("confirmation");
     return service
         .get()
-        .confirmDisk(getNode(request))
-        .thenApply(count -> Response.createDocument(Map.of("confirmedReplicas", count)));
+        .declareLost(request.getCall(), getNode(request), confirmation)
+        .thenApply(
+            isChanged ->
+                Response.createDocument(Documents.describeChange(isChanged, "already_lost")));
   }
 
   private CompletableFuture<Response> rotateCursorKey(Request request) {

@@ -3,9 +3,9 @@ package io.epochsync.cluster.control.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.control.state.ClusterState;
-import io.epochsync.cluster.control.state.StateFile;
 import io.epochsync.cluster.control.state.StateRecord;
 import io.epochsync.consensus.ReplicatedStateMachine;
+import io.epochsync.consensus.runtime.StateFile;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.MalformedDataException;

@@ -177,6 +177,11 @@ final class HostedReplica implements ReplicaListener {
   }
 
   @Override
+  public void onDiverged(String reason) {
+    handleFailure(new DivergenceException(reason));
+  }
+
+  @Override
   public void onRemoved() {
     waitReason = "removed from its group, and waiting for the controller to record that";
     loop.execute(this::stopRunning);

@@ -12,13 +12,10 @@ import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;
-import io.epochsync.consensus.RaftReplica;
-import io.epochsync.consensus.ReplicaStatus;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ByteReader;
-import io.epochsync.protocol.ByteWriter;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -67,8 +64,7 @@ public final class ReplicaManager {
             (_, request) -> confirmLeadership(new ByteReader(request).readVarintAsInt()));
     host.getRpc()
         .registerHandler(
-            RpcTypes.CONFIRM_DISK,
-            (_, _) -> completedFuture(new ByteWriter().writeVarint(confirmDisk()).toByteArray()));
+            RpcTypes.LIST_REPLICAS, (_, _) -> completedFuture(createInventory().encode()));
   }
 
   /** Takes every step that is due. Call it periodically. */
@@ -234,14 +230,10 @@ public final class ReplicaManager {
         : running.getRaft().confirmLeadership().thenApply(_ -> new byte[0]);
   }
 
-  private int confirmDisk() {
-    List<RaftReplica> recovering =
-        getRunningReplicas().stream()
-            .map(RunningReplica::getRaft)
-            .filter(raft -> raft.getStatus().role() == ReplicaStatus.Role.RECOVERING)
-            .toList();
-    recovering.forEach(RaftReplica::confirmDisk);
-    return recovering.size();
+  private ReplicaInventory createInventory() {
+    return new ReplicaInventory(
+        host.getLostNodes(),
+        replicas.values().stream().map(ReplicaInventory::describeReplica).toList());
   }
 
   /**

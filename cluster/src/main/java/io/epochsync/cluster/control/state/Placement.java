@@ -123,7 +123,7 @@ public record Placement(
     return member == null ? members : Lists.append(members, member);
   }
 
-  static Placement readContent(ByteReader reader) {
+  public static Placement readContent(ByteReader reader) {
     return new Placement(
         reader.readBoundedInt(RaftHost.CONTROLLER_GROUP),
         reader.readVarint(),

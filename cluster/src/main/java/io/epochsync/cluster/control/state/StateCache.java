@@ -4,6 +4,7 @@ import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.StateFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,11 +1,7 @@
-package io.epochsync.cluster.control.state;
+package io.epochsync.consensus.runtime;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.consensus.runtime.Disk;
-import io.epochsync.consensus.runtime.DiskFullException;
-import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.MetadataFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;

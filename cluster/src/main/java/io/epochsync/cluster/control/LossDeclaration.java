@@ -1,0 +1,78 @@
+package io.epochsync.cluster.control;
+
+import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.cluster.api.LossAssessment;
+import io.epochsync.cluster.control.planning.NodePlanner;
+import io.epochsync.cluster.control.replica.ReplicaInventory;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/**
+ * Declares {@code node} lost. It calls the other nodes directly, because the controller may be
+ * among the groups that wait for {@code node}. Runs on the event loop.
+ */
+record LossDeclaration(EventLoop loop, RaftHost host, StateCache cache, int node) {
+  private static final long INVENTORY_TIMEOUT_MILLIS = 2_000;
+
+  CompletableFuture<LossAssessment> assessLoss() {
+    NodePlanner.getKnownNode(cache.getState(), node);
+    Map<Integer, ReplicaInventory> inventories = new TreeMap<>();
+    return callReachableNodes(
+            peer ->
+                host.getRpc()
+                    .call(peer, RpcTypes.LIST_REPLICAS, new byte[0], INVENTORY_TIMEOUT_MILLIS)
+                    .thenAccept(bytes -> inventories.put(peer, ReplicaInventory.decode(bytes))))
+        .thenApply(
+            _ -> {
+              if (inventories.containsKey(node)) {
+                throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "node " + node + " is running; remove it instead of declaring it lost");
+              }
+              return new LossAssessor(cache.getState(), node, inventories).assessLoss();
+            });
+  }
+
+  /** A node that is unreachable now fetches the declaration when one of its replicas starts. */
+  CompletableFuture<Boolean> declareLost(AdminCall call, String confirmation) {
+    boolean isNew = !host.getLostNodes().contains(node);
+    return assessLoss()
+        .thenCompose(
+            assessment -> {
+              // A declaration lowers the risks, so its retry has an outdated confirmation.
+              if (isNew && !assessment.confirmation().equals(confirmation)) {
+                throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "confirmation does not match the current loss assessment of node "
+                        + node
+                        + "; review that first");
+              }
+              call.requireRemainingMillis(loop.getWallMillis());
+              return host.declareLost(
+                  Map.of(
+                      node,
+                      assessment.groups().stream().map(LossDeclaration::getRaftGroup).toList()));
+            })
+        .thenCompose(_ -> callReachableNodes(host::exchangeLostNodes))
+        .thenApply(_ -> isNew);
+  }
+
+  private static int getRaftGroup(LossAssessment.Group group) {
+    return group.id() < 0 ? RaftHost.CONTROLLER_GROUP : group.id();
+  }
+
+  /** Completes when {@code request} has succeeded or failed for every node. */
+  private CompletableFuture<?> callReachableNodes(IntFunction<CompletableFuture<Void>> request) {
+    return Futures.callAll(
+        cache.getState().getNodes(), peer -> request.apply(peer.getId()).exceptionally(_ -> null));
+  }
+}
