@@ -16,7 +16,8 @@ status `settled`.
 - The stored peer addresses name a host that only the generator resolves, so the test can use any ports.
 - The applied UUIDv7 key has a timestamp in 2109. A current one would have expired 14 days after the generation.
 - The first version expected the purges to stay `fenced`, and failed once the fixture was 15 minutes old, when a sweep is due. It now
-  requires them to become `erased`.
+  requires them to become `erased`, and also passes with the clock 400 days ahead.
+- With every entry forced to level 2, the test fails: one replica stops on an entry, and the digests of another partition differ.
 
 ## Feature level
 
