@@ -239,6 +239,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   /** Voids the decisions that are not applied yet, because they assume another state. */
   public void cancelDecisions() {
     cancellationIndex = storage.appliedIndex.getAsLong();
+    markDirty();
     if (isPinned()) {
       discardView();
     }
