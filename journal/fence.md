@@ -33,3 +33,49 @@ The lease is 1.5 s because a revoke must be acknowledged within 4 s of a leader'
   no page until it has applied that index.
 - **A lease must outlast the kernel's queue.** The gate renews while any page is unacknowledged, and resets those
   connections 250 ms before the lease would end.
+
+## A frozen server
+
+A frozen process cannot reset its connections, and its kernel goes on sending. The probe starts three nodes and 480 readers of
+one node: binary and JSON, pages of 8 to 555 KB, receive buffers from 4 KiB to the default. They stop reading, or drop their
+incoming packets (`IP_MINTTL`). It then sends SIGSTOP, reassigns the patients through another node, and resumes the readers
+after the acknowledgement. One run of each, as plain / TLS:
+
+| Readers | Pages completed late, before | Late bytes, before | Pages, after | Bytes, after |
+| --- | --- | --- | --- | --- |
+| Stalled | 135 / 123 | 15.2 / 13.6 MB | 0 / 0 | 264 / 264, at most 1 for each reader |
+| Cut off | 297 / 294 | 29.0 / 28.7 MB | 0 / 0 | 0 / 0 |
+
+| Option | Decision |
+| --- | --- |
+| Write up to the receive window, and poll it | Not built. Epoll has no event for the window, and with an empty queue TCP does not probe for a lost window update. |
+| **One byte beyond the window, with `TCP_NOTSENT_LOWAT` 1** | That byte makes TCP probe, and the socket becomes writable when it leaves. |
+| **Hold back the last 64 bytes of a page** | On a slow link the congestion window is the limit, and the receive window alone would let seconds of data queue. If the receive window ends inside those bytes, it is polled; a lost window update then costs a timeout. |
+| A fixed `TCP_USER_TIMEOUT` below the lease | Not built. It would drop every connection whose radio pauses for a second. |
+| **A short timeout that the running process extends** | The poll of the delivery tracker does it. |
+
+### Cost
+
+One TLS node, and 32 Python readers that each connect and pull 2 MB in a loop, on three shared cores at a load average near 27.
+Ranges of four alternating runs. The readers limit the loopback throughput.
+
+| Link | Build | MB/s | I/O thread, ms per MB | System calls per MB |
+| --- | --- | --- | --- | --- |
+| Loopback | Before | 227 to 308 | 1.69 to 2.26 | 63 to 64 |
+| | After | 243 to 270 | 2.36 to 2.50 | 118 to 122 |
+| 1 Gbit/s, MTU 1500 | Before | 118 to 119 | 3.29 to 3.83 | 157 to 162 |
+| | After | 118 | 3.87 to 4.22 | 205 to 212 |
+
+The I/O thread's median cost rose by 21% and 12%. Nearly all added calls are `getsockopt` and `setsockopt`; sends rose by at most
+2 per MB. A first version kept the low watermark at 1 and held back the end of every slice. It needed 107 to 109 calls on
+loopback, but 245 to 262 calls and 4.8 to 4.9 ms per MB at 1 Gbit/s (two runs). Caching the window's edge, which would save
+`getsockopt` calls, was not tried. The effect on a storm was not measured.
+
+Slow links were emulated with a TUN device, with 8 readers each. No pull failed. Median seconds, as CUBIC / BBR:
+
+| Link | Before | After |
+| --- | --- | --- |
+| 64 kbit/s, round trip 1.2 s, 3% loss | 18.5 / 19.8 | 18.4 / 20.4 |
+| 1 Mbit/s, 300 ms, 2% loss, cut for 5 s | 16.7 / 13.8 | 13.7 / 12.7 |
+| 10 Mbit/s, 50 ms | 2.1 / 2.1 | 2.1 / 2.1 |
+| 100 ms, receive buffer of 32 KiB | 5.9 / 6.0 | 6.0 / 6.2 |
