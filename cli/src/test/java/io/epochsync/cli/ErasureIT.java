@@ -82,7 +82,7 @@ final class ErasureIT {
           .containsAll(listMarkers("visit", "chart"));
     }
     assertThat(MarkerScanner.findMarkers(tabletDirectory))
-        .containsAll(listMarkers("visit", "chart"));
+        .containsExactlyInAnyOrderElementsOf(listTabletMarkers("visit", "chart"));
 
     purgeWhileANodeIsDown("purge records p1 visit", "visit");
     syncTablets();
@@ -159,14 +159,15 @@ final class ErasureIT {
   }
 
   private void assertOnlyMarkersOf(String... records) throws IOException {
-    List<String> expected = listMarkers(records);
     assertThat(MarkerScanner.findMarkers(clusterDirectory))
-        .containsExactlyInAnyOrderElementsOf(expected);
-    // A former team's tablet is not told which record was purged, so it erases its whole held
-    // write.
-    expected.remove("chart-held");
+        .containsExactlyInAnyOrderElementsOf(listMarkers(records));
     assertThat(MarkerScanner.findMarkers(tabletDirectory))
-        .containsExactlyInAnyOrderElementsOf(expected);
+        .containsExactlyInAnyOrderElementsOf(listTabletMarkers(records));
+  }
+
+  /** A tablet that has lost the patient keeps no text of its held write. */
+  private static List<String> listTabletMarkers(String... records) {
+    return listMarkers(records).stream().filter(marker -> !marker.endsWith("-held")).toList();
   }
 
   /** Returns the markers of {@code records} of p1, and that of the patient that is not purged. */
@@ -221,9 +222,7 @@ final class ErasureIT {
         SqliteStorage.open(tabletDirectory.resolve(user + ".db")));
   }
 
-  /** A former team gets no removal for a purge, so its tablet learns of one from its held write. */
   private void syncTablets() {
-    formerTablet.recheckHeldWrites();
     formerTablet.sync(SYNC_TIMEOUT).join();
     currentTablet.sync(SYNC_TIMEOUT).join();
   }
