@@ -13,6 +13,7 @@ import io.epochsync.simulation.cluster.LeaderEvent;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.Choices;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -181,8 +182,11 @@ final class FaultInjector {
         yield () -> {};
       }
       case CLOCK_JUMP -> {
-        node.setClockError(
-            (random.nextBoolean() ? 1L : -1L) * choices.drawLogUniform(100, 86_400_000));
+        long jumpMillis =
+            choices.drawBoolean(0.2)
+                ? Duration.ofDays(30).toMillis()
+                : choices.drawLogUniform(100, 86_400_000);
+        node.setClockError(random.nextBoolean() ? jumpMillis : -jumpMillis);
         yield () -> node.setClockError(0);
       }
       case DRAIN ->

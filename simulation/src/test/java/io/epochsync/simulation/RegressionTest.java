@@ -70,7 +70,24 @@ final class RegressionTest {
   }
 
   @Test
-  void appliedWriteGetsRetryIfAPurgePrecedesTheNodesOwnRepeat() {
+  void appliedWriteIsADuplicateIfARecordPurgePrecedesTheNodesOwnRepeat() {
+    assertThat(purgeBeforeInternalRepeat(List.of("visit")))
+        .isEqualTo(MutationResult.applied(1, true, List.of()).withPurgedRecords(List.of("visit")));
+  }
+
+  @Test
+  void appliedWriteGetsRetryIfAPatientPurgePrecedesTheNodesOwnRepeat() {
+    assertThat(purgeBeforeInternalRepeat(List.of()).status())
+        .isEqualTo(MutationResult.Status.RETRY);
+    assertThat(
+            scenario.awaitResult(scenario.pushRecord(scenario.otherNode, "p1", "visit")).reason())
+        .isEqualTo(MutationResult.Reason.PURGED);
+  }
+
+  /**
+   * Returns the result of a push whose node learns nothing of it until {@code records} are purged.
+   */
+  private MutationResult purgeBeforeInternalRepeat(List<String> records) {
     SimulatedNode node = scenario.otherNode;
     scenario.importPatient("p1", "north");
     scenario.pullEvents(reader, scenario.leader);
@@ -80,12 +97,10 @@ final class RegressionTest {
     CompletableFuture<MutationResult> firstAttempt = scenario.pushRecord(node, "p1", "visit");
     scenario.scheduler.runFor(100);
     assertThat(scenario.pullEvents(reader, scenario.leader)).containsExactly("change p1 v1");
-    scenario.awaitResult(scenario.administrator.purgePatient("p1", List.of("visit")));
+    scenario.awaitResult(scenario.administrator.purgePatient("p1", records));
     scenario.cluster.getNetwork().unblockLinks();
 
-    assertThat(scenario.awaitResult(firstAttempt).status()).isEqualTo(MutationResult.Status.RETRY);
-    assertThat(scenario.awaitResult(scenario.pushRecord(node, "p1", "visit")).reason())
-        .isEqualTo(MutationResult.Reason.PURGED);
+    return scenario.awaitResult(firstAttempt);
   }
 
   @Test

@@ -97,13 +97,12 @@ public final class AccessHistory {
   }
 
   /**
-   * Returns whether {@code reported} has only purged records of {@code records}, and all those
-   * whose purge was acknowledged before {@code time}.
+   * Returns whether {@code reported} has only purged records, and all of {@code records} whose
+   * purge was acknowledged before {@code time}.
    */
   boolean matchesPurgedRecords(
       String patient, List<String> records, List<String> reported, long time) {
-    return records.containsAll(reported)
-        && getPurgedRecords(patient).containsAll(reported)
+    return getPurgedRecords(patient).containsAll(reported)
         && records.stream()
             .allMatch(
                 record ->

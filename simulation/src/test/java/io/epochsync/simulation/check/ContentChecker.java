@@ -18,7 +18,9 @@ record ContentChecker(Checkers checkers, Object request) {
             actual.excludeRecords(purgedRecords).equals(expected.excludeRecords(purgedRecords)),
             "I5: a change differs from its mutation",
             change,
-            request);
+            request,
+            actual.decode(),
+            expected.decode());
   }
 
   void checkState(Event.State state) {

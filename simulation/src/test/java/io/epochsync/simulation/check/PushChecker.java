@@ -44,7 +44,7 @@ final class PushChecker {
       require(
           writes.mayBeFullyPurged(mutation.key()),
           "I6: a write is rejected although some of its records are not purged");
-      countEventIf(!result.purgedRecords().isEmpty(), "writes with only purged records");
+
     } else if (write.outcomes.isEmpty()) {
       checkFirstResult();
     } else if (result.reason() == Reason.KEY_EXPIRED && !write.isHeld()) {
@@ -76,7 +76,7 @@ final class PushChecker {
       writes.recordApplication(write, operations, result.version());
     } else {
       require(isHoldJustified(), "I6: a write is held without cause");
-      countEventIf(mutation.createPatient(), "held admissions");
+      countEventIf(isAdmission(), "held admissions");
       countEventIf(
           result.reason() == Reason.CONFLICT
               && conflicts.stream().allMatch(conflict -> conflict.field() == null),
@@ -109,7 +109,7 @@ final class PushChecker {
   }
 
   private void countApplication() {
-    countEventIf(mutation.createPatient(), "applied admissions");
+    countEventIf(isAdmission(), "applied admissions");
     countEventIf(!conflicts.isEmpty(), "writes that overwrite a conflict");
     countEventIf(write.hasOldKey(writes.getEntryMillis()), "applied writes with old keys");
     countEventIf(
@@ -132,7 +132,7 @@ final class PushChecker {
   private boolean isHoldJustified() {
     return switch (result.reason()) {
       case ACCESS_REVOKED ->
-          mutation.createPatient()
+          isAdmission()
               ? !access
                   .getPeriod(mutation.team(), write.author.user())
                   .isCertainSince(write.firstPushTime)
@@ -159,9 +159,16 @@ final class PushChecker {
                     && (other.wasForgotten() || other.mayBeForgotten(writes.getMaxEntryMillis())));
   }
 
+  private boolean isAdmission() {
+    return mutation.createPatient()
+        && patient.writes.stream().allMatch(other -> other.outcomes.isEmpty());
+  }
+
   private List<Reason> listRecordFaults() {
     return operations.stream()
-        .map(operation -> getRecord(operation).findFault(operation, this::isUnseen))
+        .map(
+            operation ->
+                getRecord(operation).findFault(operation, mutation.baseVersion(), this::isUnseen))
         .filter(Objects::nonNull)
         .toList();
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -42,14 +43,16 @@ record RecordModel(List<Revision> revisions) {
   }
 
   /** Returns why the record does not permit a push of {@code operation}, or null. */
-  Reason findFault(Operation operation, Predicate<Revision> isUnseen) {
+  Reason findFault(Operation operation, long baseVersion, Predicate<Revision> isUnseen) {
     if (isLive() || operation.kind() == Operation.Kind.DELETE) {
       return null;
     }
     if (operation.kind() == Operation.Kind.UPDATE) {
       return hasExisted() ? Reason.RECORD_DELETED : Reason.RECORD_NOT_FOUND;
     }
-    return hasExisted() && revisions.stream().takeWhile(Revision::isDelete).allMatch(isUnseen)
+    // A device's own delete counts as seen only until another writer deletes the record too.
+    return streamEffectiveDeletes().anyMatch(delete -> delete.version > baseVersion)
+            && isUnseen.test(revisions.getFirst())
         ? Reason.RECORD_DELETED
         : null;
   }
@@ -65,8 +68,7 @@ record RecordModel(List<Revision> revisions) {
     if ((isLive() ? isDelete : isRelease && !isDelete) && revisions.stream().anyMatch(isUnseen)) {
       conflicts.add(new Conflict(operation.record(), null));
     }
-    boolean wasRecreated =
-        isRelease && isLive() && revisions.stream().filter(Revision::isDelete).anyMatch(isUnseen);
+    boolean wasRecreated = isRelease && isLive() && streamEffectiveDeletes().anyMatch(isUnseen);
     listFields(operation)
         .forEach(
             (name, field) -> {
@@ -83,6 +85,13 @@ record RecordModel(List<Revision> revisions) {
     return operation.set().stream()
         .anyMatch(
             field -> field.equals(getField(field.name())) && hasWrite(field.name(), isUnseen));
+  }
+
+  private Stream<Revision> streamEffectiveDeletes() {
+    return revisions.stream()
+        .gather(Gatherers.windowSliding(2))
+        .filter(pair -> pair.getFirst().isDelete() && !pair.getLast().isDelete())
+        .map(List::getFirst);
   }
 
   private boolean hasWrite(String name, Predicate<Revision> filter) {

@@ -95,7 +95,10 @@ final class ReleaseChecker {
     checkers
         .statistics()
         .countEvent(
-            "releases " + (conflicts.isEmpty() ? "without conflicts" : release.onConflict()));
+            "releases "
+                + (excludePurged(conflicts).findAny().isEmpty()
+                    ? "without conflicts"
+                    : release.onConflict()));
     return excludeConflicts(
         write.committedOperations, release.onConflict() == OnConflict.KEEP ? conflicts : Set.of());
   }

@@ -6,11 +6,13 @@ import io.epochsync.client.Edit;
 import io.epochsync.client.PatientView;
 import io.epochsync.client.SyncClient;
 import io.epochsync.client.SyncListener;
+import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.MemoryStorage;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operation;
 import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.cluster.SimulatedCluster;
@@ -135,6 +137,7 @@ public final class Tablet implements SyncListener {
    */
   public CompletableFuture<Void> syncAndCheck() {
     long startTime = cluster.getScheduler().getTimeMicros();
+    long startWallMillis = cluster.getWallMillis();
     List<String> keys = List.copyOf(editsByKey.keySet());
     CompletableFuture<Void> result = new CompletableFuture<>();
     cluster.handleResult(
@@ -142,15 +145,25 @@ public final class Tablet implements SyncListener {
         _ -> {
           checkers.statistics().countEvent("syncs");
           keys.forEach(this::checkEdit);
-          checkers.writes().listPatients().forEach(patient -> checkPatient(patient, startTime));
+          // A time skip during the sync can hide the teams that were pulled before it.
+          boolean mayHideTeams =
+              cluster.getWallMillis() - startWallMillis > config.maxOfflineDuration().toMillis();
+          checkers
+              .writes()
+              .listPatients()
+              .forEach(patient -> checkPatient(patient, startTime, mayHideTeams));
           result.complete(null);
         },
         result::completeExceptionally);
     return result;
   }
 
-  /** Checks that each patient equals the model. Nothing may have changed since the last sync. */
+  /**
+   * Checks that each patient and write equals the model. Nothing may have changed since the last
+   * sync.
+   */
   public void checkConvergence() {
+    client.listWrites().forEach(this::checkLocalWrite);
     for (String patient : checkers.writes().listPatients()) {
       client
           .getPatient(patient)
@@ -220,7 +233,43 @@ public final class Tablet implements SyncListener {
     }
   }
 
-  private void checkPatient(String patient, long startTime) {
+  private void checkLocalWrite(LocalWrite write) {
+    checkers.statistics().countEvent("checked local writes");
+    Mutation mutation = write.mutation();
+    String patient = mutation.patient();
+    Reason reason = write.isQueued() ? null : write.result().reason();
+    boolean isCommitted = checkers.writes().findCommitted(mutation.key()) != null;
+    checkers
+        .violations()
+        .require(
+            reason == Reason.PURGED
+                ? !isCommitted || checkers.writes().mayBeFullyPurged(mutation.key())
+                : isCommitted
+                    && reason != null
+                    && reason == checkers.writes().getReason(mutation.key()),
+            "I6: a tablet shows the wrong outcome of a write",
+            author,
+            write);
+    boolean hasAccess =
+        checkers
+            .access()
+            .hasPossibleAccess(author, patient, cluster.getScheduler().getTimeMicros());
+    Set<String> purgedRecords = checkers.access().getPurgedRecords(patient);
+    checkers
+        .violations()
+        .require(
+            mutation.operations().decode().stream()
+                .allMatch(
+                    operation ->
+                        operation.set().isEmpty()
+                            || (hasAccess && !purgedRecords.contains(operation.record()))),
+            "I8: a tablet keeps the text of a write to removed data",
+            author,
+            write,
+            hasAccess);
+  }
+
+  private void checkPatient(String patient, long startTime, boolean mayHideTeams) {
     long version = client.getPatient(patient).map(PatientView::version).orElse(-1L);
     checkers
         .violations()
@@ -234,10 +283,12 @@ public final class Tablet implements SyncListener {
         .violations()
         .require(
             !checkers.access().hasCertainAccess(author, patient, startTime)
+                || (mayHideTeams && version < 0)
                 || version >= checkers.writes().getVersionAcknowledgedBefore(patient, startTime),
             "I3: a tablet lacks an acknowledged write or patient after a sync",
             author,
             patient,
+            version,
             startTime);
   }
 
