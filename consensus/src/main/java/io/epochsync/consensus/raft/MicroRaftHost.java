@@ -37,6 +37,7 @@ public final class MicroRaftHost implements RaftHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(MicroRaftHost.class);
   private static final int TICKS_PER_HEARTBEAT = 4;
   private static final long WAIT_REPORT_MILLIS = 10_000;
+  private static final long LOST_NOTICE_MILLIS = 10_000;
 
   private final EventLoop loop;
   private final int localNode;
@@ -218,6 +219,7 @@ public final class MicroRaftHost implements RaftHost {
                     .thenApply(SnapshotRequest.Outcome::encode));
     network.start(clusterId, localNode, context.messenger());
     runTick();
+    notifyLostMembers();
     loop.schedule(WAIT_REPORT_MILLIS, this::reportWaitingReplicas);
   }
 
@@ -261,6 +263,19 @@ public final class MicroRaftHost implements RaftHost {
     for (Replica replica : List.copyOf(replicas.values())) {
       replica.onTick(isHeartbeatDue);
     }
+  }
+
+  /** Reaches a lost node that returns with an empty disk, whose replicas send nothing. */
+  private void notifyLostMembers() {
+    if (isClosed) {
+      return;
+    }
+    for (int node : getLostNodes()) {
+      if (replicas.values().stream().anyMatch(replica -> replica.getMemberNodes().contains(node))) {
+        context.lostNodes().notifyLostNode(node);
+      }
+    }
+    loop.schedule(LOST_NOTICE_MILLIS, this::notifyLostMembers);
   }
 
   private void reportWaitingReplicas() {

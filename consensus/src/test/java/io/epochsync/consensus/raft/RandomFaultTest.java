@@ -28,9 +28,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class RandomFaultTest {
   private static final int FAULT_COUNT = 60;
 
-  @ParameterizedTest(name = "{0} voters, {1} spare nodes, {2} lost disks")
-  @CsvSource({"1,0,0", "3,0,1", "5,0,2", "3,3,0", "3,3,1"})
-  void replicasAgreeAndRecover(int voterCount, int spareCount, int maxLostDisks) {
+  /** It is declared lost while it may be running, and keeps being restarted. */
+  private static final int LOST_NODE = 0;
+
+  @ParameterizedTest(name = "{0} voters, {1} spare nodes, {2} lost disks, lost node: {3}")
+  @CsvSource({
+    "1,0,0,false",
+    "3,0,1,false",
+    "5,0,2,false",
+    "3,3,0,false",
+    "3,3,1,false",
+    "3,0,0,true",
+    "5,0,1,true"
+  })
+  void replicasAgreeAndRecover(
+      int voterCount, int spareCount, int maxLostDisks, boolean losesNode) {
     long firstSeed = Long.getLong("consensus.firstSeed", 0);
     int seedCount = Integer.getInteger("consensus.seedCount", 40);
     long acknowledgedCount =
@@ -39,7 +51,7 @@ final class RandomFaultTest {
             .map(
                 seed -> {
                   try {
-                    return new Run(seed, voterCount, spareCount, maxLostDisks).execute();
+                    return new Run(seed, voterCount, spareCount, maxLostDisks, losesNode).execute();
                   } catch (AssertionError | RuntimeException e) {
                     throw new AssertionError(
                         "reproduce with -Dconsensus.firstSeed=" + seed + " -Dconsensus.seedCount=1",
@@ -55,6 +67,7 @@ final class RandomFaultTest {
     private final SplittableRandom random;
     private final boolean changesMembers;
     private final int maxLostDisks;
+    private final boolean losesNode;
     private final Map<Integer, SimulatedDisk> diskCopies = new HashMap<>();
 
     /** For each node with a lost disk, the index in each group that it must apply to be whole. */
@@ -62,13 +75,18 @@ final class RandomFaultTest {
 
     private boolean isLoadRunning = true;
 
-    Run(long seed, int voterCount, int spareCount, int maxLostDisks) {
+    Run(long seed, int voterCount, int spareCount, int maxLostDisks, boolean losesNode) {
+      this.losesNode = losesNode;
       this.changesMembers = spareCount > 0;
       this.maxLostDisks = maxLostDisks;
       this.cluster =
           new TestCluster(
               seed, voterCount, spareCount, changesMembers ? 1 : 2, TestCluster.SMALL_CONFIG);
       this.random = cluster.scheduler.createRandom();
+      if (losesNode) {
+        SimulatedMachine lostMachine = cluster.getNode(LOST_NODE).machine;
+        lostMachine.setHaltHandler(_ -> lostMachine.killProcess());
+      }
     }
 
     long execute() {
@@ -176,6 +194,10 @@ final class RandomFaultTest {
                 random.nextInt(4) == 0 ? other -> other.machine.cutPower() : this::repairNode);
         case 14 -> machine.getDisk().limitFreeBytes(random.nextInt(4_000));
         default -> {
+          if (losesNode && node.id != LOST_NODE && isActive(node) && random.nextInt(3) == 0) {
+            node.getHost().declareLost(Map.of(LOST_NODE, List.of(0, 1)));
+            return;
+          }
           repairNetwork();
           repairNode(node);
         }
