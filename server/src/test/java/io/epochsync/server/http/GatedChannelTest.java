@@ -217,10 +217,11 @@ class GatedChannelTest {
     TestTransmission written = writeUnacknowledgedPage(channel, false);
     TestTransmission started = sendPage(channel, LARGE_PAGE_BYTES, false);
     waitUntil("the second page has started", () -> started.getCheckCount() > 0);
+    // A TLS client waits for input when it closes, and the link is cut.
+    reader.getSocket().setSoTimeout(1);
     reader.close();
     started.awaitOutcome(Outcome.RESET);
-    // A TLS client reads its pending input when it closes, so either outcome is possible.
-    assertThat(written.getOutcomes()).hasSize(1);
+    written.awaitOutcome(Outcome.RESET);
     sendPage(channel, 10, true).awaitOutcome(Outcome.RESET);
     server.waitForGauge("active.requests", 0);
   }
