@@ -60,6 +60,11 @@ public final class Cache {
     return usedBytes;
   }
 
+  /** Returns whether the cache uses less than {@code fraction} of its budget. */
+  public boolean isBelow(double fraction) {
+    return usedBytes < fraction * getBudgetBytes();
+  }
+
   public int getItemCount() {
     return itemCount;
   }

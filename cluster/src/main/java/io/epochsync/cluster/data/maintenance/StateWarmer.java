@@ -13,29 +13,48 @@ import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Limits;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills the state caches while they have free space: first with the views of the patients whose
- * writes this node decides, and then with its other rosters. Nothing waits for it, because every
- * operation loads what it misses. Owned by the event loop.
+ * Fills the state caches while they have free space, in the order of {@link Role}. Nothing waits
+ * for it, because every operation loads what it misses. Owned by the event loop.
  */
 public final class StateWarmer {
   private static final long PASS_INTERVAL_MILLIS = 1_000;
   private static final int COPIES_PER_STEP = 128;
 
+  /** Above this part of its budget, a cache has no spare memory. */
+  private static final double MAX_SPARE_FRACTION = 0.95;
+
+  /** Successors' views are loaded up to this part, which leaves space for all views to grow. */
+  private static final double MAX_SUCCESSOR_FRACTION = 0.75;
+
   private final DataContext context;
+  private final Set<Integer> partitionsWithViews = new HashSet<>();
   private final Deque<Target> remainingTeams = new ArrayDeque<>();
 
   /** The last admission that was visited. A replica's teams start again when its role changes. */
   private Map<Target, Long> visitedEpochs = new HashMap<>();
 
-  private record Target(PartitionReplica replica, Partition state, Team team, boolean isLeader) {}
+  private enum Role {
+    /** Needs rosters, and the views with which it decides writes. */
+    LEADER,
+    /** Leads next. It keeps views in spare memory, so that a failover does not start cold. */
+    SUCCESSOR,
+    /** Needs only rosters. */
+    FOLLOWER
+  }
+
+  private record Target(PartitionReplica replica, Partition state, Team team, Role role) {}
 
   public StateWarmer(DataContext context) {
     this.context = context;
@@ -48,30 +67,42 @@ public final class StateWarmer {
   private void startPass() {
     Map<Target, Long> previous = visitedEpochs;
     visitedEpochs = new HashMap<>();
+    boolean hasSpareIndexBytes = context.caches.indexes().isBelow(MAX_SPARE_FRACTION);
+    List<Target> due = new ArrayList<>();
     for (PartitionReplica replica : context.replicas.values()) {
+      Role role = getRole(replica);
+      if (role != Role.LEADER
+          && !hasSpareIndexBytes
+          && partitionsWithViews.remove(replica.partition)) {
+        replica
+            .getState()
+            .getTeams()
+            .forEach(team -> team.streamLoadedAdmissions().forEach(PatientCopy::discardView));
+        hasSpareIndexBytes = context.caches.indexes().isBelow(MAX_SPARE_FRACTION);
+      } else if (role == Role.LEADER) {
+        partitionsWithViews.add(replica.partition);
+      }
       for (Team team : replica.getState().getTeams()) {
-        Target target = new Target(replica, replica.getState(), team, replica.isLeader());
+        Target target = new Target(replica, replica.getState(), team, role);
         long epoch = previous.getOrDefault(target, 0L);
         visitedEpochs.put(target, epoch);
-        if (epoch < team.getAccessEpoch() && target.isLeader) {
-          remainingTeams.addFirst(target);
-        } else if (epoch < team.getAccessEpoch()) {
-          remainingTeams.addLast(target);
+        if (epoch < team.getAccessEpoch()) {
+          due.add(target);
         }
       }
     }
+    due.sort(Comparator.comparing(Target::role));
+    remainingTeams.addAll(due);
     runStep();
   }
 
   private void runStep() {
     Target target = remainingTeams.poll();
-    Cache pages = context.caches.pages();
     if (target == null
         || context.hasWaitingCatchUps()
-        || pages.getUsedBytes() > pages.getBudgetBytes() * 9 / 10) {
+        || !context.caches.pages().isBelow(MAX_SPARE_FRACTION)) {
       schedule();
-    } else if (!target.replica.isServing(target.state)
-        || target.replica.isLeader() != target.isLeader) {
+    } else if (!target.replica.isServing(target.state) || getRole(target.replica) != target.role) {
       context.loop.executeBulk(this::runStep);
     } else {
       Futures.onComplete(
@@ -102,7 +133,8 @@ public final class StateWarmer {
     if (copies == null) {
       return null;
     }
-    if (target.isLeader && hasSpaceForViews()) {
+    if (hasSpaceForViews(target.role)) {
+      partitionsWithViews.add(target.replica.partition);
       for (PatientCopy copy : copies) {
         if (copy.getRole() != PatientCopy.Role.MIRROR
             && copy.getRecordBytesBound() <= Limits.DEFAULT_PAGE_BYTES) {
@@ -115,12 +147,24 @@ public final class StateWarmer {
         : copies.getLast().getAdmission().epoch();
   }
 
-  /**
-   * A full cache takes more views by trimming their history, until they have their minimum size.
-   */
-  private boolean hasSpaceForViews() {
+  private Role getRole(PartitionReplica replica) {
+    if (replica.isLeader()) {
+      return Role.LEADER;
+    }
+    return context.router.listNodes(replica.partition).indexOf(context.view.getLocalNode()) == 1
+        ? Role.SUCCESSOR
+        : Role.FOLLOWER;
+  }
+
+  /** A full cache takes more of a leader's views by trimming the history of the others. */
+  private boolean hasSpaceForViews(Role role) {
     Cache indexes = context.caches.indexes();
-    return indexes.getUsedBytes() < indexes.getBudgetBytes() * 9 / 10
-        || indexes.getItemCount() < indexes.getBudgetBytes() / WriteView.TRIMMED_BYTES;
+    return switch (role) {
+      case LEADER ->
+          indexes.isBelow(MAX_SPARE_FRACTION)
+              || indexes.getItemCount() < indexes.getBudgetBytes() / WriteView.TRIMMED_BYTES;
+      case SUCCESSOR -> indexes.isBelow(MAX_SUCCESSOR_FRACTION);
+      case FOLLOWER -> false;
+    };
   }
 }
