@@ -10,12 +10,10 @@ import io.epochsync.core.store.Cache;
 import io.epochsync.core.store.Prefetch;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +72,7 @@ public final class StateLoader {
 
   /** Runs the loads of {@code prefetch}, which pins their items. */
   CompletableFuture<Void> runLoads(EventLoop.Priority priority, Prefetch prefetch) {
-    Set<CompletableFuture<Void>> awaited = new LinkedHashSet<>();
+    List<CompletableFuture<Void>> awaited = new ArrayList<>();
     List<Prefetch.Load> batch = new ArrayList<>();
     long batchBytes = 0;
     for (Prefetch.Load load : prefetch.takeLoads()) {
