@@ -60,6 +60,10 @@ public final class AdmissionQueue {
     return isBusy() || loop.getMonotonicMillis() - lastBusyMillis < RECENT_MILLIS;
   }
 
+  public boolean isPaused() {
+    return isPaused;
+  }
+
   public void setPaused(boolean paused) {
     isPaused = paused;
     scheduleDrain();

@@ -62,6 +62,10 @@ public final class DataContext {
   /** Where purges wait, at the leader of the patient's directory. */
   public final AdmissionQueue purges;
 
+  /** Where handoffs wait for the memory of their rows. Large ones do not delay small ones. */
+  public final AdmissionQueue smallExports;
+
+  public final AdmissionQueue largeExports;
   public final AdmissionQueue changePages;
   public final AdmissionQueue resyncPages;
   public final DeviceConfirmations devices;
@@ -105,6 +109,8 @@ public final class DataContext {
     purges =
         new AdmissionQueue(
             loop, "purges", windows::getPurgeWindow, MAX_WAITING_PURGES, MAX_PURGE_HOLD_MILLIS);
+    smallExports = createExportQueue("small handoffs");
+    largeExports = createExportQueue("large handoffs");
     changePages = createPageQueue("pages");
     resyncPages = createPageQueue("resync pages");
     devices = new DeviceConfirmations(this);
@@ -144,6 +150,14 @@ public final class DataContext {
   private AdmissionQueue createWriteQueue(String name) {
     return new AdmissionQueue(
         loop, name, windows::getWriteWindowBytes, config.pushBytes(), MAX_HOLD_MILLIS);
+  }
+
+  /**
+   * A handoff has committed, so it is never refused, and it counts for as long as it holds rows.
+   */
+  private AdmissionQueue createExportQueue(String name) {
+    return new AdmissionQueue(
+        loop, name, () -> config.checkpointBytes() / 8, Long.MAX_VALUE, Integer.MAX_VALUE);
   }
 
   private AdmissionQueue createPageQueue(String name) {

@@ -4,9 +4,11 @@ import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.Mutation;
 import java.util.List;
@@ -65,6 +67,17 @@ public sealed interface Command {
 
   /** Applies outbox fragments. Its result is {@link CommandResult.Delivered}. */
   record Deliver(int source, long firstSequence, List<byte[]> fragments) implements Command {}
+
+  /**
+   * Stages a chunk of a handoff whose announcement has been delivered. Its result is {@link
+   * CommandResult.Staged}.
+   *
+   * @param chunk null if the leader has redacted it
+   */
+  record StageChunk(HandoffKey key, @Nullable ContentChunk chunk) implements Command {}
+
+  /** Ends a handoff whose recipients have all chunks. */
+  record FinishHandoff(long id) implements Command {}
 
   /** Drops outbox fragments that their destinations have committed. */
   record Trim(List<OutboxPosition> positions) implements Command {}

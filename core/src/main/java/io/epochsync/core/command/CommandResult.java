@@ -19,6 +19,9 @@ public sealed interface CommandResult {
   /** The last sequence number that the destination has applied from the source. */
   record Delivered(long sequence) implements CommandResult {}
 
+  /** The index of the chunk that the recipient needs next, or null if it has all chunks. */
+  record Staged(@Nullable Integer nextIndex) implements CommandResult {}
+
   /** The first fingerprint and the first value that were recorded for an idempotency key. */
   record CallRecorded(long fingerprint, @Nullable Long value) implements CommandResult {}
 }

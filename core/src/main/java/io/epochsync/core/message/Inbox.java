@@ -45,43 +45,22 @@ public final class Inbox extends Persistent {
     return appliedSequence;
   }
 
-  /**
-   * Returns the messages that {@link #receive} would pass on, except those of several fragments.
-   */
+  /** Returns the messages that {@link #receive} would pass on. */
   public List<Message> peekMessages(long firstSequence, List<byte[]> fragments) {
     List<Message> messages = new ArrayList<>();
-    boolean startsMessage = partialMessage.size() == 0;
-    for (long index = appliedSequence + 1 - firstSequence;
-        index >= 0 && index < fragments.size();
-        index++) {
-      ByteReader reader = new ByteReader(fragments.get((int) index));
-      boolean endsMessage = reader.readBoolean();
-      if (startsMessage && endsMessage) {
-        messages.add(Message.CODEC.read(reader));
-      }
-      startsMessage = endsMessage;
-    }
+    decodeMessages(selectNewFragments(firstSequence, fragments), messages::add);
     return messages;
   }
 
   /** Applies the fragments that are next in sequence, and returns the last applied sequence. */
   public long receive(long firstSequence, List<byte[]> fragments, Consumer<Message> handler) {
-    for (long index = appliedSequence + 1 - firstSequence;
-        index >= 0 && index < fragments.size();
-        index++) {
-      byte[] fragment = fragments.get((int) index);
-      ByteReader reader = new ByteReader(fragment);
-      boolean endsMessage = reader.readBoolean();
-      appliedSequence++;
-      if (!endsMessage || partialMessage.size() > 0) {
-        partialMessage.writeRaw(fragment, 1, fragment.length - 1);
-        reader = new ByteReader(partialMessage.getArray(), 0, partialMessage.size());
-      }
-      if (endsMessage) {
-        partialMessage = partialMessage.size() > 0 ? new ByteWriter(0) : partialMessage;
-        handler.accept(Message.CODEC.read(reader));
-      }
+    List<byte[]> newFragments = selectNewFragments(firstSequence, fragments);
+    int decodedCount = decodeMessages(newFragments, handler);
+    if (decodedCount > 0 && partialMessage.size() > 0) {
+      partialMessage = new ByteWriter(0);
     }
+    appendFragments(newFragments.subList(decodedCount, newFragments.size()), partialMessage);
+    appliedSequence += newFragments.size();
     changes.markDirty(this);
     return appliedSequence;
   }
@@ -92,5 +71,39 @@ public final class Inbox extends Persistent {
         Table.INBOX.createKey(source),
         ROW_CODEC,
         new Row(source, appliedSequence, partialMessage.toByteArray()));
+  }
+
+  private List<byte[]> selectNewFragments(long firstSequence, List<byte[]> fragments) {
+    long start = appliedSequence + 1 - firstSequence;
+    return start < 0 || start > fragments.size()
+        ? List.of()
+        : fragments.subList((int) start, fragments.size());
+  }
+
+  /** Returns the number of {@code fragments} that belong to complete messages. */
+  private int decodeMessages(List<byte[]> fragments, Consumer<Message> handler) {
+    int start = 0;
+    for (int index = 0; index < fragments.size(); index++) {
+      ByteReader reader = new ByteReader(fragments.get(index));
+      boolean endsMessage = reader.readBoolean();
+      if (endsMessage) {
+        int partialBytes = start == 0 ? partialMessage.size() : 0;
+        if (index > start || partialBytes > 0) {
+          List<byte[]> parts = fragments.subList(start, index + 1);
+          ByteWriter message =
+              new ByteWriter(partialBytes + parts.stream().mapToInt(part -> part.length).sum())
+                  .writeRaw(partialMessage.getArray(), 0, partialBytes);
+          appendFragments(parts, message);
+          reader = new ByteReader(message.getArray(), 0, message.size());
+        }
+        handler.accept(Message.CODEC.read(reader));
+        start = index + 1;
+      }
+    }
+    return start;
+  }
+
+  private static void appendFragments(List<byte[]> fragments, ByteWriter message) {
+    fragments.forEach(fragment -> message.writeRaw(fragment, 1, fragment.length - 1));
   }
 }

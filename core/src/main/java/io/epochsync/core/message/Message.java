@@ -4,6 +4,7 @@ import io.epochsync.core.directory.PurgeFindings;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.Assignment;
+import io.epochsync.core.patient.CopySummary;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.Operations;
 import java.util.List;
@@ -12,8 +13,13 @@ import java.util.List;
 public sealed interface Message {
   RecordCodec<Message> CODEC = RecordCodec.of(Message.class);
 
-  /** From the directory or the home: {@code team} gains the patient or becomes its home. */
+  /**
+   * From the directory to a new patient's home. Feature level 1 also hands patients off with it.
+   */
   record Admit(String team, String patient, PatientCopy.Transfer transfer) implements Message {}
+
+  /** From the home: a team gains the patient, or becomes its home, once it has all chunks. */
+  record Announce(HandoffKey key, String patient, CopySummary summary) implements Message {}
 
   /** From the directory to the home: give the patient its new teams. */
   record Reassign(String team, String patient, Assignment assignment) implements Message {}

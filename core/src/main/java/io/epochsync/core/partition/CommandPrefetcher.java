@@ -3,6 +3,7 @@ package io.epochsync.core.partition;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.Message;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.team.Team;
@@ -10,7 +11,7 @@ import io.epochsync.protocol.Mutation;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up what applying a command will read, so that a worker can load what is missing. */
-record CommandPrefetcher(Partition partition, Prefetch prefetch) {
+record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLevel) {
   void prefetchCommand(Command command) {
     switch (command) {
       case Command.Push push -> prefetchCopies(push);
@@ -22,6 +23,15 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch) {
               .getInbox(deliver.source())
               .peekMessages(deliver.firstSequence(), deliver.fragments())
               .forEach(this::prefetchMessage);
+      case Command.StageChunk stage -> {
+        Message.Announce announcement = partition.incomingHandoffs.findAnnouncement(stage.key());
+        if (announcement != null) {
+          prefetchPatient(stage.key().team(), announcement.patient(), false);
+        }
+      }
+      case Command.FinishHandoff finish ->
+          partition.store.attempt(
+              prefetch, () -> partition.getOutgoingHandoffs().findSourceCopy(finish.id()));
       case Command.Submit submit -> prefetchTarget(submit.target());
       case Command.SubmitCall call -> prefetchTarget(call.submit().target());
       case Command.CompleteFence complete -> prefetchTarget(complete.fence().target());
@@ -41,11 +51,13 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch) {
       case Message.Activate activate -> findCopy(activate.team(), activate.patient());
       case Message.Admit admit -> prefetchPatient(admit.team(), admit.patient(), false);
       case Message.Evict evict -> prefetchPatient(evict.team(), evict.patient(), false);
-      case Message.Reassign reassign -> prefetchPatient(reassign.team(), reassign.patient(), true);
+      case Message.Reassign reassign ->
+          prefetchPatient(
+              reassign.team(), reassign.patient(), featureLevel == FeatureLevel.INITIAL);
       case Message.PurgeRecords purge -> prefetchPatient(purge.team(), purge.patient(), true);
       case Message.Report report -> prefetchTarget(report.target());
       case Message.ReportFindings report -> prefetchTarget(Target.ofPatient(report.patient()));
-      case Message.Grant _, Message.Revoke _, Message.RevokeDevices _ -> {}
+      case Message.Announce _, Message.Grant _, Message.Revoke _, Message.RevokeDevices _ -> {}
     }
   }
 

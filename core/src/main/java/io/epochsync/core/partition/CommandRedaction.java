@@ -30,6 +30,9 @@ public final class CommandRedaction {
       case Command.Push push -> redactPush(state, push);
       case Command.Deliver deliver ->
           redactDelivery(state.getAppliedSequence(deliver.source()), deliver);
+      case Command.StageChunk stage
+          when state.incomingHandoffs.findAnnouncement(stage.key()) == null ->
+          new Command.StageChunk(stage.key(), null);
       case Command.SubmitCall call ->
           new Command.SubmitCall(
               (Command.Submit) redactCommand(state, call.submit()), call.retentionMillis());

@@ -5,11 +5,12 @@ import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Hashes;
-import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
-import io.epochsync.core.patient.Assignment;
+import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.patient.JournalEntry;
+import io.epochsync.core.patient.PatientContent;
 import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.ReceivedPatient;
 import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.core.team.Team;
 import java.util.ArrayList;
@@ -43,14 +44,15 @@ final class MessageApplier {
           partition.getDirectory().receiveReport(report.target(), timeMillis);
       case Message.ReportFindings report ->
           partition.getDirectory().receiveFindings(report.patient(), report.findings());
-      case Message.Admit admit ->
-          updateTeam(
-              admit.team(), Target.ofPatient(admit.patient()), team -> admitPatient(team, admit));
-      case Message.Reassign reassign ->
-          updateCopy(
-              reassign.team(),
-              reassign.patient(),
-              (team, copy) -> reassignPatient(team, copy, reassign.assignment()));
+      case Message.Admit admit -> {
+        ReceivedPatient received =
+            ReceivedPatient.unpackTransfer(admit.transfer(), partition.allocateContentId());
+        partition.changes.addBufferedBytes(admit.transfer().image().length);
+        admitPatient(admit.team(), admit.patient(), received);
+      }
+      case Message.Announce announcement ->
+          partition.incomingHandoffs.addAnnouncement(announcement);
+      case Message.Reassign reassign -> reassignPatient(reassign);
       case Message.Barrier barrier ->
           updateCopy(
               barrier.team(),
@@ -69,6 +71,7 @@ final class MessageApplier {
                 sendToMirrors(
                     copy, mirror -> new Message.Evict(mirror, evict.patient(), evict.isPurge()));
                 evictPatient(team, copy, evict.isPurge());
+                copy.deleteContent();
               });
       case Message.PurgeRecords purge ->
           updateCopy(
@@ -97,6 +100,26 @@ final class MessageApplier {
     }
   }
 
+  /** Admits the patient of {@code announcement}, whose last chunk has arrived. */
+  void adoptContent(Message.Announce announcement, PatientContent content) {
+    admitPatient(
+        announcement.key().team(),
+        announcement.patient(),
+        new ReceivedPatient(announcement.summary(), content));
+  }
+
+  /**
+   * A home that keeps the patient reports only now, so that no later operation can overtake this.
+   */
+  void finishHandoff(long id) {
+    Handoff.Plan plan = partition.getOutgoingHandoffs().removeHandoff(id);
+    if (plan != null && plan.finalRole() != null) {
+      PatientCopy.Role role = plan.finalRole();
+      updateCopy(
+          plan.home(), plan.patient(), (_, home) -> home.setAssignment(role, home.getAssignment()));
+    }
+  }
+
   /** Applies {@code update} to a team, which then reports to the directory of {@code target}. */
   private void updateTeam(String name, Target target, Consumer<Team> update) {
     Team team = partition.getOrCreateTeam(name);
@@ -116,51 +139,41 @@ final class MessageApplier {
         teamName, Target.ofPatient(patient), team -> update.accept(team, getCopy(team, patient)));
   }
 
-  private void admitPatient(Team team, Message.Admit admit) {
-    PatientCopy copy = team.findCopy(admit.patient());
-    if (copy == null) {
-      copy =
-          team.admitPatient(
-              admit.patient(), partition.storage, partition.allocateContentId(), admit.transfer());
-    } else {
-      copy.takeOver(partition.allocateContentId(), admit.transfer());
-    }
-    partition.getHeldListing().updateCopy(copy);
+  private void admitPatient(String teamName, String patient, ReceivedPatient received) {
+    updateTeam(
+        teamName,
+        Target.ofPatient(patient),
+        team -> {
+          PatientCopy copy = team.findCopy(patient);
+          if (copy == null) {
+            copy = team.admitPatient(patient, partition.storage, received);
+          } else {
+            copy.takeOver(received);
+          }
+          partition.getHeldListing().updateCopy(copy);
+        });
   }
 
-  /** Sends one message to each other old or new team. It follows all earlier changes. */
-  private void reassignPatient(Team team, PatientCopy home, Assignment assignment) {
-    Assignment old = home.getAssignment();
-    String patient = home.getPatient();
-    for (TeamRef other :
-        Lists.subtract(Lists.union(old.teams(), assignment.teams()), List.of(old.home()))) {
-      Message message;
-      if (!assignment.teams().contains(other)) {
-        message = new Message.Evict(other.name(), patient, false);
-      } else if (other.equals(assignment.home())) {
-        message =
-            new Message.Admit(
-                other.name(),
-                patient,
-                home.createTransfer(PatientCopy.Role.PENDING_HOME, assignment));
-      } else if (old.teams().contains(other)) {
-        message = new Message.Barrier(other.name(), patient, assignment);
-      } else {
-        message =
-            new Message.Admit(
-                other.name(), patient, home.createTransfer(PatientCopy.Role.MIRROR, assignment));
-      }
-      partition.sendMessage(other.partition(), message);
-    }
-    if (assignment.home().equals(old.home())) {
-      // Until a lost mirror has evicted its copy, it serves that copy as current, so writes wait.
-      home.setAssignment(
-          assignment.teams().containsAll(old.teams())
-              ? PatientCopy.Role.HOME
-              : PatientCopy.Role.PENDING_HOME,
-          assignment);
-    } else {
+  private void reassignPatient(Message.Reassign reassign) {
+    String patient = reassign.patient();
+    Team team = partition.getOrCreateTeam(reassign.team());
+    PatientCopy home = getCopy(team, patient);
+    Handoff.Plan plan = new Reassignment(partition, home, reassign.assignment()).notifyTeams();
+    boolean hasHandoff = !plan.recipients().isEmpty();
+    if (plan.finalRole() == null) {
       evictPatient(team, home, false);
+    } else {
+      home.setAssignment(
+          hasHandoff ? PatientCopy.Role.PENDING_HOME : plan.finalRole(), reassign.assignment());
+    }
+    if (hasHandoff) {
+      partition.getOutgoingHandoffs().addHandoff(plan, home);
+    } else if (plan.finalRole() == null) {
+      home.deleteContent();
+    }
+    partition.listener.onTeamChanged(team);
+    if (!hasHandoff || plan.finalRole() == null) {
+      sendToDirectory(patient, new Message.Report(Target.ofPatient(patient)));
     }
   }
 

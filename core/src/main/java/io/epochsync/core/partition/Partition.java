@@ -47,6 +47,8 @@ public final class Partition {
   final PartitionListener listener;
   final ChangeTracker changes = new ChangeTracker();
   final PatientStorage storage;
+  final IncomingHandoffs incomingHandoffs = new IncomingHandoffs(this);
+  private final OutgoingHandoffs outgoingHandoffs = new OutgoingHandoffs(this);
   private final BuildCache cache;
   private final Timeline timeline = new Timeline();
   private final AuditLog auditLog = new AuditLog(changes);
@@ -110,6 +112,8 @@ public final class Partition {
     Outbox.loadOutboxes(store, partition::getOutbox);
     Inbox.loadInboxes(store, partition::getInbox);
     partition.heldListing.load(store);
+    partition.incomingHandoffs.load(store);
+    partition.outgoingHandoffs.load(store);
     Team.loadTeams(store, partition::getOrCreateTeam);
     Table.PATIENT_HEADER.migrateRows(
         store, PatientCopy.ROW_CODEC, partition.changes, partition::migrateCopy);
@@ -169,6 +173,10 @@ public final class Partition {
     return outboxes.values();
   }
 
+  public OutgoingHandoffs getOutgoingHandoffs() {
+    return outgoingHandoffs;
+  }
+
   public HeldListing getHeldListing() {
     return heldListing;
   }
@@ -184,7 +192,7 @@ public final class Partition {
    * thus delays one command, and not every entry behind it.
    */
   public @Nullable Command prepareCommand(Command command, long timeMillis, Prefetch prefetch) {
-    new CommandPrefetcher(this, prefetch).prefetchCommand(command);
+    new CommandPrefetcher(this, prefetch, FeatureLevel.LATEST).prefetchCommand(command);
     Command redacted = store.attempt(prefetch, () -> CommandRedaction.redactCommand(this, command));
     if (prefetch.hasLoads()) {
       return null;
@@ -201,7 +209,7 @@ public final class Partition {
 
   /** Adds what applying {@code entry} would miss to {@code prefetch}. */
   public void prefetchEntry(LogEntry entry, Prefetch prefetch) {
-    CommandPrefetcher prefetcher = new CommandPrefetcher(this, prefetch);
+    CommandPrefetcher prefetcher = new CommandPrefetcher(this, prefetch, entry.featureLevel());
     for (Command command : entry.commands()) {
       prefetcher.prefetchCommand(command);
     }
@@ -316,6 +324,10 @@ public final class Partition {
                     deliver.fragments(),
                     message -> messageApplier.apply(message, timeMillis)));
       }
+      case Command.StageChunk stage -> {
+        return incomingHandoffs.stageChunk(stage, messageApplier::adoptContent);
+      }
+      case Command.FinishHandoff finish -> messageApplier.finishHandoff(finish.id());
       case Command.StartTerm start -> timeline.startTerm(start.timelineId(), appliedIndex, changes);
       case Command.Trim trim ->
           trim.positions()

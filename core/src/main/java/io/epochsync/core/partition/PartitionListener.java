@@ -2,6 +2,7 @@ package io.epochsync.core.partition;
 
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.message.Outbox;
+import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.Team;
 
@@ -17,4 +18,7 @@ public interface PartitionListener extends Directory.Listener {
   void onAccessRevoked(Team team, String user);
 
   void onMessageQueued(Outbox outbox);
+
+  /** The leader must send the content of {@code handoff}, and then commit its end. */
+  void onHandoffStarted(Handoff handoff);
 }

@@ -20,6 +20,7 @@ public final class PatientContent {
 
   private final long id;
   private byte @Nullable [] unstoredImage;
+  private @Nullable StagedRows stagedRows;
   private JournalBuffer.@Nullable Chunk flushingChunk;
   private int bufferedBytes;
   private long lastBufferedPosition;
@@ -39,7 +40,17 @@ public final class PatientContent {
       long recordBytesBound) {}
 
   public PatientContent(Header header) {
-    id = header.id;
+    this(header.id, header);
+  }
+
+  /** Adopts {@code rows}, which {@code header} describes under another ID. */
+  public PatientContent(Header header, StagedRows rows) {
+    this(rows.getId(), header);
+    stagedRows = rows;
+  }
+
+  private PatientContent(long id, Header header) {
+    this.id = id;
     entryCount = header.entryCount;
     storedRowCount = header.storedRowCount;
     storedJournalBytes = header.storedJournalBytes;
@@ -87,7 +98,7 @@ public final class PatientContent {
       chunks.add(
           storage.journal.createChunk(lastBufferedPosition, firstBufferedEntry, bufferedBytes));
     }
-    return new ContentSnapshot(id, unstoredImage, chunks, entryCount, storage.hashes);
+    return new ContentSnapshot(createRows(), unstoredImage, chunks, entryCount, storage.hashes);
   }
 
   /**
@@ -117,7 +128,18 @@ public final class PatientContent {
     if (bufferedBytes > 0 || unstoredImage != null) {
       captureChanges(checkpoint, keyHorizonMillis, storage);
     }
+    if (stagedRows != null) {
+      checkpoint.addCompletion(() -> stagedRows = null);
+    }
+    return createHeader();
+  }
+
+  Header createHeader() {
     return new Header(id, entryCount, storedRowCount, storedJournalBytes, recordBytesBound);
+  }
+
+  private ContentRows createRows() {
+    return stagedRows == null ? new ContentRows(id, List.of(), true) : stagedRows.createSnapshot();
   }
 
   private void captureChanges(
@@ -147,10 +169,7 @@ public final class PatientContent {
 
   /** Adds the deletion of every row of this content to {@code checkpoint}. */
   public void captureDeletion(Checkpoint checkpoint) {
-    checkpoint.addStep(
-        (store, batch) ->
-            store.scanPrefix(
-                Table.PATIENT_CONTENT.createKey(id), (key, value) -> batch.delete(key)));
+    checkpoint.addStep(createRows()::deleteRows);
   }
 
   private static void writeRows(ContentSnapshot snapshot, RowBatch batch) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Roles change as follows. A copy is admitted as {@code MIRROR}, {@code PENDING_HOME} or, for a
  * new patient, {@code HOME}. A {@code MIRROR} becomes {@code PENDING_HOME} when the old home hands
  * over its ledger, and a {@code PENDING_HOME} becomes {@code HOME} when the directory activates it.
+ * A {@code HOME} is also {@code PENDING_HOME} during its {@link Handoff}.
  */
 public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   public static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
@@ -99,13 +100,13 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     row.purgedRecords.forEach(this::addPurgedRecord);
   }
 
-  public PatientCopy(
-      PatientStorage storage, Admission admission, long contentId, Transfer transfer) {
+  public PatientCopy(PatientStorage storage, Admission admission, ReceivedPatient received) {
     this.storage = storage;
     this.admission = admission;
     patient = admission.patient;
-    updateAssignment(transfer.role, transfer.assignment);
-    content = receiveContent(contentId, transfer);
+    updateAssignment(received.summary().role(), received.summary().assignment());
+    content = received.content();
+    applySummary(received.summary());
   }
 
   @Override
@@ -245,7 +246,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     }
   }
 
-  /** Returns what a team with {@code newRole} receives. */
+  /** Returns what a team with {@code newRole} receives at feature level 1. */
   public Transfer createTransfer(Role newRole, Assignment newAssignment) {
     PatientImage.Scope scope =
         newRole == Role.MIRROR ? PatientImage.Scope.RECORDS : PatientImage.Scope.RECORDS_AND_LEDGER;
@@ -257,11 +258,12 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   }
 
   /** Turns a mirror into the pending home by replacing its content with that of the old home. */
-  public void takeOver(long contentId, Transfer transfer) {
+  public void takeOver(ReceivedPatient received) {
     long mirrorVersion = version;
     deleteContent();
-    setAssignment(transfer.role, transfer.assignment);
-    content = receiveContent(contentId, transfer);
+    updateAssignment(received.summary().role(), received.summary().assignment());
+    content = received.content();
+    applySummary(received.summary());
     Invariants.checkEqual(mirrorVersion, version, "version", admission);
   }
 
@@ -315,13 +317,14 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     heldBytes -= write.byteCount();
   }
 
-  /** Ends the copy's life. The next checkpoint deletes its rows. */
-  public void evict() {
-    isEvicted = true;
-    deleteContent();
+  /** Makes the next checkpoint delete the rows of the content. */
+  public void deleteContent() {
+    content.captureDeletion(storage.changes.getNextCheckpoint());
+    CachedImage.dropImage(image);
+    discardView();
   }
 
-  /** Releases the cached content of a copy that leaves memory. */
+  /** Releases the cached content of a copy that leaves memory or its team. */
   public void unload() {
     isEvicted = true;
     CachedImage.dropImage(image);
@@ -424,29 +427,19 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return image;
   }
 
-  private PatientContent receiveContent(long contentId, Transfer transfer) {
-    PatientImage received =
-        PatientImage.decode(transfer.image, PatientImage.Scope.RECORDS_AND_LEDGER);
-    version = received.getVersion();
-    keyHorizonMillis = transfer.keyHorizonMillis;
+  private void applySummary(CopySummary summary) {
+    version = summary.version();
+    keyHorizonMillis = summary.keyHorizonMillis();
     cancelDecisions();
-    setHeldWrites(received.getLedger().listHeldWrites());
-    received.getLedger().listPurgedRecords().forEach(this::addPurgedRecord);
-    storage.changes.addBufferedBytes(transfer.image.length);
+    setHeldWrites(summary.heldWrites());
+    summary.purgedRecords().forEach(this::addPurgedRecord);
     markDirty();
-    return new PatientContent(contentId, transfer.image, received.getRecords().getByteCount());
   }
 
   private void updateAssignment(Role newRole, Assignment newAssignment) {
     role = newRole;
     assignment = storage.assignments.internAssignment(newAssignment);
     mirrors = assignment.getMirrors();
-  }
-
-  private void deleteContent() {
-    content.captureDeletion(storage.changes.getNextCheckpoint());
-    CachedImage.dropImage(image);
-    discardView();
   }
 
   private void setHeldWrites(List<HeldWrite> writes) {

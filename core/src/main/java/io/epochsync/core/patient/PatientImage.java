@@ -61,6 +61,14 @@ public final class PatientImage {
     return bytes[1] != 0;
   }
 
+  /** Returns an upper bound of the size of the records of a compressed {@code image}. */
+  static long readRecordBytesBound(byte[] image) {
+    ByteReader reader = new ByteReader(image, 2, image.length - 2);
+    reader.readVarint();
+    // The raw length of the first section follows the version.
+    return reader.readVarint();
+  }
+
   public long getVersion() {
     return version;
   }

@@ -32,7 +32,10 @@ public enum Table {
   MAP_PAGE,
   ADMISSION,
   HELD_PATIENT,
-  PENDING_FENCE;
+  PENDING_FENCE,
+  HANDOFF,
+  HANDOFF_ANNOUNCEMENT,
+  HANDOFF_PROGRESS;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

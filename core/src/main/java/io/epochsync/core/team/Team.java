@@ -5,6 +5,7 @@ import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientStorage;
+import io.epochsync.core.patient.ReceivedPatient;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.PagedMap;
@@ -205,22 +206,22 @@ public final class Team extends Persistent {
   }
 
   public PatientCopy admitPatient(
-      String patient, PatientStorage storage, long contentId, PatientCopy.Transfer transfer) {
+      String patient, PatientStorage storage, ReceivedPatient received) {
     PatientCopy copy =
         new PatientCopy(
             storage,
             new PatientCopy.Admission(name, patient, ++accessEpoch, feed.getHeadOffset()),
-            contentId,
-            transfer);
+            received);
     addCopy(copy);
     changes.getDigest().add(accessEpoch, copy.getVersion());
     return copy;
   }
 
+  /** Removes {@code copy}, whose content the caller deletes or hands off. */
   public Removal evictPatient(PatientCopy copy, boolean isPurge) {
     roster.removeCopy(copy);
     patientCount--;
-    copy.evict();
+    copy.unload();
     return logRemoval(copy, null, isPurge);
   }
 

@@ -105,6 +105,7 @@ final class RandomHistoryTest {
   @MethodSource("listSeeds")
   void replicasAndReadersAgreeWithTheModel(long seed) {
     random = new SplittableRandom(seed);
+    cluster.setChunkBytes(256 << random.nextInt(8));
     IntStream.range(0, PARTITION_COUNT)
         .forEach(partition -> followers.add(new Follower(partition)));
     cluster.setCommitListener(this::compareReplicas);

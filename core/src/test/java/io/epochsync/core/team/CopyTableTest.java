@@ -8,6 +8,7 @@ import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.PatientStorage;
+import io.epochsync.core.patient.ReceivedPatient;
 import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.InMemoryStore;
@@ -45,7 +46,9 @@ final class CopyTableTest {
     for (int number = 0; number < 2_000; number++) {
       PatientCopy.Admission admission =
           new PatientCopy.Admission(TEAM.name(), "p" + number, number, 0);
-      expected.add(new PatientCopy(storage, admission, number, EMPTY_PATIENT));
+      expected.add(
+          new PatientCopy(
+              storage, admission, ReceivedPatient.unpackTransfer(EMPTY_PATIENT, number)));
       table.add(expected.getLast());
       if (expected.size() == maxCopyCount) {
         String removed = expected.remove(random.nextInt(maxCopyCount)).getPatient();

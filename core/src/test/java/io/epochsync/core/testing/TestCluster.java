@@ -11,13 +11,18 @@ import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.partition.OutgoingHandoffs;
 import io.epochsync.core.partition.PartitionConfig;
+import io.epochsync.core.patient.ContentChunk;
+import io.epochsync.core.patient.ContentExport;
+import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
@@ -25,7 +30,9 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -48,6 +55,10 @@ public final class TestCluster {
   private long timeMillis = 1_800_000_000_000L;
   private int featureLevel = FeatureLevel.LATEST;
   private long lastId;
+  private int chunkBytes = 256 << 10;
+
+  /** The value is null once the recipient has all chunks. */
+  private final Map<HandoffKey, Integer> nextChunkIndexes = new HashMap<>();
 
   public TestCluster() {
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
@@ -119,7 +130,7 @@ public final class TestCluster {
     return results;
   }
 
-  /** Delivers and trims one fragment. Returns false if the outbox is empty. */
+  /** Delivers and trims one fragment, or else one chunk. Returns false if there is neither. */
   public boolean deliverFragment(int source, int destination) {
     for (Outbox outbox : getLeader(source).getPartition().getOutboxes()) {
       long sequence = outbox.getTrimmedSequence();
@@ -136,7 +147,44 @@ public final class TestCluster {
         return true;
       }
     }
+    return deliverChunk(source, destination);
+  }
+
+  /** Exports the content for each chunk, so a checkpoint in between can restart the staging. */
+  private boolean deliverChunk(int source, int destination) {
+    OutgoingHandoffs handoffs = getLeader(source).getPartition().getOutgoingHandoffs();
+    for (Handoff handoff : handoffs.listHandoffs()) {
+      long id = handoff.getPlan().id();
+      List<Handoff.Recipient> remaining =
+          handoff.getPlan().recipients().stream()
+              .filter(
+                  recipient ->
+                      nextChunkIndexes.getOrDefault(
+                              new HandoffKey(source, id, recipient.team().name()), 0)
+                          != null)
+              .toList();
+      for (Handoff.Recipient recipient : remaining) {
+        if (recipient.team().partition() == destination) {
+          HandoffKey key = new HandoffKey(source, id, recipient.team().name());
+          List<ContentChunk> chunks =
+              new ContentExport(handoffs.findSourceCopy(id), recipient.role())
+                  .readChunks(getLeader(source).getStore(), chunkBytes);
+          ContentChunk chunk = chunks.get(nextChunkIndexes.getOrDefault(key, 0) % chunks.size());
+          var staged =
+              (CommandResult.Staged) commitCommand(destination, new Command.StageChunk(key, chunk));
+          nextChunkIndexes.put(key, staged.nextIndex());
+          if (staged.nextIndex() == null && remaining.size() == 1) {
+            commitCommand(source, new Command.FinishHandoff(id));
+          }
+          return true;
+        }
+      }
+    }
     return false;
+  }
+
+  public void setChunkBytes(int byteCount) {
+    chunkBytes = byteCount;
   }
 
   /** Delivers messages and completes fences until none remain. */

@@ -17,6 +17,7 @@ import io.epochsync.core.model.Author;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.partition.PartitionListener;
+import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.InMemoryStore;
 import io.epochsync.core.store.Prefetch;
@@ -195,4 +196,7 @@ public final class TestReplica implements BuildCache, PartitionListener {
 
   @Override
   public void onMessageQueued(Outbox outbox) {}
+
+  @Override
+  public void onHandoffStarted(Handoff handoff) {}
 }

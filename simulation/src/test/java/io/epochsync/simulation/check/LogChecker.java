@@ -5,12 +5,19 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.message.HandoffKey;
+import io.epochsync.core.patient.ContentChunk;
+import io.epochsync.core.testing.MarkerScanner;
+import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.MutationResult;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Checks that every replica, also after any restart, applies the same entry at each log index (I3,
@@ -21,12 +28,15 @@ public final class LogChecker {
 
   private record AppliedEntry(byte[] payload, List<?> results) {}
 
+  private record Export(HandoffKey key, long hash) {}
+
   private final Checkers checkers;
   private final Violations violations;
   private final WriteChecker writes;
   private final Statistics statistics;
   private final Map<Position, AppliedEntry> entries = new HashMap<>();
   private final Map<Position, Long> digests = new HashMap<>();
+  private final Map<Export, Map<Integer, ContentChunk>> splitExports = new HashMap<>();
 
   LogChecker(Checkers checkers) {
     this.checkers = checkers;
@@ -60,6 +70,8 @@ public final class LogChecker {
         if (results.get(commandIndex) instanceof CommandResult.Written written) {
           writes.setCommandTime(entry.timeMillis());
           checkOutcomes(commands.get(commandIndex), written.outcomes());
+        } else if (commands.get(commandIndex) instanceof Command.StageChunk stage) {
+          recordChunk(stage.key(), stage.chunk());
         }
       }
     }
@@ -72,6 +84,33 @@ public final class LogChecker {
       statistics.countEvent("compared digests");
       violations.require(
           first.equals(digest), "I1: replicas have different digests", position, node);
+    }
+  }
+
+  /** Returns the markers in handoffs of several chunks, which a scan of single pieces can miss. */
+  public Set<String> findSplitMarkers() {
+    Set<String> markers = new TreeSet<>();
+    for (Map<Integer, ContentChunk> chunks : splitExports.values()) {
+      ByteWriter rows = new ByteWriter();
+      chunks
+          .values()
+          .forEach(chunk -> chunk.pieces().forEach(piece -> rows.writeRaw(piece.value())));
+      markers.addAll(MarkerScanner.findMarkers(rows.toByteArray()));
+    }
+    return markers;
+  }
+
+  private void recordChunk(HandoffKey key, ContentChunk chunk) {
+    if (chunk == null) {
+      statistics.countEvent("handoff chunks that were redacted");
+    } else if (chunk.count() == 1) {
+      statistics.countEvent("handoffs in one chunk");
+    } else {
+      statistics.countEvent(
+          chunk.index() == 0 ? "handoffs in several chunks" : "later chunks of handoffs");
+      splitExports
+          .computeIfAbsent(new Export(key, chunk.exportHash()), _ -> new TreeMap<>())
+          .put(chunk.index(), chunk);
     }
   }
 

@@ -65,6 +65,7 @@ public final class ErasureAuditor {
       missingMarkers.removeAll(node.scanStores());
       missingMarkers.removeAll(node.scanLog());
     }
+    missingMarkers.removeAll(checkers.log().findSplitMarkers());
     checkers
         .violations()
         .require(missingMarkers.isEmpty(), "live values are on no disk", missingMarkers);

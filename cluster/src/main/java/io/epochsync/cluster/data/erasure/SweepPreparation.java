@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The partition leaders' part of a sweep. Each leader first fixes the purges that the sweep covers.
- * After all have done so, each empties its outboxes, which can hold delivered messages. From the
- * log index at that point, only feed blocks hold data of those purges.
+ * After all have done so, each empties its outboxes, which can hold delivered messages, and ends
+ * its handoffs, which can hold evicted copies. From the log index at that point, only feed blocks
+ * hold data of those purges.
  */
 public final class SweepPreparation {
   public static final PartitionCall<PartitionCall.Empty, Backlog> READ_BACKLOG =
@@ -146,6 +147,7 @@ public final class SweepPreparation {
             .map(outbox -> new OutboxPosition(outbox.getDestination(), outbox.getLastSequence()))
             .toList();
     return Futures.callAll(positions, leadership.shipper::awaitDelivery)
+        .thenCompose(_ -> leadership.handoffs.awaitHandoffs())
         .thenCompose(_ -> leadership.commands.commit(new Command.Trim(positions)))
         .thenApply(_ -> replica.getState().getAppliedIndex());
   }

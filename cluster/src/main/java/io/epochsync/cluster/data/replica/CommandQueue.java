@@ -13,6 +13,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.protocol.Mutation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,7 +64,10 @@ public final class CommandQueue {
 
   /** Fails without effect unless {@code command} enters the log before {@code deadline}. */
   public CompletableFuture<CommandResult> commit(Command command, CommandDeadline deadline) {
-    int bulkBytes = estimateBulkBytes(command);
+    int bulkBytes =
+        command instanceof Command.StageChunk stage
+            ? countBulkBytes(stage.chunk())
+            : estimateBulkBytes(command);
     return bulkBytes > 0
         ? context.bulkWrites.submit(
             bulkBytes, () -> enqueue(command, deadline, EventLoop.Priority.READ))
@@ -95,6 +99,13 @@ public final class CommandQueue {
       byteCount = IDENTIFIER_BYTES + creation.image().length;
     }
     return byteCount;
+  }
+
+  /** An access change awaits its chunks, so a single one waits only while checkpoints lag. */
+  private int countBulkBytes(@Nullable ContentChunk chunk) {
+    return chunk != null && (chunk.count() > 1 || context.bulkWrites.isPaused())
+        ? chunk.countBytes()
+        : 0;
   }
 
   /** The command is prepared here, because a purge can overtake a command that awaits admission. */

@@ -11,9 +11,10 @@ import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.PartitionTable;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ public final class OutboxShipper {
   /** The progress toward one destination. */
   private static final class Link {
     final Outbox outbox;
-    final Deque<Waiter> waiters = new ArrayDeque<>(2);
+    final Queue<Waiter> waiters =
+        new PriorityQueue<>(2, Comparator.comparingLong(Waiter::sequence));
     long deliveredSequence;
     boolean isBusy;
 
@@ -107,7 +109,7 @@ public final class OutboxShipper {
         Math.clamp(sequence, link.deliveredSequence, link.outbox.getLastSequence());
     link.isBusy = false;
     scheduleDelivery(link.outbox);
-    while (!link.waiters.isEmpty() && link.waiters.getFirst().sequence <= sequence) {
+    while (!link.waiters.isEmpty() && link.waiters.element().sequence <= sequence) {
       link.waiters.remove().future.complete(sequence);
     }
     scheduleTrim();

@@ -38,6 +38,7 @@ public final class PartitionLeader {
 
   public final CommandQueue commands;
   public final OutboxShipper shipper;
+  public final HandoffSender handoffs;
   public final LeaseGrantor leases;
   final AccessDriver access;
   public final @Nullable SweepCoordinator sweeps;
@@ -48,10 +49,12 @@ public final class PartitionLeader {
     this.replica = replica;
     commands = new CommandQueue(context, replica);
     shipper = new OutboxShipper(context, replica.partition, commands);
+    handoffs = new HandoffSender(context, replica, commands, shipper);
     leases = new LeaseGrantor(context, replica);
     sweeps = replica.partition == SweepCoordinator.PARTITION ? new SweepCoordinator(context) : null;
     access = new AccessDriver(context, replica.getState().getDirectory(), commands);
     replica.getState().getOutboxes().forEach(shipper::scheduleDelivery);
+    replica.getState().getOutgoingHandoffs().listHandoffs().forEach(handoffs::scheduleHandoff);
     replica.getState().getDirectory().listPendingFences().forEach(access::scheduleFence);
   }
 
@@ -60,6 +63,7 @@ public final class PartitionLeader {
     UnavailableException failure = new UnavailableException("the partition's leader has changed");
     commands.close(failure);
     shipper.close(failure);
+    handoffs.close(failure);
     leases.close();
     access.close(failure);
     if (sweeps != null) {

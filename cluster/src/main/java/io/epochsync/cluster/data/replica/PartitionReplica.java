@@ -14,6 +14,7 @@ import io.epochsync.core.directory.Directory;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionListener;
+import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.Team;
 import java.util.concurrent.CompletableFuture;
@@ -107,6 +108,13 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   public void onMessageQueued(Outbox outbox) {
     if (leadership != null) {
       leadership.shipper.scheduleDelivery(outbox);
+    }
+  }
+
+  @Override
+  public void onHandoffStarted(Handoff handoff) {
+    if (leadership != null) {
+      leadership.handoffs.scheduleHandoff(handoff);
     }
   }
 

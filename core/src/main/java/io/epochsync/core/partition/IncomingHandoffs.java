@@ -1,0 +1,122 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.message.HandoffKey;
+import io.epochsync.core.message.Message;
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.patient.ContentChunk;
+import io.epochsync.core.patient.PatientContent;
+import io.epochsync.core.patient.StagedRows;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The announced handoffs whose chunks a partition's teams still await. A chunk of any other handoff
+ * is a late duplicate, and is never stored. Owned by the state thread.
+ */
+final class IncomingHandoffs {
+  private static final RecordCodec<Message.Announce> ANNOUNCEMENT_CODEC =
+      RecordCodec.of(Message.Announce.class);
+  private static final RecordCodec<Progress> PROGRESS_CODEC = RecordCodec.of(Progress.class);
+  private static final CommandResult COMPLETE = new CommandResult.Staged(null);
+
+  private final Partition partition;
+  private final Map<HandoffKey, Message.Announce> announcements = new HashMap<>();
+  private final Map<HandoffKey, Staging> stagings = new HashMap<>();
+
+  private record Progress(HandoffKey key, long contentId, long exportHash, int chunkCount) {}
+
+  private record Staging(Progress progress, StagedRows rows) {}
+
+  IncomingHandoffs(Partition partition) {
+    this.partition = partition;
+  }
+
+  void load(Store store) {
+    Table.HANDOFF_ANNOUNCEMENT.loadRows(
+        store, ANNOUNCEMENT_CODEC, row -> announcements.put(row.key(), row));
+    Table.HANDOFF_PROGRESS.loadRows(
+        store,
+        PROGRESS_CODEC,
+        row -> stagings.put(row.key, new Staging(row, new StagedRows(row.contentId, true))));
+  }
+
+  Message.@Nullable Announce findAnnouncement(HandoffKey key) {
+    return announcements.get(key);
+  }
+
+  void addAnnouncement(Message.Announce announcement) {
+    announcements.put(announcement.key(), announcement);
+    partition
+        .changes
+        .getNextCheckpoint()
+        .putRow(
+            createRowKey(Table.HANDOFF_ANNOUNCEMENT, announcement.key()),
+            ANNOUNCEMENT_CODEC,
+            announcement);
+  }
+
+  /**
+   * Stages the chunk if it is the next one. After the last, passes the content to {@code adopter}.
+   */
+  CommandResult stageChunk(
+      Command.StageChunk command, BiConsumer<Message.Announce, PatientContent> adopter) {
+    HandoffKey key = command.key();
+    ContentChunk chunk = command.chunk();
+    if (!announcements.containsKey(key)) {
+      return COMPLETE;
+    }
+    Staging staging = stagings.get(key);
+    int nextIndex =
+        chunk != null && staging != null && staging.progress.exportHash == chunk.exportHash()
+            ? staging.progress.chunkCount
+            : 0;
+    if (chunk == null || chunk.index() != nextIndex) {
+      return new CommandResult.Staged(nextIndex);
+    }
+    StagedRows rows =
+        nextIndex == 0 ? restartStaging(staging) : Objects.requireNonNull(staging).rows;
+    rows.addChunk(chunk, partition.changes);
+    if (chunk.isLast()) {
+      adopter.accept(removeAnnouncement(key), new PatientContent(chunk.header(), rows));
+      return COMPLETE;
+    }
+    Progress progress = new Progress(key, rows.getId(), chunk.exportHash(), nextIndex + 1);
+    stagings.put(key, new Staging(progress, rows));
+    partition
+        .changes
+        .getNextCheckpoint()
+        .putRow(createRowKey(Table.HANDOFF_PROGRESS, key), PROGRESS_CODEC, progress);
+    return new CommandResult.Staged(progress.chunkCount);
+  }
+
+  private StagedRows restartStaging(@Nullable Staging abandoned) {
+    if (abandoned != null) {
+      abandoned.rows.captureDeletion(partition.changes.getNextCheckpoint());
+    }
+    return new StagedRows(partition.allocateContentId(), false);
+  }
+
+  private Message.Announce removeAnnouncement(HandoffKey key) {
+    if (stagings.remove(key) != null) {
+      partition.changes.getNextCheckpoint().deleteRow(createRowKey(Table.HANDOFF_PROGRESS, key));
+    }
+    partition.changes.getNextCheckpoint().deleteRow(createRowKey(Table.HANDOFF_ANNOUNCEMENT, key));
+    return Objects.requireNonNull(announcements.remove(key));
+  }
+
+  private static byte[] createRowKey(Table table, HandoffKey key) {
+    return table
+        .startKey()
+        .writeInt(key.source())
+        .writeLong(key.id())
+        .writeString(key.team())
+        .toByteArray();
+  }
+}

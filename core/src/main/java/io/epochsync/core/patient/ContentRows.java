@@ -1,0 +1,118 @@
+package io.epochsync.core.patient;
+
+import io.epochsync.core.store.RowBatch;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
+import io.epochsync.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The rows of one content ID, which any thread can read.
+ *
+ * <p>No row's key is a prefix of another's. A handoff stores a long row in pieces, whose keys after
+ * the first extend the row's key. While the store has only some of a handoff's pieces, it also has
+ * a marker whose key is just the content's prefix.
+ *
+ * @param unstoredPieces the received pieces that the store may lack, in key order
+ * @param hasStoredPieces whether earlier pieces are only in the store
+ */
+public record ContentRows(long id, List<Piece> unstoredPieces, boolean hasStoredPieces) {
+  /** A row or a part of one. {@code keySuffix} follows the content's prefix. */
+  public record Piece(byte[] keySuffix, byte[] value) {
+    byte[] createKey(long contentId) {
+      return Table.PATIENT_CONTENT
+          .startKey()
+          .writeLong(contentId)
+          .writeRaw(keySuffix)
+          .toByteArray();
+    }
+  }
+
+  byte[] createPrefix() {
+    return Table.PATIENT_CONTENT.createKey(id);
+  }
+
+  /**
+   * Visits the whole rows in key order, and passes the key of each piece to {@code keyConsumer}.
+   */
+  void scanRows(Store store, BiConsumer<byte[], byte[]> visitor, Consumer<byte[]> keyConsumer) {
+    RowJoiner joiner = new RowJoiner(visitor);
+    scanPieces(
+        store,
+        (key, value) -> {
+          keyConsumer.accept(key);
+          joiner.addPiece(key, value);
+        });
+    joiner.finishRow();
+  }
+
+  /** Also deletes the pieces that earlier steps of the checkpoint have put in {@code batch}. */
+  void deleteRows(Store store, RowBatch batch) {
+    store.scanPrefix(createPrefix(), (key, value) -> batch.delete(key));
+    if (!unstoredPieces.isEmpty()) {
+      batch.delete(createPrefix());
+      unstoredPieces.forEach(piece -> batch.delete(piece.createKey(id)));
+    }
+  }
+
+  private void scanPieces(Store store, BiConsumer<byte[], byte[]> visitor) {
+    byte[] prefix = createPrefix();
+    byte[][] lastKey = {prefix};
+    boolean[] hasMarker = {false};
+    store.scanPrefix(
+        prefix,
+        (key, value) -> {
+          if (key.length == prefix.length) {
+            hasMarker[0] = true;
+          } else {
+            lastKey[0] = key;
+            visitor.accept(key, value);
+          }
+        });
+    // Otherwise the store has all rows, or a checkpoint has deleted them.
+    if (hasMarker[0] || (lastKey[0].length == prefix.length && !hasStoredPieces)) {
+      for (Piece piece : unstoredPieces) {
+        byte[] key = piece.createKey(id);
+        if (Arrays.compareUnsigned(key, lastKey[0]) > 0) {
+          visitor.accept(key, piece.value);
+        }
+      }
+    }
+  }
+
+  private static final class RowJoiner {
+    private final BiConsumer<byte[], byte[]> visitor;
+    private final List<byte[]> values = new ArrayList<>();
+    private byte[] rowKey = {};
+
+    RowJoiner(BiConsumer<byte[], byte[]> visitor) {
+      this.visitor = visitor;
+    }
+
+    void addPiece(byte[] key, byte[] value) {
+      if (values.isEmpty() || Arrays.mismatch(rowKey, key) != rowKey.length) {
+        finishRow();
+        rowKey = key;
+      }
+      values.add(value);
+    }
+
+    void finishRow() {
+      if (!values.isEmpty()) {
+        byte[] row = values.size() == 1 ? values.getFirst() : joinValues();
+        values.clear();
+        visitor.accept(rowKey, row);
+      }
+    }
+
+    private byte[] joinValues() {
+      ByteWriter row = new ByteWriter(values.stream().mapToInt(value -> value.length).sum());
+      values.forEach(row::writeRaw);
+      return row.getArray();
+    }
+  }
+}

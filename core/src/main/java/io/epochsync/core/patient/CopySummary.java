@@ -1,0 +1,24 @@
+package io.epochsync.core.patient;
+
+import java.util.List;
+
+/** What a team that gains a patient, or becomes its home, needs in addition to the content. */
+public record CopySummary(
+    PatientCopy.Role role,
+    Assignment assignment,
+    long version,
+    long keyHorizonMillis,
+    List<HeldWrite> heldWrites,
+    List<String> purgedRecords) {
+  /** Returns the summary of {@code home} for a team that takes {@code role}. */
+  public static CopySummary of(PatientCopy home, PatientCopy.Role role, Assignment assignment) {
+    boolean isForMirror = role == PatientCopy.Role.MIRROR;
+    return new CopySummary(
+        role,
+        assignment,
+        home.getVersion(),
+        home.getKeyHorizonMillis(),
+        isForMirror ? List.of() : List.copyOf(home.getHeldWrites()),
+        isForMirror ? List.of() : List.copyOf(home.getPurgedRecords()));
+  }
+}

@@ -1,0 +1,56 @@
+package io.epochsync.core.patient;
+
+import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.Checkpoint;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The pieces that a handoff has delivered for one content ID, until checkpoints have stored them.
+ * Owned by the state thread.
+ */
+public final class StagedRows {
+  private final long id;
+  private final List<ContentRows.Piece> unstoredPieces = new ArrayList<>();
+  private boolean hasStoredPieces;
+
+  public StagedRows(long id, boolean hasStoredPieces) {
+    this.id = id;
+    this.hasStoredPieces = hasStoredPieces;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  /** Adds the pieces of {@code chunk} to the next checkpoint. */
+  public void addChunk(ContentChunk chunk, ChangeTracker changes) {
+    byte[] markerKey = createSnapshot().createPrefix();
+    unstoredPieces.addAll(chunk.pieces());
+    changes.addBufferedBytes(chunk.countBytes());
+    Checkpoint checkpoint = changes.getNextCheckpoint();
+    checkpoint.addStep(
+        (_, batch) -> {
+          chunk.pieces().forEach(piece -> batch.put(piece.createKey(id), piece.value()));
+          if (chunk.index() == 0 && !chunk.isLast()) {
+            batch.put(markerKey, new byte[0]);
+          } else if (chunk.index() > 0 && chunk.isLast()) {
+            batch.delete(markerKey);
+          }
+        });
+    checkpoint.addCompletion(
+        () -> {
+          unstoredPieces.subList(0, chunk.pieces().size()).clear();
+          hasStoredPieces = true;
+        });
+  }
+
+  /** Adds the deletion of every piece to {@code checkpoint}. */
+  public void captureDeletion(Checkpoint checkpoint) {
+    checkpoint.addStep(createSnapshot()::deleteRows);
+  }
+
+  ContentRows createSnapshot() {
+    return new ContentRows(id, List.copyOf(unstoredPieces), hasStoredPieces);
+  }
+}
