@@ -3,6 +3,7 @@ package io.epochsync.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.consensus.ReplicaStatus;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,22 @@ final class LostNodeTest {
     remaining.forEach(TestNode::start);
     cluster.awaitConvergence();
     assertThat(remaining.getFirst().getHost().getLostNodes()).hasSize(voterCount / 2);
+  }
+
+  @Test
+  void answerCountsOnlyOnceItsSenderHasStoredTheDeclaration() {
+    TestCluster cluster = TestCluster.start(3, 0);
+    TestNode restarted = cluster.getNode(1);
+    cluster.getNode(2).machine.cutPower();
+    restarted.machine.killProcess();
+    restarted.start();
+    cluster.getNode(0).machine.getLoop().setJobsSuspended(EventLoop.Priority.MAINTENANCE, true);
+    declareLost(cluster, restarted, 2);
+    cluster.scheduler.runFor(20_000);
+    assertThat(restarted.getReplica().getStatus().awaitedNodes()).containsExactly(0);
+
+    cluster.getNode(0).machine.getLoop().setJobsSuspended(EventLoop.Priority.MAINTENANCE, false);
+    cluster.awaitConvergence();
   }
 
   @Test
