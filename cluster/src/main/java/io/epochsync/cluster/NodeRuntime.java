@@ -13,22 +13,16 @@ import io.epochsync.core.store.StoreProvider;
  *
  * @param disk the directory of the write-ahead log and of the cached cluster view
  * @param network listening, but not started
- * @param heapBytes the size of the heap, from which cache sizes are derived
  * @param supportedLevels the feature levels at which the node can run
  */
 public record NodeRuntime(
-    EventLoop loop,
-    Disk disk,
-    Network network,
-    StoreProvider stores,
-    long heapBytes,
-    LevelRange supportedLevels) {
+    EventLoop loop, Disk disk, Network network, StoreProvider stores, LevelRange supportedLevels) {
+
   /** The feature levels at which this release runs. It also replays the entries of lower ones. */
   public static final LevelRange RELEASE_LEVELS =
       new LevelRange(FeatureLevel.CHECKED_WRITES, FeatureLevel.LATEST);
 
-  public NodeRuntime(
-      EventLoop loop, Disk disk, Network network, StoreProvider stores, long heapBytes) {
-    this(loop, disk, network, stores, heapBytes, RELEASE_LEVELS);
+  public NodeRuntime(EventLoop loop, Disk disk, Network network, StoreProvider stores) {
+    this(loop, disk, network, stores, RELEASE_LEVELS);
   }
 }

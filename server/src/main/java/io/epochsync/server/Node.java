@@ -2,6 +2,7 @@ package io.epochsync.server;
 
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
+import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.control.StartupCheck;
 import io.epochsync.cluster.data.DataPlaneConfig;
@@ -84,12 +85,13 @@ public final class Node implements AutoCloseable {
   }
 
   private void startComponents(boolean createsCluster) throws IOException {
+    MemoryPool memory = config.limits().createMemoryPool(Runtime.getRuntime().maxMemory());
     ClusterNodeConfig clusterConfig = config.toClusterConfig();
     lockDataDirectory();
     startProcessTuning();
     Authenticator authenticator = addResource(new Authenticator(config.auth()));
     TlsContexts tls = config.tls() == null ? null : addResource(new TlsContexts(config.tls()));
-    addResource(NodeMetrics.registerMeters(registry, config.dataDirectory()));
+    addResource(NodeMetrics.registerMeters(registry, config.dataDirectory(), memory));
     if (tls != null) {
       Gauge.builder(
               "epochsync.certificate.expiry.timestamp.seconds",
@@ -98,7 +100,7 @@ public final class Node implements AutoCloseable {
     }
     NodeRuntime runtime = createRuntime(clusterConfig, tls == null ? null : tls::getPeerTls);
     DataPlaneConfig dataConfig =
-        DataPlaneConfig.createDefault(runtime.heapBytes())
+        DataPlaneConfig.createDefault(memory)
             .withRetentionMillis(TimeUnit.HOURS.toMillis(config.cluster().retentionHours()));
     ClusterNode clusterNode =
         ClusterNode.start(
@@ -107,7 +109,7 @@ public final class Node implements AutoCloseable {
             createsCluster,
             (host, view) -> new NodeDataPlane(runtime.loop(), host, view, dataConfig));
     addResource(new ClusterMetrics(registry, clusterNode));
-    startHttpServer(clusterNode, authenticator, tls);
+    startHttpServer(clusterNode, authenticator, tls, memory);
     addResource(() -> clusterNode.stop().get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     LOGGER.info(
         "node {} serves clients at {} and peers at {}",
@@ -167,11 +169,14 @@ public final class Node implements AutoCloseable {
         NettyNetwork.bind(
             loop, config.peer().listen().toSocketAddress(), tls, NodeRuntime.RELEASE_LEVELS);
     addResource(network);
-    return new NodeRuntime(loop, disk, network, stores, Runtime.getRuntime().maxMemory());
+    return new NodeRuntime(loop, disk, network, stores);
   }
 
   private void startHttpServer(
-      ClusterNode clusterNode, Authenticator authenticator, @Nullable TlsContexts tls)
+      ClusterNode clusterNode,
+      Authenticator authenticator,
+      @Nullable TlsContexts tls,
+      MemoryPool memory)
       throws IOException {
     ExecutorService workers =
         Executors.newFixedThreadPool(
@@ -192,6 +197,7 @@ public final class Node implements AutoCloseable {
             tls == null ? null : tls::getApiContext,
             registry,
             workers,
+            memory,
             clusterNode::getClientUrls);
     addResource(
             new HttpServer(

@@ -1,5 +1,7 @@
 package io.epochsync.server;
 
+import io.epochsync.cluster.MemoryGrant;
+import io.epochsync.cluster.MemoryPool;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /** The meters of the process and of its data directory. They are read when metrics are scraped. */
@@ -22,7 +25,17 @@ final class NodeMetrics {
   private NodeMetrics() {}
 
   /** Returns what stops the listener for garbage collections. */
-  static AutoCloseable registerMeters(MeterRegistry registry, Path dataDirectory) {
+  static AutoCloseable registerMeters(
+      MeterRegistry registry, Path dataDirectory, MemoryPool memory) {
+    for (MemoryGrant grant : MemoryGrant.values()) {
+      String name = grant.name().toLowerCase(Locale.ROOT);
+      Gauge.builder("epochsync.memory.granted.bytes", () -> memory.getGrantedBytes(grant))
+          .tag("grant", name)
+          .register(registry);
+      Gauge.builder("epochsync.memory.used.bytes", () -> memory.getUsedBytes(grant))
+          .tag("grant", name)
+          .register(registry);
+    }
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);

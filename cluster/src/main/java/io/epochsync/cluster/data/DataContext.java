@@ -1,6 +1,7 @@
 package io.epochsync.cluster.data;
 
 import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.NodeEraser;
 import io.epochsync.cluster.data.fence.PageMemory;
@@ -93,16 +94,20 @@ public final class DataContext {
             hashes,
             view.getPartitionCount(),
             config.requestTimeoutMillis());
-    builds = new SharedBuilds(config.cacheBytes());
-    caches = new StateCaches(config.rosterBytes(), config.indexBytes(), config.imageBytes());
-    pageMemory = new PageMemory(config.pageBytes());
+    builds = new SharedBuilds(getGrantedBytes(MemoryGrant.BLOCKS));
+    caches =
+        new StateCaches(
+            getGrantedBytes(MemoryGrant.ROSTERS),
+            getGrantedBytes(MemoryGrant.INDEXES),
+            getGrantedBytes(MemoryGrant.IMAGES));
+    pageMemory = new PageMemory(getGrantedBytes(MemoryGrant.PAGES));
     windows = new WriteWindows(loop::getMonotonicMillis);
     bulkPushes =
         new AdmissionQueue(
             loop,
             "pushes",
             windows::getParsedWindowBytes,
-            config.pushBytes(),
+            getGrantedBytes(MemoryGrant.REQUESTS),
             MAX_PUSH_HOLD_MILLIS);
     forwardedPushes = createWriteQueue("forwarded pushes");
     bulkWrites = createWriteQueue("writes");
@@ -115,6 +120,10 @@ public final class DataContext {
     resyncPages = createPageQueue("resync pages");
     devices = new DeviceConfirmations(this);
     eraser = new NodeEraser(this);
+  }
+
+  public long getGrantedBytes(MemoryGrant grant) {
+    return config.memory().getGrantedBytes(grant);
   }
 
   /** Returns the team, or fails with 404. */
@@ -147,9 +156,14 @@ public final class DataContext {
         + resyncPages.getQueuedWeight();
   }
 
+  /** A waiting command holds the data of a request, which the receiving node has admitted. */
   private AdmissionQueue createWriteQueue(String name) {
     return new AdmissionQueue(
-        loop, name, windows::getWriteWindowBytes, config.pushBytes(), MAX_HOLD_MILLIS);
+        loop,
+        name,
+        windows::getWriteWindowBytes,
+        getGrantedBytes(MemoryGrant.REQUESTS),
+        MAX_HOLD_MILLIS);
   }
 
   /**

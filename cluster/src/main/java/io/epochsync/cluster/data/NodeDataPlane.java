@@ -20,6 +20,7 @@ import io.epochsync.cluster.data.fence.GateRequest;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.maintenance.CacheWarmer;
 import io.epochsync.cluster.data.maintenance.CheckpointScheduler;
+import io.epochsync.cluster.data.maintenance.MemoryMonitor;
 import io.epochsync.cluster.data.maintenance.Retention;
 import io.epochsync.cluster.data.maintenance.StateWarmer;
 import io.epochsync.cluster.data.replica.AccessDriver;
@@ -84,6 +85,7 @@ public final class NodeDataPlane implements DataPlane {
     new CheckpointScheduler(context).schedule();
     new StateWarmer(context).schedule();
     new CacheWarmer(context).schedule();
+    new MemoryMonitor(context).schedule();
     new DigestChecker(context).schedule();
     Retention.schedule(context);
   }

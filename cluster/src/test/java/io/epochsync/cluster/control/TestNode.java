@@ -7,6 +7,7 @@ import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
@@ -61,7 +62,6 @@ final class TestNode implements DataPlane {
                 machine.getDisk(),
                 machine.getNetwork(),
                 stores,
-                1L << 30,
                 supportedLevels),
             createCluster,
             (host, clusterView) -> {
@@ -69,7 +69,10 @@ final class TestNode implements DataPlane {
               if (usesProductionDataPlane) {
                 productionDataPlane =
                     new NodeDataPlane(
-                        machine.getLoop(), host, view, DataPlaneConfig.createDefault(1L << 30));
+                        machine.getLoop(),
+                        host,
+                        view,
+                        DataPlaneConfig.createDefault(new MemoryPool(1L << 30, Map.of())));
               }
               return this;
             });

@@ -3,11 +3,15 @@ package io.epochsync.server.config;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.MemoryGrant;
+import io.epochsync.cluster.MemoryPool;
 import io.epochsync.consensus.ConsensusConfig;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -213,7 +217,8 @@ public record NodeConfig(
       int idleTimeoutSeconds,
       int minBytesPerSecond) {
     private static final int HEAP_BYTES_PER_CONNECTION = 64 << 10;
-    private static final int MIN_BUDGET_MEGABYTES = 32;
+    private static final int MIN_BUDGET_MEGABYTES = 16;
+    private static final int MIN_HEAP_MEGABYTES = 384;
     private static final int MAX_TIMEOUT_SECONDS = 86_400;
 
     public Limits {
@@ -242,18 +247,30 @@ public record NodeConfig(
           : Math.min(descriptorShare, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
     }
 
-    public long getRequestBudgetBytes() {
-      return resolveBudget(inFlightRequestMegabytes);
-    }
-
-    public long getResponseBudgetBytes() {
-      return resolveBudget(inFlightResponseMegabytes);
-    }
-
-    private static long resolveBudget(long megabytes) {
-      return megabytes > 0
-          ? megabytes << 20
-          : Math.max(MIN_BUDGET_MEGABYTES << 20, Runtime.getRuntime().maxMemory() / 16);
+    /** Returns the pool for a heap of {@code heapBytes}, or throws {@link ConfigException}. */
+    public MemoryPool createMemoryPool(long heapBytes) {
+      String heapDescription = "the maximum heap size is " + (heapBytes >> 20) + " MiB";
+      if (heapBytes >> 20 < MIN_HEAP_MEGABYTES) {
+        throw new ConfigException(
+            heapDescription
+                + ", expected at least "
+                + MIN_HEAP_MEGABYTES
+                + " MiB; raise it with EPOCHSYNC_JAVA_OPTS=-Xmx1g");
+      }
+      Map<MemoryGrant, Long> overrides = new EnumMap<>(MemoryGrant.class);
+      overrides.put(MemoryGrant.REQUESTS, (long) inFlightRequestMegabytes << 20);
+      overrides.put(MemoryGrant.RESPONSES, (long) inFlightResponseMegabytes << 20);
+      overrides.values().removeIf(byteCount -> byteCount == 0);
+      MemoryPool pool = new MemoryPool(heapBytes, overrides);
+      long excessBytes = -pool.getGrantedBytes(MemoryGrant.BLOCKS);
+      if (excessBytes > 0) {
+        throw new ConfigException(
+            "limits.inFlightRequestMegabytes and limits.inFlightResponseMegabytes exceed the memory pool by "
+                + Math.ceilDiv(excessBytes, 1 << 20)
+                + " MiB; "
+                + heapDescription);
+      }
+      return pool;
     }
   }
 

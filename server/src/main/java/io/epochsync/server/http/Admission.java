@@ -16,19 +16,21 @@ final class Admission {
   /** A body up to this size is not counted, so that large ones cannot lock out live writes. */
   static final int SMALL_BODY_BYTES = 4 << 10;
 
-  private static final long MAX_BODY_BYTES_PER_DEVICE = 2L * Limits.MAX_REQUEST_BYTES;
   private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final NodeConfig.Limits limits;
   private final long budgetBytes;
+  private final long maxDeviceBodyBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
   private final Cache<DeviceKey, DeviceUsage> devices;
 
   private record DeviceKey(String user, String device) {}
 
-  Admission(NodeConfig.Limits limits) {
+  Admission(NodeConfig.Limits limits, long budgetBytes) {
     this.limits = limits;
-    budgetBytes = limits.getRequestBudgetBytes();
+    this.budgetBytes = budgetBytes;
+    // One device cannot take the whole budget of a small heap.
+    maxDeviceBodyBytes = Math.min(2L * Limits.MAX_REQUEST_BYTES, budgetBytes / 2);
     devices =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -76,9 +78,9 @@ final class Admission {
       int addedBytes = capacity - byteCount;
       byteCount = capacity;
       long totalBytes = reservedBytes.addAndGet(addedBytes);
-      if (device != null && device.addBodyBytes(addedBytes) > MAX_BODY_BYTES_PER_DEVICE) {
+      if (device != null && device.addBodyBytes(addedBytes) > maxDeviceBodyBytes) {
         throw createRefusal(
-            "this device's unanswered requests exceed " + MAX_BODY_BYTES_PER_DEVICE + " bytes");
+            "this device's unanswered requests exceed " + maxDeviceBodyBytes + " bytes");
       }
       if (totalBytes > budgetBytes) {
         throw createRefusal("the node's unanswered requests exceed " + budgetBytes + " bytes");

@@ -2,6 +2,8 @@ package io.epochsync.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.cluster.MemoryGrant;
+import io.epochsync.cluster.MemoryPool;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.Address;
 import io.epochsync.server.config.NodeConfig;
@@ -70,11 +72,17 @@ public final class HttpServer implements AutoCloseable {
       @Nullable Supplier<SslContext> tlsContext,
       MeterRegistry registry,
       Executor workers,
+      MemoryPool memory,
       Supplier<List<String>> nodeUrls) {}
 
   public HttpServer(NodeConfig config, List<Route> routes, Dependencies dependencies) {
     MeterRegistry registry = dependencies.registry();
-    Admission admission = new Admission(config.limits());
+    MemoryPool memory = dependencies.memory();
+    Admission admission =
+        new Admission(config.limits(), memory.getGrantedBytes(MemoryGrant.REQUESTS));
+    memory.trackUsage(MemoryGrant.REQUESTS, admission::getReservedBytes);
+    EventCache eventCache = new EventCache(memory.getGrantedBytes(MemoryGrant.JSON));
+    memory.trackUsage(MemoryGrant.JSON, eventCache::getUsedBytes);
     context =
         new ServerContext(
             config.limits(),
@@ -83,7 +91,7 @@ public final class HttpServer implements AutoCloseable {
             admission,
             new Cors(config.cors().allowedOrigins(), dependencies.nodeUrls()),
             new HttpMetrics(registry, routes),
-            new EventCache(config.limits().getResponseBudgetBytes() / 2),
+            eventCache,
             new PauseDetector(
                 () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), System::currentTimeMillis),
             dependencies.workers());
@@ -98,10 +106,12 @@ public final class HttpServer implements AutoCloseable {
             threadCount,
             new DefaultThreadFactory("http"),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    eventLoops.forEach(
-        loop ->
-            threads.put(
-                loop, new IoThread(loop, config.limits().getResponseBudgetBytes() / threadCount)));
+    for (EventExecutor loop : eventLoops) {
+      IoThread thread =
+          new IoThread(loop, memory.getGrantedBytes(MemoryGrant.RESPONSES) / threadCount);
+      threads.put(loop, thread);
+      memory.trackUsage(MemoryGrant.RESPONSES, thread::getResponseBytes);
+    }
     Gauge.builder("epochsync.http.connections", connectionCount::get).register(registry);
     Gauge.builder("epochsync.http.request.memory.bytes", admission::getReservedBytes)
         .register(registry);

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What the connections of one I/O thread share: its low-priority queue, its part of the response
@@ -31,8 +32,9 @@ final class IoThread {
   private final SequencedMap<ResponseWriter, Long> responseSizes = new LinkedHashMap<>();
 
   private final SequencedSet<HttpConnection> idleConnections = new LinkedHashSet<>();
+  private final AtomicLong responseBytes = new AtomicLong();
   private boolean isBulkRunScheduled;
-  private long responseBytes;
+
   private long sliceBytes;
 
   IoThread(EventExecutor executor, long responseBudgetBytes) {
@@ -79,18 +81,25 @@ final class IoThread {
    */
   void retainResponse(ResponseWriter writer, long byteCount) {
     releaseResponse(writer);
-    while (responseBytes + byteCount > responseBudgetBytes && !responseSizes.isEmpty()) {
+    while (responseBytes.get() + byteCount > responseBudgetBytes && !responseSizes.isEmpty()) {
       ResponseWriter oldest = responseSizes.firstEntry().getKey();
       releaseResponse(oldest);
       oldest.resetConnection(ResetCause.RESPONSE_MEMORY);
     }
     responseSizes.put(writer, byteCount);
-    responseBytes += byteCount;
+    responseBytes.addAndGet(byteCount);
+  }
+
+  /** Any thread may call this method. */
+  long getResponseBytes() {
+    return responseBytes.get();
   }
 
   void releaseResponse(ResponseWriter writer) {
     Long byteCount = responseSizes.remove(writer);
-    responseBytes -= byteCount == null ? 0 : byteCount;
+    if (byteCount != null) {
+      responseBytes.addAndGet(-byteCount);
+    }
   }
 
   void setIdle(HttpConnection connection, boolean isIdle) {

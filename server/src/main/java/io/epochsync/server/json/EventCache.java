@@ -55,6 +55,10 @@ public final class EventCache {
             .build();
   }
 
+  public long getUsedBytes() {
+    return texts.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
   /**
    * Returns the events of {@code frame}, each preceded by a comma. The bytes must not be modified.
    */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.server.TestConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,8 +21,23 @@ class ConfigLoaderTest {
         TestConfig.load(directory, Map.of("cluster", Map.of("transferMegabytesPerSecond", 7)));
     assertThat(config.dataDirectory()).isEqualTo(directory.resolve("data"));
     assertThat(config.cors().allowedOrigins()).isEmpty();
+
     assertThat(config.toClusterConfig().control()).isEqualTo(ControlConfig.DEFAULT);
     assertThat(config.toClusterConfig().consensus().snapshotBytesPerSecond()).isEqualTo(7 << 20);
+  }
+
+  @Test
+  void refusesAHeapThatIsTooSmall(@TempDir Path directory) throws IOException {
+    NodeConfig.Limits limits =
+        TestConfig.load(directory, Map.of("limits", Map.of("inFlightRequestMegabytes", 64)))
+            .limits();
+
+    assertThatThrownBy(() -> limits.createMemoryPool(256 << 20))
+        .hasMessageStartingWith("the maximum heap size is 256 MiB, expected at least 384 MiB");
+    assertThatThrownBy(() -> limits.createMemoryPool(400 << 20))
+        .hasMessageContaining("exceed the memory pool by 33 MiB");
+    assertThat(limits.createMemoryPool(1 << 30).getGrantedBytes(MemoryGrant.REQUESTS))
+        .isEqualTo(64 << 20);
   }
 
   @ParameterizedTest

@@ -2,10 +2,15 @@ package io.epochsync.simulation.cluster;
 
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.MemoryGrant;
+import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.consensus.ConsensusConfig;
+import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The size and settings of a simulated cluster. Small budgets force compaction and eviction.
@@ -60,18 +65,18 @@ public record ClusterShape(
   }
 
   DataPlaneConfig createDataPlaneConfig() {
-    DataPlaneConfig config = DataPlaneConfig.createDefault(heapBytes);
-    return new DataPlaneConfig(
-        config.leaseMillis(),
-        config.requestTimeoutMillis(),
-        config.retentionMillis(),
-        config.cacheBytes(),
-        config.pageBytes(),
-        Math.min(stateCacheBytes, config.rosterBytes()),
-        Math.min(stateCacheBytes, config.indexBytes()),
-        Math.min(stateCacheBytes, config.imageBytes()),
-        config.checkpointBytes(),
-        config.pushBytes());
+    return DataPlaneConfig.createDefault(createMemoryPool());
+  }
+
+  private MemoryPool createMemoryPool() {
+    MemoryPool defaults = new MemoryPool(heapBytes, Map.of());
+    return new MemoryPool(
+        heapBytes,
+        Stream.of(MemoryGrant.ROSTERS, MemoryGrant.INDEXES, MemoryGrant.IMAGES)
+            .collect(
+                Collectors.toMap(
+                    grant -> grant,
+                    grant -> Math.min(stateCacheBytes, defaults.getGrantedBytes(grant)))));
   }
 
   private static String getPeerAddress(int node) {

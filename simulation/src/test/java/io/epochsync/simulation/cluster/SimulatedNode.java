@@ -69,8 +69,7 @@ public final class SimulatedNode {
     process =
         ClusterNode.start(
             config,
-            new NodeRuntime(
-                loop, machine.getDisk(), machine.getNetwork(), stores, shape.heapBytes()),
+            new NodeRuntime(loop, machine.getDisk(), machine.getNetwork(), stores),
             process == null,
             (host, view) ->
                 observer.observeDataPlane(

@@ -31,6 +31,10 @@ public final class PageMemory {
     this.budgetBytes = budgetBytes;
   }
 
+  public long getPinnedBytes() {
+    return pinnedBytes;
+  }
+
   public int getPageCount() {
     return pins.size();
   }

@@ -2,6 +2,7 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.ResponseChannel;
@@ -36,6 +37,7 @@ public final class NodeSyncService implements SyncService {
   public NodeSyncService(DataContext context) {
     this.context = context;
     spill = new ReaderSpill(context);
+    context.config.memory().trackUsage(MemoryGrant.PUSHES, () -> pendingPushBytes);
   }
 
   @Override
@@ -64,7 +66,7 @@ public final class NodeSyncService implements SyncService {
     long byteCount = estimateBytes(mutations);
     boolean isBulk = CommandQueue.isBulkPush(mutations.size());
     // Live writes are still accepted when bulk pushes have used their budget.
-    long budgetBytes = context.config.pushBytes() * (isBulk ? 4 : 5) / 5;
+    long budgetBytes = context.getGrantedBytes(MemoryGrant.PUSHES) * (isBulk ? 4 : 5) / 5;
     return ApiCalls.runOnLoop(
         context.loop,
         () -> {

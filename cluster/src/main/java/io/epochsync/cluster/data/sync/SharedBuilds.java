@@ -25,8 +25,8 @@ public final class SharedBuilds {
   private static final int ENTRY_OVERHEAD_BYTES = 160;
   private static final int IMAGE_OVERHEAD_FACTOR = 4;
 
-  private final Region longLived;
-  private final Region shortLived;
+  private final Region longLived = new Region();
+  private final Region shortLived = new Region();
   private final Map<Object, Running> running = new HashMap<>();
 
   private static final class Entry {
@@ -49,18 +49,25 @@ public final class SharedBuilds {
    * LRU list, a hit stores no reference that the collector must track.
    */
   private static final class Region {
-    final long budgetBytes;
+
     final SequencedMap<Object, Entry> entries = new LinkedHashMap<>();
+    long budgetBytes;
     long byteCount;
 
-    Region(long budgetBytes) {
+    void setBudgetBytes(long budgetBytes) {
       this.budgetBytes = budgetBytes;
+      evictEntries(1);
     }
 
     void put(Object key, Entry entry) {
       remove(key);
       byteCount += entry.weight;
-      while (byteCount > budgetBytes && !entries.isEmpty()) {
+      evictEntries(0);
+      entries.put(key, entry);
+    }
+
+    void evictEntries(int minEntryCount) {
+      while (byteCount > budgetBytes && entries.size() > minEntryCount) {
         Map.Entry<Object, Entry> oldest = entries.pollFirstEntry();
         if (oldest.getValue().wasUsed) {
           oldest.getValue().wasUsed = false;
@@ -69,7 +76,6 @@ public final class SharedBuilds {
           byteCount -= oldest.getValue().weight;
         }
       }
-      entries.put(key, entry);
     }
 
     void remove(Object key) {
@@ -84,8 +90,16 @@ public final class SharedBuilds {
   }
 
   public SharedBuilds(long budgetBytes) {
-    longLived = new Region(budgetBytes - budgetBytes / 16);
-    shortLived = new Region(budgetBytes / 16);
+    setBudgetBytes(budgetBytes);
+  }
+
+  public void setBudgetBytes(long budgetBytes) {
+    longLived.setBudgetBytes(budgetBytes - budgetBytes / 16);
+    shortLived.setBudgetBytes(budgetBytes / 16);
+  }
+
+  public long getUsedBytes() {
+    return longLived.byteCount + shortLived.byteCount;
   }
 
   /** Returns the cached value of {@code build} if it is recent enough, or null. */

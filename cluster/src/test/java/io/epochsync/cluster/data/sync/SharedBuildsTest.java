@@ -102,6 +102,16 @@ final class SharedBuildsTest {
   }
 
   @Test
+  void smallerBudgetEvictsAtOnce() {
+    builds.setBudgetBytes(10 * VALUE_BYTES);
+    List.of("a", "b", "c", "d").forEach(key -> loadValue(new TestBuild(key, 1)));
+
+    builds.setBudgetBytes(3 * VALUE_BYTES);
+
+    assertThat(selectCachedKeys("a", "b", "c", "d")).containsExactly("c", "d");
+  }
+
+  @Test
   void shortLivedValuesEvictOnlyEachOther() {
     loadValue(new TestBuild("block", 1));
     List.of("slice1", "slice2", "slice3").forEach(key -> loadValue(new TestBuild(key, 1)));

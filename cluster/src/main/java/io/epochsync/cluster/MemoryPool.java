@@ -1,0 +1,72 @@
+package io.epochsync.cluster;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
+
+/**
+ * Divides a part of the heap among a node's caches, buffers and queues. Each consumer enforces its
+ * own grant and reports its usage. Thread-safe.
+ */
+public final class MemoryPool {
+  /** The rest holds connections and the data of running tasks, and is the collector's reserve. */
+  private static final int HEAP_PERCENT = 60;
+
+  private final long totalBytes;
+  private final Map<MemoryGrant, Long> grantedBytes = new EnumMap<>(MemoryGrant.class);
+  private final List<UsageSource> sources = new CopyOnWriteArrayList<>();
+  private volatile Map<MemoryGrant, Long> usedBytes = Map.of();
+
+  private record UsageSource(MemoryGrant grant, LongSupplier byteCount) {}
+
+  /**
+   * Creates a pool in which {@code overrides} replace default shares. {@link MemoryGrant#BLOCKS}
+   * gets the remainder, which is negative if the overrides do not fit.
+   */
+  public MemoryPool(long heapBytes, Map<MemoryGrant, Long> overrides) {
+    totalBytes = heapBytes * HEAP_PERCENT / 100;
+    long remainingBytes = totalBytes;
+    for (MemoryGrant grant : MemoryGrant.values()) {
+      long byteCount = overrides.getOrDefault(grant, totalBytes * grant.defaultPercent / 100);
+      grantedBytes.put(grant, byteCount);
+      remainingBytes -= byteCount;
+    }
+    grantedBytes.merge(MemoryGrant.BLOCKS, remainingBytes, Long::sum);
+  }
+
+  public long getTotalBytes() {
+    return totalBytes;
+  }
+
+  public long getGrantedBytes(MemoryGrant grant) {
+    return grantedBytes.getOrDefault(grant, 0L);
+  }
+
+  /** Returns the usage of {@code grant} at the latest {@link #sampleUsage}. */
+  public long getUsedBytes(MemoryGrant grant) {
+    return usedBytes.getOrDefault(grant, 0L);
+  }
+
+  /** Adds {@code byteCount}, which is called on the event loop, to the usage of {@code grant}. */
+  public void trackUsage(MemoryGrant grant, LongSupplier byteCount) {
+    sources.add(new UsageSource(grant, byteCount));
+  }
+
+  /** Reads the usage of all consumers. Call it on the event loop. */
+  public void sampleUsage() {
+    Map<MemoryGrant, Long> sample = new EnumMap<>(MemoryGrant.class);
+    sources.forEach(source -> sample.merge(source.grant, source.byteCount.getAsLong(), Long::sum));
+    usedBytes = sample;
+  }
+
+  /** Returns what the other consumers leave for {@link MemoryGrant#BLOCKS}; it can be negative. */
+  public long getSpareBytes() {
+    return totalBytes
+        - usedBytes.entrySet().stream()
+            .filter(usage -> usage.getKey() != MemoryGrant.BLOCKS)
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+  }
+}

@@ -1,0 +1,48 @@
+package io.epochsync.cluster.data.maintenance;
+
+import io.epochsync.cluster.MemoryGrant;
+import io.epochsync.cluster.MemoryPool;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+
+/**
+ * Samples the usage of the node's memory pool, and resizes the block cache to what the other
+ * consumers leave. Owned by the event loop.
+ */
+public final class MemoryMonitor {
+  private static final long INTERVAL_MILLIS = 200;
+
+  private final DataContext context;
+  private final MemoryPool pool;
+
+  public MemoryMonitor(DataContext context) {
+    this.context = context;
+    pool = context.config.memory();
+    pool.trackUsage(MemoryGrant.BLOCKS, context.builds::getUsedBytes);
+    pool.trackUsage(MemoryGrant.ROSTERS, context.caches.pages()::getUsedBytes);
+    pool.trackUsage(MemoryGrant.INDEXES, context.caches.indexes()::getUsedBytes);
+    pool.trackUsage(MemoryGrant.IMAGES, context.caches.images()::getUsedBytes);
+    pool.trackUsage(MemoryGrant.CHECKPOINTS, this::sumBufferedBytes);
+
+    pool.trackUsage(MemoryGrant.PAGES, context.pageMemory::getPinnedBytes);
+  }
+
+  public void schedule() {
+    context.loop.schedule(
+        INTERVAL_MILLIS,
+        () -> {
+          pool.sampleUsage();
+          context.builds.setBudgetBytes(
+              Math.max(pool.getGrantedBytes(MemoryGrant.BLOCKS), pool.getSpareBytes()));
+          schedule();
+        });
+  }
+
+  private long sumBufferedBytes() {
+    return context.replicas.values().stream()
+        .map(PartitionReplica::getStateMachine)
+        .mapToLong(
+            machine -> machine.getState().getBufferedBytes() + machine.getCheckpointingBytes())
+        .sum();
+  }
+}
