@@ -8,6 +8,8 @@ package io.epochsync.consensus;
  * @param segmentBytes the size at which the write-ahead log starts a new file
  * @param maxLogBytes the size above which the write-ahead log is compacted
  * @param maxLogEntries the number of entries of all groups above which the log is compacted
+ * @param retentionFactor the multiple of both limits up to which the log grows for members that
+ *     still need its entries
  * @param snapshotInterval the number of entries between a group's snapshot manifests
  * @param minFreeDiskBytes the free space below which the node accepts no new entries
  * @param snapshotBytesPerSecond the rate at which the node sends snapshots, for all groups together
@@ -18,13 +20,15 @@ public record ConsensusConfig(
     int segmentBytes,
     long maxLogBytes,
     long maxLogEntries,
+    int retentionFactor,
     int snapshotInterval,
     long minFreeDiskBytes,
     long snapshotBytesPerSecond) {
 
-  /** The settings for production. */
+  /** The settings for production. A restart reads the whole log, so its usual size is small. */
   public static final ConsensusConfig DEFAULT =
-      new ConsensusConfig(200, 1_000, 64 << 20, 1L << 30, 3_000_000, 1_024, 256L << 20, 100L << 20);
+      new ConsensusConfig(
+          200, 1_000, 32 << 20, 256L << 20, 750_000, 12, 1_024, 256L << 20, 100L << 20);
 
   public ConsensusConfig {
     requireAtLeast("heartbeatMillis", heartbeatMillis, 10);
@@ -32,6 +36,7 @@ public record ConsensusConfig(
     requireAtLeast("segmentBytes", segmentBytes, 1_024);
     requireAtLeast("maxLogBytes", maxLogBytes, 4L * segmentBytes);
     requireAtLeast("maxLogEntries", maxLogEntries, 16);
+    requireAtLeast("retentionFactor", retentionFactor, 1);
     requireAtLeast("snapshotInterval", snapshotInterval, 10);
     requireAtLeast("minFreeDiskBytes", minFreeDiskBytes, 0);
     requireAtLeast("snapshotBytesPerSecond", snapshotBytesPerSecond, 1_024);
@@ -44,6 +49,7 @@ public record ConsensusConfig(
         segmentBytes,
         maxLogBytes,
         maxLogEntries,
+        retentionFactor,
         snapshotInterval,
         minFreeDiskBytes,
         bytesPerSecond);

@@ -88,9 +88,10 @@ public final class WriteAheadLog {
   public static CompletableFuture<WriteAheadLog> open(
       EventLoop loop, Disk disk, ConsensusConfig config) {
     WriteAheadLog wal = new WriteAheadLog(loop, disk, config);
+    long startMillis = loop.getMonotonicMillis();
     return wal.runInBackground(
             EventLoop.Priority.LOG_WRITE, new LogRecovery(wal, wal.files)::recover)
-        .thenApply(wal::start);
+        .thenApply(recovered -> wal.start(recovered, loop.getMonotonicMillis() - startMillis));
   }
 
   /** Sets the task that runs after each sync. */
@@ -199,7 +200,10 @@ public final class WriteAheadLog {
     headBytes = endOffset;
   }
 
-  /** Deletes the segments before {@code segment}, in which no group may keep an entry. */
+  /**
+   * Deletes the segments before {@code segment}, in which no group may keep an entry. It uses no
+   * maintenance thread, because on a full disk all of those can be waiting for this space.
+   */
   public CompletableFuture<Void> deleteSegmentsBefore(int segment) {
     List<Integer> obsolete = List.copyOf(segmentSizes.headMap(segment).keySet());
     CompletableFuture<Void> done = new CompletableFuture<>();
@@ -207,7 +211,7 @@ public final class WriteAheadLog {
         .thenRun(
             () ->
                 runOrHalt(
-                    EventLoop.Priority.MAINTENANCE,
+                    EventLoop.Priority.LOG_READ,
                     () -> {
                       for (int number : obsolete) {
                         files.delete(number);
@@ -280,7 +284,7 @@ public final class WriteAheadLog {
         EventLoop.Priority.LOG_READ, () -> files.readEntries(locations, lengths));
   }
 
-  private WriteAheadLog start(LogRecovery.Result recovered) {
+  private WriteAheadLog start(LogRecovery.Result recovered, long recoveryMillis) {
     groups.putAll(recovered.groups());
     segmentSizes.putAll(recovered.segmentSizes());
     if (!segmentSizes.isEmpty()) {
@@ -290,6 +294,7 @@ public final class WriteAheadLog {
     lastRecoveredSegment = currentSegment;
     syncedLocation = getEndLocation();
     startSegment();
+    LOGGER.info("Read {} bytes of write-ahead log in {} ms.", getSizeBytes(), recoveryMillis);
     checkFreeSpace();
     return this;
   }

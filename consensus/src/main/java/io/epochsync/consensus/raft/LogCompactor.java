@@ -24,9 +24,6 @@ import org.slf4j.LoggerFactory;
 final class LogCompactor {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogCompactor.class);
 
-  /** The log grows to this multiple of its limits for members that still need its entries. */
-  private static final int RETENTION_FACTOR = 3;
-
   /** The election timeouts for which a round waits for slow members and uncommitted entries. */
   private static final int GRACE_FACTOR = 5;
 
@@ -71,13 +68,17 @@ final class LogCompactor {
       startRound();
     }
     if (targetSegment > wal.getFirstSegment()) {
-      boolean isReleased = true;
+      // On a full disk, the flush that releases a later segment needs the space of earlier ones.
+      int firstNeededSegment = targetSegment;
       for (GroupLog log : wal.getGroups()) {
-        isReleased &= releaseEntries(log);
+        releaseEntries(log);
+        while (log.findLastIndexBefore(firstNeededSegment) > log.getBaseIndex()) {
+          firstNeededSegment--;
+        }
       }
-      if (isReleased) {
+      if (firstNeededSegment > wal.getFirstSegment()) {
         isDeleting = true;
-        wal.deleteSegmentsBefore(targetSegment).thenRun(() -> isDeleting = false);
+        wal.deleteSegmentsBefore(firstNeededSegment).thenRun(() -> isDeleting = false);
       }
     }
   }
@@ -106,7 +107,9 @@ final class LogCompactor {
     roundStartMillis = context.getActiveMillis();
     int preferredSegment = findFirstSegmentToKeep(1);
     int requiredSegment =
-        wal.isDiskFull() ? wal.getCurrentSegment() - 1 : findFirstSegmentToKeep(RETENTION_FACTOR);
+        wal.isDiskFull()
+            ? wal.getCurrentSegment() - 1
+            : findFirstSegmentToKeep(context.config().retentionFactor());
     for (Erasure erasure : erasures) {
       if (erasure.lastSegment() == wal.getCurrentSegment()) {
         wal.startSegment();
@@ -144,32 +147,29 @@ final class LogCompactor {
     return false;
   }
 
-  /** Returns whether {@code log} has no entry before the target, and works towards that if not. */
-  private boolean releaseEntries(GroupLog log) {
+  /** Takes the next step towards {@code log} having no entry before the target. */
+  private void releaseEntries(GroupLog log) {
     long lastIndex = log.findLastIndexBefore(targetSegment);
-    if (lastIndex <= log.getBaseIndex()) {
-      return true;
-    }
-    if (busyGroups.contains(log.getGroup())) {
-      return false;
+    if (lastIndex <= log.getBaseIndex() || busyGroups.contains(log.getGroup())) {
+      return;
     }
     Replica replica = replicas.get(log.getGroup());
     if (replica != null && !replica.isStopped() && !replica.isInstallingSnapshot()) {
       long index = Math.min(lastIndex, Math.min(replica.getAppliedIndex(), log.getCommitIndex()));
-      if (replica.getStateMachine().getDurableIndex() < index) {
+      long durableIndex = Math.min(index, replica.getStateMachine().getDurableIndex());
+      if (durableIndex > log.getBaseIndex()) {
+        log.compactThrough(durableIndex);
+      }
+      if (durableIndex < index) {
         if (busyGroups.size() < MAX_SYNCING_GROUPS) {
           awaitOperation(log, replica.getStateMachine().makeDurableThrough(index), _ -> {});
         }
-        return false;
-      }
-      if (index > log.getBaseIndex()) {
-        log.compactThrough(index);
+        return;
       }
     }
     if (lastIndex > log.getBaseIndex() && isGraceOver(roundStartMillis)) {
       rewriteEntries(log);
     }
-    return lastIndex <= log.getBaseIndex();
   }
 
   /** Moves the entries of a group that cannot apply them, so that it does not block the others. */

@@ -21,7 +21,7 @@ public interface EventLoop {
     MAINTENANCE,
     /** Writes and syncs of the write-ahead log, which has its own thread. */
     LOG_WRITE,
-    /** Reads of the write-ahead log, which have their own thread. */
+    /** Reads and deletions of the write-ahead log, which have their own thread. */
     LOG_READ
   }
 

@@ -4,21 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.consensus.ConsensusConfig;
 import io.epochsync.consensus.Member;
+import io.epochsync.consensus.netty.NettyEventLoop;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.FileDisk;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.consensus.simulated.SimulatedMachine;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class WriteAheadLogTest {
   private static final ConsensusConfig CONFIG =
-      new ConsensusConfig(200, 1_000, 1_024, 4_096, 1_000, 16, 0, 1_024);
+      new ConsensusConfig(200, 1_000, 1_024, 4_096, 1_000, 3, 16, 0, 1_024);
   private static final List<Member> VOTERS =
       List.of(new Member(0, 0), new Member(1, 0), new Member(2, 0));
 
@@ -71,6 +77,34 @@ final class WriteAheadLogTest {
     machine.killProcess();
     machine.getDisk().deleteFile(SegmentFiles.getName(2));
     assertThat(recoverContent()).isIn(history).isNotEqualTo(history.getLast());
+  }
+
+  /** On a full disk, checkpoints block their threads until the log has released space. */
+  @Test
+  void deletesSegmentsWhileEveryMaintenanceThreadIsBlocked(@TempDir Path directory)
+      throws Exception {
+    FileDisk disk = new FileDisk(directory);
+    CompletableFuture<Void> freeSpace = new CompletableFuture<>();
+    try (NettyEventLoop loop = new NettyEventLoop(1, _ -> {})) {
+      CompletableFuture.supplyAsync(
+              () -> {
+                for (int count = 0; count < 64; count++) {
+                  loop.runInBackground(EventLoop.Priority.MAINTENANCE, freeSpace::join, _ -> {});
+                }
+                return WriteAheadLog.open(loop, disk, CONFIG)
+                    .thenCompose(
+                        opened -> {
+                          opened.startSegment();
+                          return opened.deleteSegmentsBefore(2).thenCompose(_ -> opened.close());
+                        });
+              },
+              loop::execute)
+          .thenCompose(deletion -> deletion)
+          .orTimeout(60, TimeUnit.SECONDS)
+          .whenComplete((_, _) -> freeSpace.complete(null))
+          .get();
+    }
+    assertThat(disk.listFiles()).containsExactly(SegmentFiles.getName(2));
   }
 
   private void createLog(long seed) {

@@ -20,6 +20,20 @@ final class CompactionTest {
   }
 
   @Test
+  void releasedSegmentsAreDeletedWhileAFlushIsBlocked() {
+    follower.machine.cutPower();
+    writeLogLimits(cluster, 1);
+    cluster.await(leader.getStateMachine().makeDurable());
+    leader.getStateMachine().isFlushBlocked = true;
+    writeLogLimits(cluster, 2);
+    assertThat(leader.machine.getDisk().listFiles()).contains("wal-0000000003");
+
+    leader.getHost().eraseLog(0, leader.getStateMachine().getAppliedIndex());
+    cluster.scheduler.runFor(8_000);
+    assertThat(leader.machine.getDisk().listFiles()).doesNotContain("wal-0000000003");
+  }
+
+  @Test
   void followerCatchesUpFromRetainedLog() {
     follower.machine.cutPower();
     writeLogLimits(cluster, 2);
@@ -42,6 +56,7 @@ final class CompactionTest {
                 4_096,
                 16_384,
                 100_000,
+                3,
                 16,
                 0,
                 HashChainStateMachine.SNAPSHOT_CHUNK_BYTES));

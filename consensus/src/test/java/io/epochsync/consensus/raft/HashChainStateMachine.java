@@ -29,6 +29,7 @@ final class HashChainStateMachine implements ReplicatedStateMachine {
   private long durableIndex;
   int installCount;
   int flushCount;
+  boolean isFlushBlocked;
   ApplyUrgency urgency = ApplyUrgency.AWAITED;
   Predicate<byte[]> isPoison = _ -> false;
 
@@ -90,7 +91,7 @@ final class HashChainStateMachine implements ReplicatedStateMachine {
   @Override
   public CompletableFuture<Void> makeDurable() {
     flushCount++;
-    return writeState(state);
+    return isFlushBlocked ? new CompletableFuture<>() : writeState(state);
   }
 
   @Override

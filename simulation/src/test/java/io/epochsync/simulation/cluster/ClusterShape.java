@@ -59,6 +59,7 @@ public record ClusterShape(
             segmentBytes,
             4L * segmentBytes,
             /* maxLogEntries= */ 100_000,
+            /* retentionFactor= */ 3,
             /* snapshotInterval= */ 16,
             /* minFreeDiskBytes= */ 2_048,
             /* snapshotBytesPerSecond= */ 256 << 10));
