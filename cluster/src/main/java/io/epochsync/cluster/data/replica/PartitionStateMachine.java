@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * the installation of a snapshot run one at a time. Owned by the event loop.
  */
 public final class PartitionStateMachine implements ReplicatedStateMachine {
+  /** Replaying an entry costs about as much as replaying this many bytes of its payload. */
+  private static final int ENTRY_COST_BYTES = 256;
+
   private final DataContext context;
   private final PartitionReplica replica;
   private final StoreJobs store;
@@ -40,6 +43,12 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   private boolean isInstalling;
   private int openSinkCount;
   private int exportGeneration;
+
+  /** The replay cost of all entries that this object has applied, checkpointed and synced. */
+  private long appliedCost;
+
+  private long checkpointCost;
+  private long durableCost;
 
   /** Pins what the next entry needs while its other loads run. */
   private final Prefetch entryPrefetch = new Prefetch();
@@ -67,6 +76,16 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     return checkpointingBytes;
   }
 
+  /** Returns the cost, in bytes, of replaying the entries after the last checkpoint. */
+  public long getUncheckpointedCost() {
+    return Math.max(appliedCost - checkpointCost, getState().getBufferedBytes());
+  }
+
+  /** Returns the cost, in bytes, of replaying the entries whose checkpoints are not synced. */
+  public long getUnsyncedCost() {
+    return checkpointCost - durableCost;
+  }
+
   public boolean isIdle() {
     return lastOperation.isDone();
   }
@@ -87,6 +106,8 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
               state = loaded;
               durableIndex = loaded.getAppliedIndex();
               checkpointIndex = durableIndex;
+              checkpointCost = appliedCost;
+              durableCost = appliedCost;
               replica.appliedIndex.advance(durableIndex);
             });
   }
@@ -99,7 +120,14 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   /** Makes the finished checkpoints durable. */
   public CompletableFuture<Void> syncCheckpoints() {
     long index = checkpointIndex;
-    return store.runTask(Store::sync).thenRun(() -> durableIndex = Math.max(durableIndex, index));
+    long cost = checkpointCost;
+    return store
+        .runTask(Store::sync)
+        .thenRun(
+            () -> {
+              durableIndex = Math.max(durableIndex, index);
+              durableCost = Math.max(durableCost, cost);
+            });
   }
 
   /**
@@ -166,6 +194,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
       store.stopReplica(failure);
       throw failure;
     }
+    appliedCost += ENTRY_COST_BYTES + payload.length;
     decodedPayload = null;
     decodedEntry = null;
     entryPrefetch.releaseItems();
@@ -261,6 +290,8 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
   private CompletableFuture<Long> writeCheckpoint() {
     long index = getAppliedIndex();
+    appliedCost = checkpointCost + getUncheckpointedCost();
+    long cost = appliedCost;
     checkpointingBytes = getState().getBufferedBytes();
     Checkpoint checkpoint = getState().captureCheckpoint();
     return store
@@ -270,6 +301,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
               checkpoint.finish();
               checkpointingBytes = 0;
               checkpointIndex = index;
+              checkpointCost = cost;
               return index;
             });
   }
