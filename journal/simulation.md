@@ -108,3 +108,34 @@ The test itself uses seed 1.
 
 The old test was wrong: a job that had drawn the slow factor kept its duration after the test had made the nodes fast
 again. The new test is as strict.
+
+## The write rules
+
+The old checker accepted any conflict hold of a mutation that asked for one, and any rejection after any purge of a record
+that the mutation named. Every mutation wrote the chart and every value was unique, so equal values and fully purged
+mutations never occurred. Keys never expired. The model now keeps every operation on each record and computes each result
+when its entry first applies.
+
+**Exact conflicts instead of bounds.** The first model was written from the rules alone. It had required and permitted
+conflicts, which differed where the rules leave a choice, such as a field that was changed and changed back. That failed on
+`keep`: a release does not report what it kept, so the model needs the exact set to know the next state. The choices were
+then read from the server and fixed in the model, which is therefore not independent on these points:
+
+- Any write of a field by another writer after the base version conflicts, even if the device has overwritten it since.
+- A delete of a missing record counts as a write to that record, but not as a recreation.
+- A device's own delete counts as seen only until another writer deletes the record too. The first model let the device
+  create the record again, and 3 of 200 seeds disagreed. The server holds the write, which loses nothing.
+
+**Time skips instead of a shorter retention.** A test-only retention would not test the constant, and 14 days of heartbeats
+cannot be simulated. All wall clocks jump together while the monotonic clocks continue. A skip of more than 7 days during a
+sync hides the teams that were already pulled, as the client intends. That failed I3 in 20 of 200 seeds, so a patient may
+now be absent after exactly such a sync.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| **One replica applied a write that another held as `key_expired`.** The repeat of an expired key is held under the same key. An image that was rebuilt from the journal replaced the expired outcome before it had recorded the author's expiry mark. | I1, 1 of 100 seeds | Expired keys are dropped before one is replaced. |
+| **A key without an expiry mark.** A leader whose clock was behind the horizon committed a key that was already expired, and a shortcut skipped it. | Reading the code for the first bug | The shortcut is reset. Clocks now jump by up to 30 days. |
+| **One replica applied a decision that the others had canceled.** The cancellation did not mark the patient as dirty, so an eviction or a restart lost it. | I1, 3 of 60 seeds | The cancellation enters the next checkpoint. |
+
+The benchmark has a smaller model of the same rule for `on_conflict: hold`. At scale 0.005 it reported 5 violations against
+a server that still had the old conflict rules, and none among 15,333 applied and 5,995 held writes with the new ones.
