@@ -131,7 +131,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
     if (reason == null) {
       // A release applies the operations that record purges have left in the held write.
       boolean isDecision = trace.decision != null && trace.decision.start() == reply.start();
-      return isDecision || reply.outcome().duplicate()
+      return (isDecision || reply.outcome().duplicate())
           ? !access.isPurged(trace.write.patient(), "", reply.start())
           : !isPurged(trace.write, reply.start());
     }
