@@ -136,6 +136,17 @@ public final class Operations {
     return operations;
   }
 
+  /** Returns each operation in an encoding of its own. */
+  public List<Operations> split() {
+    List<Operations> parts = new ArrayList<>(1);
+    if (bytes[0] == 1) {
+      parts.add(this);
+    } else {
+      EncodedOperation.split(this).forEach(operation -> parts.add(operation.toOperations()));
+    }
+    return parts;
+  }
+
   /** Returns these operations without those whose record is in {@code records}. */
   public Operations excludeRecords(Set<String> records) {
     if (records.isEmpty()) {

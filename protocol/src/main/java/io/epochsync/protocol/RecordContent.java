@@ -1,129 +1,64 @@
 package io.epochsync.protocol;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of one record, as ranges of the {@link Operations} that set them. A record has no
- * object per field until it changes, which most records of a patient never do. Not thread-safe,
- * except for encoding.
+ * The fields of one record in order of insertion: an encoded {@code CREATE} operation, and an
+ * object for each field that has changed since. The record is encoded again when those objects take
+ * more memory than its content. Not thread-safe, except for encoding.
  */
 public final class RecordContent {
   private static final ScratchArray STRUCTURE = new ScratchArray();
   private static final ScratchArray VALUES = new ScratchArray();
+  private static final int CHANGE_BYTES = 100;
+  private static final int MIN_CHANGES_TO_ENCODE = 32;
+  private static final int MAX_FIELDS_TO_SCAN = 32;
+  private static final int SLOT_WIDTH = 3;
 
   private final String record;
-  private final Creation creation;
-  private @Nullable Map<EncodedField, EncodedField> fields;
+
+  /** Sets each field at most once and unsets none. Null stands for no fields. */
+  private @Nullable EncodedOperation creation;
+
+  /**
+   * A hash table with the name start, name length and value start of each field of the creation.
+   */
+  private int @Nullable [] slots;
+
+  private @Nullable Map<EncodedField, Change> changes;
+  private int fieldCount;
   private int byteCount;
 
-  /** The ranges of one operation that sets each field at most once and unsets none. */
-  private record Creation(
-      byte[] bytes, int structureStart, int structureLength, int valuesStart, int valuesLength) {
-    static final Creation NONE = new Creation(new byte[0], 0, 0, 0, 0);
-
-    OperationScanner scan() {
-      return new OperationScanner(
-          new ByteReader(bytes, structureStart, structureLength),
-          new ByteReader(bytes, valuesStart, valuesLength),
-          1);
-    }
-  }
-
-  /** Fields are equal if their names are. The order bounds the cost of colliding hash codes. */
-  private record EncodedField(byte[] bytes, int nameStart, int nameLength, int valueStart, int tag)
-      implements Comparable<EncodedField> {
-    static EncodedField read(OperationScanner scanner) {
-      return new EncodedField(
-          scanner.getArray(),
-          scanner.getNameStart(),
-          scanner.getNameLength(),
-          scanner.getValueStart(),
-          scanner.getValueLength() << 1 | (scanner.isString() ? 1 : 0));
-    }
-
-    boolean hasValueOf(EncodedField other) {
-      return tag == other.tag
-          && ByteBuffer.wrap(bytes, valueStart, tag >>> 1)
-              .equals(ByteBuffer.wrap(other.bytes, other.valueStart, tag >>> 1));
-    }
-
-    int getByteCount() {
-      return nameLength + (tag >>> 1);
-    }
-
-    @Override
-    public int compareTo(EncodedField other) {
-      int difference = nameLength - other.nameLength;
-      for (int index = 0; difference == 0 && index < nameLength; index++) {
-        difference = bytes[nameStart + index] - other.bytes[other.nameStart + index];
-      }
-      return difference;
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof EncodedField field && compareTo(field) == 0;
-    }
-
-    @Override
-    public int hashCode() {
-      int hash = 0;
-      for (int index = 0; index < nameLength; index++) {
-        hash = 31 * hash + bytes[nameStart + index];
-      }
-      return hash;
-    }
-  }
+  /**
+   * The current state of a changed field.
+   *
+   * @param field null if the field is unset
+   * @param isAppended whether the field follows those of the creation, instead of replacing one
+   */
+  private record Change(@Nullable EncodedField field, boolean isAppended) {}
 
   /** Creates a record without fields. */
   public RecordContent(String record) {
-    this(record, Creation.NONE, record.length());
-    fields = new LinkedHashMap<>();
-  }
-
-  /** Creates an independent copy of {@code source}. */
-  public RecordContent(RecordContent source) {
-    this(source.record, source.creation, source.byteCount);
-    fields = source.fields == null ? null : new LinkedHashMap<>(source.fields);
-  }
-
-  private RecordContent(String record, Creation creation, int byteCount) {
     this.record = record;
+    byteCount = record.length();
+  }
+
+  private RecordContent(EncodedOperation creation) {
     this.creation = creation;
-    this.byteCount = byteCount;
+    record = creation.scan().getRecord();
+    fieldCount = creation.fieldCount();
+    byteCount = creation.byteCount();
   }
 
   /** Returns the records of {@code creations}, which names each record and field once. */
   public static List<RecordContent> splitCreations(Operations creations) {
-    ByteReader structure = creations.createStructureReader();
-    ByteReader values = creations.createValuesReader();
-    OperationScanner scanner = new OperationScanner(structure, values, structure.readCount());
     List<RecordContent> contents = new ArrayList<>();
-    while (structure.hasRemaining()) {
-      int structureStart = structure.getPosition();
-      int valuesStart = values.getPosition();
-      if (!scanner.nextOperation()) {
-        throw new MalformedDataException(
-            "operations end before position " + creations.structureLength);
-      }
-      int byteCount = scanner.getRecordLength();
-      while (scanner.nextField()) {
-        byteCount += scanner.getNameLength() + scanner.getValueLength();
-      }
-      Creation creation =
-          new Creation(
-              creations.bytes,
-              structureStart,
-              structure.getPosition() - structureStart,
-              valuesStart,
-              values.getPosition() - valuesStart);
-      contents.add(new RecordContent(scanner.getRecord(), creation, byteCount));
-    }
+    EncodedOperation.split(creations).forEach(part -> contents.add(new RecordContent(part)));
     return contents;
   }
 
@@ -150,56 +85,133 @@ public final class RecordContent {
     return byteCount;
   }
 
-  /** Sets and unsets the fields of the operation at which {@code scanner} stands. */
-  public void applyFields(OperationScanner scanner) {
-    byteCount += updateFields(decodeFields(), scanner);
+  /** Returns the current size of the field at which {@code scanner} stands, or 0 if it is unset. */
+  public int getFieldBytes(OperationScanner scanner) {
+    EncodedField current = findField(EncodedField.read(scanner));
+    return current == null ? 0 : current.getByteCount();
   }
 
   /** Returns whether writing the field at which {@code scanner} stands would change nothing. */
   public boolean hasValue(OperationScanner scanner) {
     EncodedField written = EncodedField.read(scanner);
-    EncodedField current = decodeFields().get(written);
+    EncodedField current = findField(written);
     return scanner.isUnset() ? current == null : current != null && current.hasValueOf(written);
   }
 
-  private Map<EncodedField, EncodedField> decodeFields() {
-    if (fields == null) {
-      fields = new LinkedHashMap<>();
-      OperationScanner original = creation.scan();
-      original.nextOperation();
-      updateFields(fields, original);
+  /** Sets or unsets the field at which {@code scanner} stands, and returns whether it was set. */
+  public boolean applyField(OperationScanner scanner) {
+    EncodedField written = EncodedField.read(scanner);
+    changes = changes == null ? new LinkedHashMap<>() : changes;
+    Change last = changes.get(written);
+    EncodedField previous = last == null ? findCreatedField(written) : last.field;
+    if (previous != null) {
+      fieldCount--;
+      byteCount -= previous.getByteCount();
+    } else if (last != null) {
+      // A field that is set again moves to the end.
+      changes.remove(written);
     }
-    return fields;
+    if (scanner.isUnset()) {
+      changes.put(written, new Change(null, false));
+    } else {
+      fieldCount++;
+      byteCount += written.getByteCount();
+      changes.put(
+          written, new Change(written, previous == null || (last != null && last.isAppended)));
+    }
+    return previous != null;
   }
 
-  /** Returns the number of bytes by which {@code fields} grows. */
-  private static int updateFields(
-      Map<EncodedField, EncodedField> fields, OperationScanner scanner) {
-    int addedBytes = 0;
-    while (scanner.nextField()) {
-      EncodedField field = EncodedField.read(scanner);
-      EncodedField previous = scanner.isUnset() ? fields.remove(field) : fields.put(field, field);
-      addedBytes += scanner.isUnset() ? 0 : field.getByteCount();
-      addedBytes -= previous == null ? 0 : previous.getByteCount();
+  /** Encodes the changed fields if that saves memory. Call it after an operation's last field. */
+  public void compactFields() {
+    if (changes != null
+        && changes.size() > Math.max(MIN_CHANGES_TO_ENCODE, byteCount / CHANGE_BYTES)) {
+      creation = EncodedOperation.split(encodeCreations(Collections.singletonList(this))).get(0);
+      slots = null;
+      changes = null;
     }
-    return addedBytes;
+  }
+
+  private @Nullable EncodedField findField(EncodedField name) {
+    Change change = changes == null ? null : changes.get(name);
+    return change == null ? findCreatedField(name) : change.field;
+  }
+
+  private @Nullable EncodedField findCreatedField(EncodedField name) {
+    if (creation == null) {
+      return null;
+    }
+    if (creation.fieldCount() > MAX_FIELDS_TO_SCAN) {
+      slots = slots == null ? createSlots(creation) : slots;
+      return searchSlots(slots, creation.bytes(), name);
+    }
+    for (OperationScanner scanner = creation.scan(); scanner.nextField(); ) {
+      if (name.equals(EncodedField.read(scanner))) {
+        return EncodedField.read(scanner);
+      }
+    }
+    return null;
+  }
+
+  private static int[] createSlots(EncodedOperation creation) {
+    int[] slots = new int[creation.fieldCount() * 4 / 3 * SLOT_WIDTH];
+    for (OperationScanner scanner = creation.scan(); scanner.nextField(); ) {
+      int index = getFirstSlot(slots, EncodedField.read(scanner));
+      while (slots[index] != 0) {
+        index = (index + SLOT_WIDTH) % slots.length;
+      }
+      slots[index] = scanner.getNameStart();
+      slots[index + 1] = scanner.getNameLength();
+      slots[index + 2] = scanner.getValueStart();
+    }
+    return slots;
+  }
+
+  private static @Nullable EncodedField searchSlots(int[] slots, byte[] bytes, EncodedField name) {
+    for (int index = getFirstSlot(slots, name);
+        slots[index] != 0;
+        index = (index + SLOT_WIDTH) % slots.length) {
+      int nameEnd = slots[index] + slots[index + 1];
+      int tag = new ByteReader(bytes, nameEnd, bytes.length - nameEnd).readVarintAsInt();
+      EncodedField field =
+          new EncodedField(bytes, slots[index], slots[index + 1], slots[index + 2], tag);
+      if (field.equals(name)) {
+        return field;
+      }
+    }
+    return null;
+  }
+
+  private static int getFirstSlot(int[] slots, EncodedField name) {
+    return (name.hashCode() >>> 1) % (slots.length / SLOT_WIDTH) * SLOT_WIDTH;
   }
 
   private void writeCreation(ByteWriter structure, ByteWriter values) {
-    if (fields == null) {
-      structure.writeRaw(creation.bytes, creation.structureStart, creation.structureLength);
-      values.writeRaw(creation.bytes, creation.valuesStart, creation.valuesLength);
+    if (changes == null && creation != null) {
+      creation.write(structure, values);
       return;
     }
     structure
-        .writeVarint(Operation.Kind.CREATE.ordinal() | fields.size() << Operations.SET_COUNT_SHIFT)
+        .writeVarint(Operation.Kind.CREATE.ordinal() | fieldCount << Operations.SET_COUNT_SHIFT)
         .writeString(record);
-    for (EncodedField field : fields.values()) {
-      structure
-          .writeVarint(field.nameLength)
-          .writeRaw(field.bytes, field.nameStart, field.nameLength)
-          .writeVarint(field.tag);
-      values.writeRaw(field.bytes, field.valueStart, field.tag >>> 1);
+    if (changes == null) {
+      return;
+    }
+    if (creation != null) {
+      for (OperationScanner scanner = creation.scan(); scanner.nextField(); ) {
+        EncodedField created = EncodedField.read(scanner);
+        Change change = changes.get(created);
+        if (change == null) {
+          created.write(structure, values);
+        } else if (change.field != null && !change.isAppended) {
+          change.field.write(structure, values);
+        }
+      }
+    }
+    for (Change change : changes.values()) {
+      if (change.field != null && change.isAppended) {
+        change.field.write(structure, values);
+      }
     }
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -38,27 +39,34 @@ final class RecordContentTest {
   }
 
   @Property(seed = "1")
-  void updatesOfCopyMatchMapAndLeaveSourceUnchanged(@ForAll long seed) {
+  void updatesMatchAnInsertionOrderedMap(@ForAll long seed) {
     Operation creation = createOperation(0);
     Map<String, Field> model = new LinkedHashMap<>();
     creation.set().forEach(field -> model.put(field.name(), field));
     Operations expected = Operations.of(creation);
-    RecordContent source = RecordContent.splitCreations(expected).get(0);
-    Operations operations = Operations.encode(new Samples(seed).createOperations());
-    OperationScanner scanner = operations.scan();
-    for (Operation operation : operations.decode()) {
-      RecordContent copy = new RecordContent(source);
-      scanner.nextOperation();
-      copy.applyFields(scanner);
-      assertThat(RecordContent.encodeCreations(List.of(source))).isEqualTo(expected);
+    RecordContent content = RecordContent.splitCreations(expected).get(0);
+    SplittableRandom random = new SplittableRandom(seed);
+    for (int step = 0; step < 12; step++) {
+      List<Field> set =
+          random
+              .ints(20, 0, 100)
+              .mapToObj(name -> Field.of("f" + name, "" + random.nextInt(1000)))
+              .toList();
+      List<String> unset = random.ints(5, 0, 100).mapToObj(name -> "f" + name).toList();
+      OperationScanner scanner =
+          Operations.of(new Operation(Operation.Kind.UPDATE, "r0", set, unset)).scan();
+      for (scanner.nextOperation(); scanner.nextField(); ) {
+        content.applyField(scanner);
+        assertThat(content.hasValue(scanner)).isTrue();
+      }
+      content.compactFields();
 
-      operation.set().forEach(field -> model.put(field.name(), field));
-      operation.unset().forEach(model::remove);
+      set.forEach(field -> model.put(field.name(), field));
+      unset.forEach(model::remove);
       expected = Operations.of(Operation.create("r0", model.values().toArray(Field[]::new)));
-      assertThat(RecordContent.encodeCreations(List.of(copy))).isEqualTo(expected);
-      assertThat(copy.getByteCount())
+      assertThat(RecordContent.encodeCreations(List.of(content))).isEqualTo(expected);
+      assertThat(content.getByteCount())
           .isEqualTo(RecordContent.splitCreations(expected).get(0).getByteCount());
-      source = copy;
     }
   }
 

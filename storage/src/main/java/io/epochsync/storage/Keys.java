@@ -52,9 +52,12 @@ final class Keys {
     return key;
   }
 
-  /** Returns whether the range has exactly the keys with one prefix of the Bloom filters. */
+  /**
+   * Returns whether the range is that of a key prefix which includes one prefix of the Bloom
+   * filters.
+   */
   static boolean isFilterPrefixRange(byte[] startKey, byte[] endKey) {
-    return startKey.length == FILTER_PREFIX_LENGTH
+    return startKey.length >= FILTER_PREFIX_LENGTH
         && Arrays.equals(endKey, computePrefixEnd(startKey));
   }
 

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 record ImageBuild(PatientCopy copy, long resumeOffset, Cursor.@Nullable PartialState previous)
     implements SharedBuild<PatientImage> {
-  private record Key(PatientCopy copy) {}
+  private record Key(PatientCopy copy, int pageGeneration) {}
 
   @Override
   public Object getKey() {
-    return new Key(copy);
+    return new Key(copy, copy.getPageGeneration());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.epochsync.core.cursor;
 
+import io.epochsync.core.patient.OutdatedImageException;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.RecordSet;
@@ -50,13 +51,21 @@ public record PagePlan(
     /** The frame of a chunk, and the cursor after it unless it is the last one. */
     public record Result(Frame frame, @Nullable Cursor unfinishedCursor) {}
 
-    /** Cuts the chunk from the built {@link #image}. Any thread may call this method. */
-    public Result cut(SharedBuild.Stamped<PatientImage> built) {
+    /**
+     * Cuts the chunk from the built {@link #image}, on any thread that may read the store. Returns
+     * null if a checkpoint has replaced a page of the image.
+     */
+    public @Nullable Result cut(SharedBuild.Stamped<PatientImage> built) {
       PatientImage source = built.value();
-      RecordSet.Chunk records =
-          source
-              .getRecords()
-              .encodeChunk(previous == null ? "" : previous.afterRecord(), maxRawBytes);
+      RecordSet.Chunk records;
+      try {
+        records =
+            source
+                .getRecords()
+                .encodeChunk(previous == null ? "" : previous.afterRecord(), maxRawBytes);
+      } catch (OutdatedImageException e) {
+        return null;
+      }
       long version = previous == null ? source.getVersion() : previous.version();
       String resumeAfter = records.resumeAfter();
       Frame frame =

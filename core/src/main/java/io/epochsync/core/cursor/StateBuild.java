@@ -37,10 +37,7 @@ record StateBuild(Team team, PatientCopy copy, long resumeOffset) implements Sha
     ContentSnapshot snapshot = copy.createSnapshot();
     return new Job<>(
         team.getFeed().getHeadOffset(),
-        store -> {
-          PatientImage image = snapshot.loadImage(store, PatientImage.Scope.RECORDS);
-          return image == null ? null : encodePayload(image);
-        });
+        store -> snapshot.readImage(store, PatientImage.Scope.RECORDS, this::encodePayload));
   }
 
   private byte[] encodePayload(PatientImage image) {

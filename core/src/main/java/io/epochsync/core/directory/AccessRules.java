@@ -5,9 +5,8 @@ import io.epochsync.core.message.MessageSender;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Assignment;
+import io.epochsync.core.patient.LegacyImage;
 import io.epochsync.core.patient.PatientCopy;
-import io.epochsync.core.patient.PatientImage;
-import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -16,10 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts access operations: updates the directory entry and sends the first messages. */
 final class AccessRules {
-  private static final byte[] EMPTY_IMAGE =
-      PatientImage.decode(
-              PatientImage.encodeNewPatient(Operations.EMPTY), PatientImage.Scope.RECORDS)
-          .encodeForTransfer(PatientImage.Scope.RECORDS, 0);
+  private static final byte[] EMPTY_IMAGE = LegacyImage.encodeEmptyPatient();
 
   private final TeamRef unassignedTeam;
   private final MessageSender sender;

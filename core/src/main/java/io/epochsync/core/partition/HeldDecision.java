@@ -12,6 +12,7 @@ import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.KeyOutcome;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Conflict;
@@ -93,11 +94,11 @@ final class HeldDecision {
   }
 
   private WriteOutcome findEarlierDecision(String key, boolean isCopy) {
-    KeyOutcome outcome = image.getLedger().findOutcome(key, copy.getKeyHorizonMillis());
+    KeyOutcome outcome = image.findOutcome(key, copy.getKeyHorizonMillis());
     if (outcome == null || !outcome.wasHeld()) {
       return new WriteOutcome.NotHeld();
     }
-    KeyOutcome ofCopy = isCopy ? image.getLedger().findOutcome(COPY_PREFIX + key, 0) : null;
+    KeyOutcome ofCopy = isCopy ? image.findOutcome(COPY_PREFIX + key, 0) : null;
     return new WriteOutcome.Decided(
         Objects.requireNonNullElse(ofCopy, outcome).toResult(Operations.EMPTY));
   }
@@ -129,7 +130,7 @@ final class HeldDecision {
         if (!kept.contains(new Conflict(record, null))) {
           boolean recreates =
               operation.kind() == Operation.Kind.UPDATE
-                  && !isLive.getOrDefault(record, image.getRecords().contains(record));
+                  && !isLive.getOrDefault(record, image.getStatus(record) == RecordStatus.LIVE);
           operations.add(
               new Operation(
                   recreates ? Operation.Kind.CREATE : operation.kind(),
@@ -151,11 +152,9 @@ final class HeldDecision {
   private void applyReleases(
       List<Release> releases, boolean isCopy, Map<String, WriteOutcome> outcomes) {
     String exceededLimit =
-        image
-            .getRecords()
-            .findExceededLimit(
-                Operations.encode(
-                    releases.stream().flatMap(release -> release.operations.stream()).toList()));
+        image.findExceededLimit(
+            Operations.encode(
+                releases.stream().flatMap(release -> release.operations.stream()).toList()));
     for (Release release : releases) {
       outcomes.put(
           release.write.key(),

@@ -39,7 +39,7 @@ public record HeldReview(
         fields.add(scanner.getFieldName());
       }
     }
-    List<Operation> current = image.getRecords().encodeRecords(writtenFields.keySet()).decode();
+    List<Operation> current = image.encodeRecords(writtenFields.keySet()).decode();
     for (Operation record : current) {
       if (!deletedRecords.contains(record.record())) {
         Set<String> fields = Objects.requireNonNull(writtenFields.get(record.record()));
@@ -47,7 +47,7 @@ public record HeldReview(
       }
     }
     return new HeldReview(
-        image.getLedger().getHeldBaseVersion(held.write().key()),
+        held.baseVersion(),
         image.getVersion(),
         findConflicts(image, held, 0, hashes),
         Operations.encode(current));
@@ -58,8 +58,7 @@ public record HeldReview(
    */
   static List<MutationResult.Conflict> findConflicts(
       PatientImage image, HomeLedger.HeldMutation held, long seenVersion, Hashes hashes) {
-    long baseVersion =
-        Math.max(seenVersion, image.getLedger().getHeldBaseVersion(held.write().key()));
+    long baseVersion = Math.max(seenVersion, held.baseVersion());
     return new ConflictFinder(image, hashes, baseVersion, ConflictFinder.NO_AUTHOR)
         .findReleaseConflicts(held.operations());
   }

@@ -5,6 +5,7 @@ import io.epochsync.core.patient.ConflictBits;
 import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.HashedOperations;
 import io.epochsync.core.patient.JournalEntry;
+import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.PatientIndex;
 import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.core.patient.WriteView;
@@ -14,6 +15,7 @@ import io.epochsync.protocol.Operation;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,7 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, 
    * does. Every field that another author than {@code ownHash} wrote after {@code baseVersion}
    * conflicts. {@code mayRecreate} tests the hash of a deleted record.
    */
-  static MutationCheck checkIndex(
+  private static MutationCheck checkIndex(
       HashedOperations operations,
       long baseVersion,
       PatientIndex index,
@@ -65,6 +67,7 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, 
         changedStatuses.put(recordHash, status.apply(kind));
       }
       int fieldCount = hasBase ? operations.getFieldCount(position) : 0;
+      isExact &= fieldCount == 0 || !index.mayLackStamps(recordHash, ownHash, baseVersion);
       for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++, fieldNumber++) {
         long fieldHash = operations.getFieldHash(position, fieldIndex);
         if (index.getForeignVersion(fieldHash, ownHash) > baseVersion) {
@@ -76,6 +79,20 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, 
     }
     return new MutationCheck(
         refusal, conflicts == null ? JournalEntry.NO_CONFLICTS : conflicts.toByteArray(), isExact);
+  }
+
+  /** Checks {@code mutation} by the rules of feature level 1. */
+  static MutationCheck checkWithInitialRules(
+      Mutation mutation, HashedOperations operations, WriteView view, long ownHash, Hashes hashes) {
+    PatientIndex index =
+        view.getIndex().hasStampsAfter(0)
+            ? view.getIndex()
+            : PatientIndex.ofRecords(
+                view.getImage(),
+                mutation.operations(),
+                mutation.baseVersion() != Mutation.NO_BASE_VERSION,
+                hashes);
+    return checkIndex(operations, mutation.baseVersion(), index, ownHash, _ -> false);
   }
 
   /** Checks {@code mutation} against the index of {@code view}, and its image if that is needed. */
@@ -94,16 +111,18 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, 
             index,
             ownHash,
             _ -> false);
-    if (check.isExact && (!mayConflict || index.hasStampsAfter(baseVersion))) {
+    if (check.isExact
+        && index.hasAllRecords()
+        && (!mayConflict || index.hasStampsAfter(baseVersion))) {
       return check;
     }
-    ConflictFinder finder = new ConflictFinder(view.getImage(), hashes, baseVersion, ownHash);
-    LongPredicate mayRecreate =
-        recordHash ->
-            index.getStatus(recordHash) != RecordStatus.DELETED
-                || finder.hasSeenDeletion(recordHash);
+    PatientImage image = view.getImage();
+    PatientIndex statuses = PatientIndex.ofRecords(image, mutation.operations(), false, hashes);
+    ConflictFinder finder = new ConflictFinder(image, hashes, baseVersion, ownHash);
+    Set<Long> unseenDeletions = finder.findUnseenDeletions(mutation.operations());
+    LongPredicate mayRecreate = recordHash -> !unseenDeletions.contains(recordHash);
     return new MutationCheck(
-        checkIndex(operations, Mutation.NO_BASE_VERSION, index, ownHash, mayRecreate).refusal,
+        checkIndex(operations, Mutation.NO_BASE_VERSION, statuses, ownHash, mayRecreate).refusal,
         mayConflict ? finder.findPushConflicts(mutation.operations()) : JournalEntry.NO_CONFLICTS,
         true);
   }

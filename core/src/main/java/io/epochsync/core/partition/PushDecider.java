@@ -71,9 +71,6 @@ final class PushDecider {
   Decision decideLogged(
       HomeWriter writer, Authority authority, PatientCopy copy, Mutation mutation) {
     copy.cancelDecisions();
-    if (writer.hasInitialRules() && !copy.getView().getIndex().hasStampsAfter(0)) {
-      copy.discardView();
-    }
     return rules.decideMutation(
         writer, authority, copy.getView(), mutation, hashMutation(mutation));
   }

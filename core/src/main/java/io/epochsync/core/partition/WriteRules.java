@@ -7,7 +7,7 @@ import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.HashedEntry;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.KeyOutcome;
-import io.epochsync.core.patient.RecordSet;
+import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
@@ -69,7 +69,7 @@ final class WriteRules {
         MutationCheck.checkPatient(mutation, hashed.operations(), view, ownHash, hashes));
   }
 
-  /** Decides a mutation that was logged at feature level 1. The index must have every stamp. */
+  /** Decides a mutation that was logged at feature level 1. */
   private Decision decideWithInitialRules(
       HomeWriter writer,
       @Nullable Reason denial,
@@ -78,12 +78,8 @@ final class WriteRules {
       HashedEntry hashed) {
     Operations operations = mutation.operations();
     MutationCheck check =
-        MutationCheck.checkIndex(
-            hashed.operations(),
-            mutation.baseVersion(),
-            view.getIndex(),
-            writer.authorHash(),
-            _ -> false);
+        MutationCheck.checkWithInitialRules(
+            mutation, hashed.operations(), view, writer.authorHash(), hashes);
     if (check.refusal() == Reason.PURGED) {
       return refuseMutation(view, Reason.PURGED, null);
     }
@@ -126,9 +122,9 @@ final class WriteRules {
     if (!view.getIndex().mayExceedLimit(operations)) {
       return null;
     }
-    RecordSet records = view.getImage().getRecords();
-    view.getIndex().tightenBounds(records);
-    return records.findExceededLimit(operations);
+    PatientImage image = view.getImage();
+    view.getIndex().tightenBounds(image.getRecords());
+    return view.getIndex().mayExceedLimit(operations) ? image.findExceededLimit(operations) : null;
   }
 
   private static Decision holdOperations(WriteView view, Operations operations, Reason reason) {

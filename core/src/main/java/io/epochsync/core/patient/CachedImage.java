@@ -1,48 +1,174 @@
 package io.epochsync.core.patient;
 
-import io.epochsync.core.model.Hashes;
 import io.epochsync.core.store.Cache;
+import io.epochsync.core.store.CachedStore;
+import io.epochsync.core.store.Prefetch;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An image that its holder keeps current, until the cache drops it. Owned by the state thread. */
+/**
+ * The image of a copy or of its view, which the holder keeps current until the cache drops it. It
+ * and its pages are loaded through misses; see {@link CachedStore}. Owned by the state thread.
+ */
 final class CachedImage extends Cache.Item {
-  private final Hashes hashes;
+  private final PatientCopy copy;
+  private final PatientStorage storage;
+
+  /** The entries by which the image is ahead of the copy. */
+  private final Supplier<Collection<JournalEntry>> pendingEntries;
+
+  private final Set<ContentPage> loadedPages = new HashSet<>();
+  private long loadedPageBytes;
   private @Nullable PatientImage image;
+  private int pageGeneration;
 
-  CachedImage(PatientStorage storage, PatientImage image) {
+  /** Whether a load has found that a checkpoint replaced a page of the image. */
+  private boolean hasOutdatedPages;
+
+  private boolean isClosed;
+
+  CachedImage(
+      PatientCopy copy, PatientStorage storage, Supplier<Collection<JournalEntry>> pendingEntries) {
     super(storage.store, storage.store.caches.images());
-    this.image = image;
-    hashes = storage.hashes;
-    chargeBytes(image.estimateBytes());
+    this.copy = copy;
+    this.storage = storage;
+    this.pendingEntries = pendingEntries;
   }
 
-  /** Returns null if there is no {@code cached} image, or it was dropped. */
-  static @Nullable PatientImage findImage(@Nullable CachedImage cached) {
-    if (cached == null || cached.image == null) {
-      return null;
+  boolean isLoaded() {
+    // A new image needs no memory for what a fold has moved into pages.
+    if (image != null && pageGeneration != copy.getPageGeneration()) {
+      dropImage();
     }
-    cached.markUsed();
-    return cached.image;
+    return image != null;
   }
 
-  static void applyEntry(@Nullable CachedImage cached, JournalEntry entry) {
-    if (cached != null && cached.image != null) {
-      cached.image.apply(entry, cached.hashes);
-      cached.chargeBytes(cached.image.estimateBytes());
+  PatientImage getImage() {
+    if (!isLoaded()) {
+      storage.store.handleMiss(createImageLoad());
+    }
+    markUsed();
+    return Objects.requireNonNull(image);
+  }
+
+  void applyEntry(JournalEntry entry) {
+    if (isLoaded()) {
+      Objects.requireNonNull(image).apply(entry);
+      chargeImage();
     }
   }
 
-  static void dropImage(@Nullable CachedImage cached) {
+  /** Drops the image of {@code cached} for good, because its holder no longer keeps it current. */
+  static void close(@Nullable CachedImage cached) {
     if (cached != null) {
-      cached.image = null;
-      cached.chargeBytes(0);
+      cached.isClosed = true;
+      cached.dropImage();
     }
+  }
+
+  private void dropImage() {
+    image = null;
+    forgetPages();
   }
 
   @Override
   protected void shrink(boolean wasRecentlyUsed) {
-    if (!wasRecentlyUsed) {
-      dropImage(this);
+    if (wasRecentlyUsed) {
+      loadedPages.removeIf(ContentPage::unload);
+      loadedPageBytes = loadedPages.stream().mapToLong(ContentPage::estimateBytes).sum();
+      chargeImage();
+    } else {
+      dropImage();
     }
+  }
+
+  private Prefetch.Load createImageLoad() {
+    long outdatedEntryCount = image == null ? -1 : image.foldedEntryCount;
+    return copy.createLoad(
+        this,
+        copy.content.estimateLoadBytes(),
+        (snapshot, store) -> {
+          PatientImage loaded = snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER);
+          if (loaded == null) {
+            return null;
+          }
+          loaded.checkFoldedAfter(outdatedEntryCount);
+          loaded.getLedger().getKeyTable().indexAppliedKeys();
+          return () -> installImage(loaded);
+        });
+  }
+
+  private @Nullable CachedImage installImage(PatientImage loaded) {
+    if (image != null && !hasOutdatedPages) {
+      return this;
+    }
+    if (isClosed || !copy.catchUp(loaded.entryCount, loaded::apply)) {
+      return null;
+    }
+    pendingEntries.get().forEach(loaded::apply);
+    if (image == null) {
+      image = loaded;
+      loaded.pageLoader =
+          pages ->
+              storage.store.handleMiss(
+                  hasOutdatedPages ? createImageLoad() : createPageLoad(pages));
+    } else {
+      image.adoptContent(loaded);
+    }
+    pageGeneration = copy.getPageGeneration();
+    forgetPages();
+    return this;
+  }
+
+  private Prefetch.Load createPageLoad(List<? extends ContentPage> pages) {
+    RecordSet owner = Objects.requireNonNull(image).getRecords();
+    var loads = pages.stream().map(ContentPage::createLoad).toList();
+    return copy.createLoad(
+        pages,
+        pages.stream().mapToLong(ContentPage::estimateBytes).sum(),
+        (snapshot, store) -> {
+          Runnable completion = readPages(pages, loads, snapshot.rows().createPageReader(store));
+          return () -> {
+            if (image == null || !image.getRecords().equals(owner)) {
+              return null;
+            }
+            completion.run();
+            return this;
+          };
+        });
+  }
+
+  /** Runs on a worker, and returns what remains for the state thread. */
+  private Runnable readPages(
+      List<? extends ContentPage> pages,
+      List<Function<ContentPage.RowReader, Runnable>> loads,
+      ContentPage.RowReader rows) {
+    try {
+      List<Runnable> completions = loads.stream().map(load -> load.apply(rows)).toList();
+      return () -> {
+        completions.forEach(Runnable::run);
+        pages.forEach(page -> loadedPageBytes += loadedPages.add(page) ? page.estimateBytes() : 0);
+        chargeImage();
+      };
+    } catch (OutdatedImageException e) {
+      return () -> hasOutdatedPages = true;
+    }
+  }
+
+  private void forgetPages() {
+    hasOutdatedPages = false;
+    loadedPages.clear();
+    loadedPageBytes = 0;
+    chargeImage();
+  }
+
+  private void chargeImage() {
+    chargeBytes(image == null ? 0 : image.estimateBytes() + loadedPageBytes);
   }
 }

@@ -5,8 +5,11 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
+import io.epochsync.protocol.RecordContent;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Finds what operations would replace although their author has not seen it: a field with another
@@ -28,12 +31,22 @@ public record ConflictFinder(PatientImage image, Hashes hashes, long baseVersion
     return ConflictBits.listConflicts(operations, findConflicts(operations, true));
   }
 
-  /** Returns whether the author knows that the deleted record is deleted. */
-  public boolean hasSeenDeletion(long recordHash) {
-    RecordHistory history = image.getLedger().getHistory(recordHash);
+  /** Returns the hashes of the named records that were deleted without the author's knowledge. */
+  public Set<Long> findUnseenDeletions(Operations operations) {
+    Set<Long> recordHashes = new HashSet<>();
+    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
+      RecordState record = image.getRecord(scanner.getRecord());
+      if (record.status == RecordStatus.DELETED && !hasSeenDeletion(getHistory(record))) {
+        recordHashes.add(HashedOperations.hashRecord(hashes, operations, scanner));
+      }
+    }
+    return recordHashes;
+  }
+
+  private boolean hasSeenDeletion(RecordHistory history) {
     long deletionVersion =
         history.getDeletionVersion() == 0
-            ? image.getLedger().getUnstampedVersionBound(image.getVersion())
+            ? image.getUnstampedVersionBound()
             : history.getDeletionVersion();
     return deletionVersion <= baseVersion || history.isLastWriter(ownHash);
   }
@@ -45,24 +58,33 @@ public record ConflictFinder(PatientImage image, Hashes hashes, long baseVersion
     int operationIndex = 0;
     for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); operationIndex++) {
       long recordHash = HashedOperations.hashRecord(hashes, operations, scanner);
-      RecordHistory history = image.getLedger().getHistory(recordHash);
-      boolean isLive = image.getRecords().contains(scanner.getRecord());
+      RecordState record = image.getRecord(scanner.getRecord());
+      RecordHistory history = getHistory(record);
+      RecordContent content = record.content;
+      boolean isLive = content != null;
       boolean changesExistence =
           scanner.getKind() == Operation.Kind.DELETE ? isLive : isRelease && !isLive;
       conflictingOperations.set(
           operationIndex, changesExistence && history.getRecordVersion(ownHash) > baseVersion);
       boolean wasRecreated = isRelease && history.getDeletionVersion() > baseVersion;
       for (; scanner.nextField(); fieldCount++) {
-        long fieldHash = HashedOperations.hashField(hashes, recordHash, operations, scanner);
-        bits.set(
-            fieldCount,
-            isLive
-                && (wasRecreated || history.getFieldVersion(fieldHash, ownHash) > baseVersion)
-                && !image.getRecords().hasValue(scanner));
+        if (content != null && !content.hasValue(scanner)) {
+          Stamp stamp =
+              history.getFieldStamp(
+                  HashedOperations.hashField(hashes, recordHash, operations, scanner),
+                  content.getFieldBytes(scanner) > 0);
+          if (wasRecreated || stamp.getForeignVersion(ownHash) > baseVersion) {
+            bits.set(fieldCount);
+          }
+        }
       }
     }
     int firstRecordBit = fieldCount;
     conflictingOperations.stream().forEach(index -> bits.set(firstRecordBit + index));
     return bits.toByteArray();
+  }
+
+  private static RecordHistory getHistory(RecordState record) {
+    return record.history == null ? new RecordHistory() : record.history;
   }
 }

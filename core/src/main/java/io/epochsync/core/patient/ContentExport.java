@@ -26,7 +26,10 @@ public final class ContentExport {
     scope = isForMirror ? PatientImage.Scope.RECORDS : PatientImage.Scope.RECORDS_AND_LEDGER;
     keyHorizonMillis = home.getKeyHorizonMillis();
     // The stored rows can contain held writes and the values of purged records.
-    mustFold = (isForMirror && hasLedger) || !home.getPurgedRecords().isEmpty();
+    mustFold =
+        (isForMirror && hasLedger)
+            || !home.getPurgedRecords().isEmpty()
+            || home.content.hasLongJournal();
   }
 
   /** Returns about the uncompressed size of the content of {@code home}. */

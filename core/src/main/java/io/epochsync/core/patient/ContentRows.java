@@ -3,15 +3,24 @@ package io.epochsync.core.patient;
 import io.epochsync.core.store.RowBatch;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
+import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
  * The rows of one content ID, which any thread can read.
+ *
+ * <p>A key ends in a position: 0 for the image, the first entry number of a journal row, or a
+ * negative number for a {@link ContentPage}.
  *
  * <p>No row's key is a prefix of another's. A handoff stores a long row in pieces, whose keys after
  * the first extend the row's key. While the store has only some of a handoff's pieces, it also has
@@ -21,6 +30,8 @@ import java.util.function.Consumer;
  * @param hasStoredPieces whether earlier pieces are only in the store
  */
 public record ContentRows(long id, List<Piece> unstoredPieces, boolean hasStoredPieces) {
+  private static final int PREFIX_BYTES = Table.PATIENT_CONTENT.createKey(0).length;
+
   /** A row or a part of one. {@code keySuffix} follows the content's prefix. */
   public record Piece(byte[] keySuffix, byte[] value) {
     byte[] createKey(long contentId) {
@@ -36,18 +47,72 @@ public record ContentRows(long id, List<Piece> unstoredPieces, boolean hasStored
     return Table.PATIENT_CONTENT.createKey(id);
   }
 
-  /**
-   * Visits the whole rows in key order, and passes the key of each piece to {@code keyConsumer}.
-   */
-  void scanRows(Store store, BiConsumer<byte[], byte[]> visitor, Consumer<byte[]> keyConsumer) {
+  byte[] createKey(long position) {
+    return Table.PATIENT_CONTENT.createKey(id, position);
+  }
+
+  byte[] createPageKey(long pageId) {
+    return createKey(pageId | Long.MIN_VALUE);
+  }
+
+  static long readPosition(byte[] key) {
+    return new ByteReader(key, PREFIX_BYTES, Long.BYTES).readLong();
+  }
+
+  /** Visits the whole rows in key order. */
+  void scanAllRows(Store store, BiConsumer<byte[], byte[]> visitor) {
     RowJoiner joiner = new RowJoiner(visitor);
-    scanPieces(
-        store,
-        (key, value) -> {
-          keyConsumer.accept(key);
-          joiner.addPiece(key, value);
-        });
+    scanPieces(store, joiner::addPiece);
     joiner.finishRow();
+  }
+
+  /**
+   * Visits the rows that are not pages, and passes the key of each piece to {@code keyConsumer}.
+   */
+  void scanImageAndJournal(
+      Store store, BiConsumer<byte[], byte[]> visitor, Consumer<byte[]> keyConsumer) {
+    RowJoiner joiner = new RowJoiner(visitor);
+    BiConsumer<byte[], byte[]> pieceVisitor =
+        (key, value) -> {
+          if (readPosition(key) >= 0) {
+            keyConsumer.accept(key);
+            joiner.addPiece(key, value);
+          }
+        };
+    if (unstoredPieces.isEmpty()) {
+      store.scanPrefix(Arrays.copyOf(createPrefix(), PREFIX_BYTES + 1), pieceVisitor);
+    } else {
+      scanPieces(store, pieceVisitor);
+    }
+    joiner.finishRow();
+  }
+
+  ContentPage.RowReader createPageReader(Store store) {
+    return pageId -> readPage(store, pageId, _ -> {});
+  }
+
+  /** See {@link ContentPage.RowReader}. Passes the key of each piece to {@code keyConsumer}. */
+  byte[] readPage(Store store, long pageId, Consumer<byte[]> keyConsumer) {
+    byte[] rowKey = createPageKey(pageId);
+    Map<byte[], byte[]> pieces = new TreeMap<>(Arrays::compareUnsigned);
+    store.scanPrefix(rowKey, pieces::put);
+    int index =
+        Collections.binarySearch(
+            unstoredPieces,
+            new Piece(Arrays.copyOfRange(rowKey, PREFIX_BYTES, rowKey.length), new byte[0]),
+            Comparator.comparing(Piece::keySuffix, Arrays::compareUnsigned));
+    for (Piece piece :
+        unstoredPieces.subList(index < 0 ? -index - 1 : index, unstoredPieces.size())) {
+      if (readPosition(piece.createKey(id)) != readPosition(rowKey)) {
+        break;
+      }
+      pieces.put(piece.createKey(id), piece.value);
+    }
+    if (!pieces.containsKey(rowKey)) {
+      throw new OutdatedImageException(id, pageId);
+    }
+    pieces.keySet().forEach(keyConsumer);
+    return joinValues(pieces.values());
   }
 
   /** Also deletes the pieces that earlier steps of the checkpoint have put in {@code batch}. */
@@ -103,16 +168,19 @@ public record ContentRows(long id, List<Piece> unstoredPieces, boolean hasStored
 
     void finishRow() {
       if (!values.isEmpty()) {
-        byte[] row = values.size() == 1 ? values.getFirst() : joinValues();
+        byte[] row = joinValues(values);
         values.clear();
         visitor.accept(rowKey, row);
       }
     }
+  }
 
-    private byte[] joinValues() {
-      ByteWriter row = new ByteWriter(values.stream().mapToInt(value -> value.length).sum());
-      values.forEach(row::writeRaw);
-      return row.getArray();
+  private static byte[] joinValues(Collection<byte[]> values) {
+    if (values.size() == 1) {
+      return values.iterator().next();
     }
+    ByteWriter row = new ByteWriter(values.stream().mapToInt(value -> value.length).sum());
+    values.forEach(row::writeRaw);
+    return row.getArray();
   }
 }

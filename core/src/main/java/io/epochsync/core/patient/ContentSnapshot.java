@@ -2,18 +2,24 @@ package io.epochsync.core.patient;
 
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Invariants;
+import io.epochsync.core.store.RowBatch;
 import io.epochsync.core.store.Store;
-import io.epochsync.core.store.Table;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The content of a patient copy at one instant, which any thread can load.
+ * The content of a patient copy at one instant, which any thread can load. Each load returns null
+ * if a checkpoint has deleted the content since.
  *
  * <p>The store has an image row and journal rows for each content ID. Entries are numbered, and the
  * image row names how many it includes, so a checkpoint that completes after the snapshot was taken
@@ -30,33 +36,76 @@ public record ContentSnapshot(
     long lastEntry,
     Hashes hashes) {
   /** The position in the key of the image row. Journal entries are numbered from 1. */
-  static final long IMAGE_POSITION = 0;
+  private static final long IMAGE_POSITION = 0;
+
+  /** The image and the journal rows of one instant. */
+  private static final class StoredRows {
+    final NavigableMap<Long, byte[]> journal = new TreeMap<>();
+    byte[] image = {};
+    long imageEntryCount;
+
+    void addRow(byte[] key, byte[] value) {
+      long position = ContentRows.readPosition(key);
+      if (position == IMAGE_POSITION) {
+        ByteReader reader = new ByteReader(value);
+        imageEntryCount = reader.readVarint();
+        image = reader.readBytes();
+      } else {
+        journal.put(position, value);
+      }
+    }
+  }
 
   public long contentId() {
     return rows.id();
   }
 
-  /** Returns the content, or null if a checkpoint has deleted it since the snapshot was taken. */
   public @Nullable PatientImage loadImage(Store store, PatientImage.Scope scope) {
-    return loadImage(store, scope, key -> {});
+    return loadImage(store, scope, _ -> {});
   }
 
   /** Also reports the key of each row that was read. */
-  @Nullable PatientImage loadImage(
+  private @Nullable PatientImage loadImage(
       Store store, PatientImage.Scope scope, Consumer<byte[]> keyConsumer) {
-    @Nullable PatientImage[] stored = {null};
-    if (unstoredImage == null) {
-      rows.scanRows(
-          store, (key, value) -> stored[0] = applyRow(stored[0], key, value, scope), keyConsumer);
+    StoredRows stored = readRows(store, keyConsumer);
+    if (stored == null) {
+      return null;
     }
-    PatientImage image =
-        unstoredImage == null ? stored[0] : PatientImage.decode(unstoredImage, scope);
-    if (image != null
-        && !visitEntriesAfter(image.entryCount, entry -> image.apply(entry, hashes))) {
-      throw new IllegalStateException(
-          "the journal of content " + contentId() + " lacks entry " + (image.entryCount + 1));
-    }
+    PatientImage image = decodeImage(store, stored, scope);
+    visitJournal(stored, image::apply);
     return image;
+  }
+
+  /** Returns the result of {@code reader}, which runs again if a fold replaces a page meanwhile. */
+  public <T> @Nullable T readImage(
+      Store store, PatientImage.Scope scope, Function<PatientImage, T> reader) {
+    for (PatientImage image = loadImage(store, scope); image != null; ) {
+      try {
+        return reader.apply(image);
+      } catch (OutdatedImageException e) {
+        long outdatedEntryCount = image.foldedEntryCount;
+        image = loadImage(store, scope);
+        if (image != null) {
+          image.checkFoldedAfter(outdatedEntryCount);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Builds the index without decoding a stored record's values. */
+  @Nullable PatientIndex loadIndex(Store store) {
+    StoredRows stored = readRows(store, _ -> {});
+    if (stored == null) {
+      return null;
+    }
+    PatientIndex index =
+        PatientIndex.of(
+            decodeImage(store, stored, PatientImage.Scope.INDEX),
+            hashes,
+            lastEntry - stored.imageEntryCount);
+    visitJournal(stored, entry -> index.applyEntry(entry, new HashedEntry(entry, hashes)));
+    return index;
   }
 
   /** Visits the buffered entries after {@code entryCount}. Returns false if there is a gap. */
@@ -64,113 +113,146 @@ public record ContentSnapshot(
     if (entryCount + 1 < (chunks.isEmpty() ? lastEntry + 1 : chunks.getFirst().firstEntry())) {
       return false;
     }
-    if (entryCount < lastEntry) {
-      chunks.forEach(
-          chunk -> visitEntries(chunk.firstEntry(), chunk.gatherEntries(), entryCount, visitor));
+    for (int index = 0; index < chunks.size(); index++) {
+      long endEntry =
+          index + 1 < chunks.size() ? chunks.get(index + 1).firstEntry() - 1 : lastEntry;
+      chunks.get(index).visitLastEntries(endEntry - entryCount, visitor);
     }
     return true;
   }
 
-  /**
-   * Passes the content to {@code sink} as one image. Returns its header, or null if it is deleted.
-   */
+  /** Passes the rows that the store lacks to {@code sink}. */
+  void writeUnstoredRows(BiConsumer<byte[], byte[]> sink) {
+    if (unstoredImage != null) {
+      sink.accept(rows.createKey(IMAGE_POSITION), encodeImageRow(0, unstoredImage));
+    }
+    chunks.forEach(chunk -> sink.accept(rows.createKey(chunk.firstEntry()), encodeChunk(chunk)));
+  }
+
+  /** Replaces the stored and buffered journal by one row. */
+  void mergeJournal(Store store, RowBatch batch) {
+    Consumer<byte[]> deleter =
+        key -> {
+          if (ContentRows.readPosition(key) != IMAGE_POSITION) {
+            batch.delete(key);
+          }
+        };
+    StoredRows stored = Objects.requireNonNull(readRows(store, deleter));
+    JournalRow merged = new JournalRow();
+    visitJournal(stored, merged::addEntry);
+    batch.put(rows.createKey(stored.imageEntryCount + 1), merged.encode());
+  }
+
+  /** Replaces the journal and the image by a new image, and returns the size of its records. */
+  long foldJournal(Store store, long keyHorizonMillis, PageChanges changes, RowBatch batch) {
+    PatientImage image =
+        Objects.requireNonNull(
+            loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER, batch::delete));
+    batch.put(
+        rows.createKey(IMAGE_POSITION),
+        encodeImageRow(lastEntry, image.encodeForStorage(keyHorizonMillis, changes)));
+    changes.removedIds.forEach(id -> rows.readPage(store, id, batch::delete));
+    changes.addedRows.forEach((id, row) -> batch.put(rows.createPageKey(id), row));
+    return image.getRecords().getBytesBound();
+  }
+
+  /** Passes the rows of a fold to {@code sink} in key order, and returns their header. */
   PatientContent.@Nullable Header exportFoldedRows(
       Store store,
       PatientImage.Scope scope,
       long keyHorizonMillis,
       BiConsumer<byte[], byte[]> sink) {
-    PatientImage image = loadImage(store, scope);
-    if (image == null) {
-      return null;
-    }
-    sink.accept(
-        createKey(IMAGE_POSITION),
-        encodeImageRow(lastEntry, image.encodeForStorage(keyHorizonMillis)));
-    return new PatientContent.Header(
-        contentId(), lastEntry, 0, 0, image.getRecords().getByteCount());
+    return readImage(
+        store,
+        scope,
+        image -> {
+          PageChanges changes = new PageChanges(hashes, lastEntry);
+          Map<byte[], byte[]> folded = new TreeMap<>(Arrays::compareUnsigned);
+          folded.put(
+              rows.createKey(IMAGE_POSITION),
+              encodeImageRow(lastEntry, image.encodeForStorage(keyHorizonMillis, changes)));
+          changes.keptIds.forEach(
+              id -> folded.put(rows.createPageKey(id), rows.readPage(store, id, _ -> {})));
+          changes.addedRows.forEach((id, row) -> folded.put(rows.createPageKey(id), row));
+          folded.forEach(sink);
+          return new PatientContent.Header(
+              contentId(), lastEntry, 0, 0, image.getRecords().getBytesBound());
+        });
   }
 
-  /**
-   * As {@link #exportFoldedRows}, but passes the stored and buffered rows without decoding them.
-   */
+  /** As {@link #exportFoldedRows}, but passes the stored rows without decoding them. */
   PatientContent.@Nullable Header exportStoredRows(
       Store store, PatientContent.Header header, BiConsumer<byte[], byte[]> sink) {
-    LongSummaryStatistics journalRowBytes = new LongSummaryStatistics();
-    // A checkpoint stores or folds whole chunks, so one of its entries shows that a chunk is
-    // exported.
-    long[] exportedEntry = {-1};
-    BiConsumer<byte[], byte[]> exporter =
-        (key, value) -> {
-          long position = readPosition(key);
-          if (position == IMAGE_POSITION) {
-            exportedEntry[0] = new ByteReader(value).readVarint();
-          } else {
-            exportedEntry[0] = position;
-            journalRowBytes.accept(value.length);
-          }
-          sink.accept(key, value);
-        };
-    if (unstoredImage == null) {
-      rows.scanRows(store, exporter, _ -> {});
-    } else {
-      exporter.accept(createKey(IMAGE_POSITION), encodeImageRow(0, unstoredImage));
+    Map<byte[], byte[]> exported = new TreeMap<>(Arrays::compareUnsigned);
+    if (unstoredImage != null) {
+      writeUnstoredRows(sink);
+      return header;
     }
-    if (exportedEntry[0] < 0) {
+    rows.scanAllRows(store, exported::put);
+    byte[] imageRow = exported.get(rows.createKey(IMAGE_POSITION));
+    if (imageRow == null) {
       return null;
     }
-    for (JournalBuffer.Chunk chunk : chunks) {
-      if (chunk.firstEntry() > exportedEntry[0]) {
-        exporter.accept(createKey(chunk.firstEntry()), chunk.gatherEntries());
+    long[] entryCount = {new ByteReader(imageRow).readVarint()};
+    if (!chunks.isEmpty()) {
+      exported.forEach(
+          (key, value) -> {
+            if (ContentRows.readPosition(key) > IMAGE_POSITION) {
+              entryCount[0] += JournalRow.countEntries(value);
+            }
+          });
+      if (entryCount[0] < lastEntry) {
+        JournalRow buffered = new JournalRow();
+        visitBufferedEntries(entryCount[0], buffered::addEntry);
+        exported.put(rows.createKey(entryCount[0] + 1), buffered.encode());
       }
     }
-    return new PatientContent.Header(
-        contentId(),
-        lastEntry,
-        (int) journalRowBytes.getCount(),
-        journalRowBytes.getSum(),
-        header.recordBytesBound());
+    exported.forEach(sink);
+    return header;
   }
 
-  static byte[] encodeImageRow(long entryCount, byte[] image) {
+  private @Nullable StoredRows readRows(Store store, Consumer<byte[]> keyConsumer) {
+    StoredRows stored = new StoredRows();
+    if (unstoredImage == null) {
+      rows.scanImageAndJournal(store, stored::addRow, keyConsumer);
+    } else {
+      stored.image = unstoredImage;
+    }
+    return stored.image.length == 0 ? null : stored;
+  }
+
+  private PatientImage decodeImage(Store store, StoredRows stored, PatientImage.Scope scope) {
+    return new PatientImage(
+        stored.image, stored.imageEntryCount, scope, hashes, rows.createPageReader(store));
+  }
+
+  /** Visits the stored and buffered entries that follow the image. */
+  private void visitJournal(StoredRows stored, Consumer<JournalEntry> visitor) {
+    long entryCount = stored.imageEntryCount;
+    for (Map.Entry<Long, byte[]> row : stored.journal.entrySet()) {
+      Invariants.checkEqual(entryCount + 1, row.getKey(), "entry number", "a patient journal");
+      entryCount += JournalRow.visitEntries(row.getValue(), visitor);
+    }
+    visitBufferedEntries(entryCount, visitor);
+  }
+
+  private void visitBufferedEntries(long entryCount, Consumer<JournalEntry> visitor) {
+    if (!visitEntriesAfter(entryCount, visitor)) {
+      throw new IllegalStateException(
+          "the journal of content " + contentId() + " lacks entry " + (entryCount + 1));
+    }
+  }
+
+  private static byte[] encodeChunk(JournalBuffer.Chunk chunk) {
+    JournalRow row = new JournalRow();
+    chunk.visitLastEntries(Long.MAX_VALUE, row::addEntry);
+    return row.encode();
+  }
+
+  private static byte[] encodeImageRow(long entryCount, byte[] image) {
     return new ByteWriter(image.length + 24)
         .writeVarint(entryCount)
         .writeBytes(image)
         .toByteArray();
-  }
-
-  private @Nullable PatientImage applyRow(
-      @Nullable PatientImage image, byte[] key, byte[] value, PatientImage.Scope scope) {
-    long position = readPosition(key);
-    if (position == IMAGE_POSITION) {
-      ByteReader reader = new ByteReader(value);
-      long entryCount = reader.readVarint();
-      PatientImage decoded = PatientImage.decode(reader.readBytes(), scope);
-      decoded.entryCount = entryCount;
-      return decoded;
-    }
-    if (image != null) {
-      Invariants.checkEqual(image.entryCount + 1, position, "entry number", "a patient journal");
-      visitEntries(position, value, image.entryCount, entry -> image.apply(entry, hashes));
-    }
-    return image;
-  }
-
-  private byte[] createKey(long position) {
-    return Table.PATIENT_CONTENT.createKey(contentId(), position);
-  }
-
-  private static long readPosition(byte[] key) {
-    return new ByteReader(key, key.length - Long.BYTES, Long.BYTES).readLong();
-  }
-
-  private static void visitEntries(
-      long firstEntry, byte[] entries, long skippedCount, Consumer<JournalEntry> visitor) {
-    ByteReader reader = new ByteReader(entries);
-    for (long number = firstEntry; reader.hasRemaining(); number++) {
-      JournalEntry entry = JournalEntry.read(reader);
-      if (number > skippedCount) {
-        visitor.accept(entry);
-      }
-    }
   }
 }

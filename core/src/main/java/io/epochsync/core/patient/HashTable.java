@@ -14,6 +14,22 @@ record HashTable(long[] words, int start, int capacity, int width) {
     return entryCount * 5 / 4 + 3;
   }
 
+  /** Returns an empty table with an array of its own. */
+  static HashTable allocate(int entryCount, int width) {
+    int capacity = selectCapacity(entryCount);
+    return new HashTable(new long[capacity * width], 0, capacity, width);
+  }
+
+  /** Returns this table, which has {@code entryCount} entries, or a larger copy if it is full. */
+  HashTable growIfFull(int entryCount) {
+    if (!isFull(entryCount)) {
+      return this;
+    }
+    HashTable grown = allocate(2 * entryCount, width);
+    copyEntries(grown);
+    return grown;
+  }
+
   /** Returns whether a table with {@code entryCount} entries must grow before the next insert. */
   boolean isFull(int entryCount) {
     return (entryCount + 1) * 6L > capacity * 5L;

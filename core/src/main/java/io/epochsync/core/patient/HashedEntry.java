@@ -11,4 +11,8 @@ public record HashedEntry(long keyHash, long keyMillis, HashedOperations operati
         IdempotencyKeys.getTimestamp(key),
         new HashedOperations(operations, hashes));
   }
+
+  HashedEntry(JournalEntry entry, Hashes hashes) {
+    this(entry.key(), entry.operations(), hashes);
+  }
 }

@@ -1,6 +1,7 @@
 package io.epochsync.core.patient;
 
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.MutationResult;
 import java.util.Comparator;
 
@@ -10,4 +11,6 @@ public record HeldWrite(
   /** Only writes that were held at feature level 1 can have equal times. */
   public static final Comparator<HeldWrite> ARRIVAL_ORDER =
       Comparator.comparingLong(HeldWrite::heldAtMillis).thenComparing(HeldWrite::key);
+
+  static final RecordCodec<HeldWrite> CODEC = RecordCodec.of(HeldWrite.class);
 }

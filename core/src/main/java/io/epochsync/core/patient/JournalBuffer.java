@@ -2,7 +2,10 @@ package io.epochsync.core.patient;
 
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The journal entries of all patients of a partition since its last checkpoint. Entries are
@@ -24,13 +27,14 @@ final class JournalBuffer {
    * One patient's entries, numbered from {@code firstEntry}, which take {@code byteCount} bytes.
    */
   record Chunk(byte[][] slabs, long lastPosition, long firstEntry, int byteCount) {
-    /** Returns the entries in order, as a journal row holds them. */
-    byte[] gatherEntries() {
-      byte[] entries = new byte[byteCount];
-      for (ReverseCursor cursor = new ReverseCursor(this); cursor.moveToPrevious(); ) {
-        System.arraycopy(cursor.slab, cursor.start, entries, cursor.remainingBytes, cursor.length);
+    /** Visits the last {@code maxCount} entries in order. */
+    void visitLastEntries(long maxCount, Consumer<JournalEntry> visitor) {
+      List<ByteReader> readers = new ArrayList<>();
+      for (ReverseCursor cursor = new ReverseCursor(this);
+          readers.size() < maxCount && cursor.moveToPrevious(); ) {
+        readers.add(cursor.createReader());
       }
-      return entries;
+      readers.reversed().forEach(reader -> visitor.accept(JournalEntry.read(reader)));
     }
   }
 
@@ -66,7 +70,11 @@ final class JournalBuffer {
     }
 
     JournalEntry readEntry() {
-      return JournalEntry.read(new ByteReader(slab, start, length));
+      return JournalEntry.read(createReader());
+    }
+
+    private ByteReader createReader() {
+      return new ByteReader(slab, start, length);
     }
   }
 

@@ -1,8 +1,9 @@
 package io.epochsync.core.patient;
 
-import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ public record JournalEntry(
   /** Set in the encoded kind if a time follows the entry. */
   private static final int HAS_TIME_FLAG = 64;
 
-  private static final RecordCodec<HeldWrite> HELD_CODEC = RecordCodec.of(HeldWrite.class);
+  private static final int MIN_BYTES_TO_SCAN = 128;
 
   /** The order of the constants is part of the storage format. */
   public enum Kind {
@@ -49,6 +50,27 @@ public record JournalEntry(
     return new JournalEntry(kind, key, version, 0, NO_CONFLICTS, operations, null, 0, 0);
   }
 
+  JournalEntry withOperations(Operations replacement) {
+    return new JournalEntry(
+        kind, key, version, authorHash, conflicts, replacement, held, timeMillis, baseVersion);
+  }
+
+  /** Returns about the memory that the entry can add to a {@link PatientImage}. */
+  long estimateDecodedBytes() {
+    long byteCount = 200 + 2L * operations.getByteCount();
+    if (operations.getByteCount() < MIN_BYTES_TO_SCAN) {
+      return 2 * byteCount;
+    }
+    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
+      boolean isUpdate = scanner.getKind() == Operation.Kind.UPDATE;
+      byteCount += isUpdate ? 100 : 400;
+      while (scanner.nextField()) {
+        byteCount += isUpdate ? 60 : 20;
+      }
+    }
+    return byteCount;
+  }
+
   static JournalEntry read(ByteReader reader) {
     int header = reader.readByte();
     boolean hasTime = (header & HAS_TIME_FLAG) != 0;
@@ -60,7 +82,7 @@ public record JournalEntry(
         reader.readLong(),
         reader.readBytes(),
         Operations.read(reader),
-        kind == Kind.HELD ? HELD_CODEC.read(reader) : null,
+        kind == Kind.HELD ? HeldWrite.CODEC.read(reader) : null,
         hasTime ? reader.readVarint() : 0,
         hasTime && kind == Kind.HELD ? reader.readVarint() : 0);
   }
@@ -74,7 +96,7 @@ public record JournalEntry(
             .writeLong(authorHash)
             .writeBytes(conflicts));
     if (held != null) {
-      HELD_CODEC.write(held, writer);
+      HeldWrite.CODEC.write(held, writer);
     }
     if (timeMillis != 0) {
       writer.writeVarint(timeMillis);

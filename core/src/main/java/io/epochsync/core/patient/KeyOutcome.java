@@ -1,11 +1,14 @@
 package io.epochsync.core.patient;
 
 import io.epochsync.core.model.Hashes;
+import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,31 +18,92 @@ import org.jspecify.annotations.Nullable;
  * @param contentHash the hash of the operations, or 0 once one of its records was purged
  * @param recordHashes the records that the operations touched
  * @param wasHeld whether the mutation was ever held, in which case the key does not expire
+ * @param timeMillis the commit time, which is 0 at feature level 1
  */
 public record KeyOutcome(
-    String key,
+    PackedKey key,
     MutationResult.@Nullable Reason refusal,
     long version,
     long contentHash,
-    List<Long> recordHashes,
+    long[] recordHashes,
     byte[] conflicts,
-    boolean wasHeld) {
+    boolean wasHeld,
+    long authorHash,
+    long timeMillis) {
+  private static final MutationResult.Reason[] REASONS = MutationResult.Reason.values();
+  private static final int HAS_REFUSAL_FLAG = 1;
+  private static final int HAS_CONFLICTS_FLAG = 2;
+  private static final int WAS_HELD_FLAG = 4;
+  private static final int RECORD_COUNT_SHIFT = 3;
+
   /** Returns the outcome that an {@code APPLIED} or {@code HELD} entry establishes. */
   static KeyOutcome of(JournalEntry entry, Hashes hashes) {
     Operations operations = entry.operations();
-    List<Long> recordHashes = new ArrayList<>(1);
-    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-      recordHashes.add(HashedOperations.hashRecord(hashes, operations, scanner));
+    long[] recordHashes = new long[new ByteReader(operations.getBytes()).readCount()];
+    OperationScanner scanner = operations.scan();
+    for (int index = 0; index < recordHashes.length && scanner.nextOperation(); index++) {
+      recordHashes[index] = HashedOperations.hashRecord(hashes, operations, scanner);
     }
     HeldWrite held = entry.held();
     return new KeyOutcome(
-        entry.key(),
+        PackedKey.of(entry.key()),
         held == null ? null : held.reason(),
         entry.version(),
         hashContent(operations, hashes),
         recordHashes,
         entry.conflicts(),
-        held != null);
+        held != null,
+        entry.authorHash(),
+        entry.timeMillis());
+  }
+
+  static KeyOutcome read(CompactReader reader) {
+    ByteReader input = reader.input;
+    int header = input.readVarintAsInt();
+    long[] recordHashes = new long[header >>> RECORD_COUNT_SHIFT];
+    for (int index = 0; index < recordHashes.length; index++) {
+      recordHashes[index] = reader.readHash();
+    }
+    return new KeyOutcome(
+        reader.readKey(),
+        (header & HAS_REFUSAL_FLAG) == 0 ? null : input.readEnum(REASONS),
+        reader.readVersion(),
+        input.readLong(),
+        recordHashes,
+        (header & HAS_CONFLICTS_FLAG) == 0 ? JournalEntry.NO_CONFLICTS : input.readBytes(),
+        (header & WAS_HELD_FLAG) != 0,
+        reader.readHash(),
+        reader.readTime());
+  }
+
+  void write(CompactWriter writer) {
+    writer.output.writeVarint(
+        recordHashes.length << RECORD_COUNT_SHIFT
+            | (refusal == null ? 0 : HAS_REFUSAL_FLAG)
+            | (conflicts.length == 0 ? 0 : HAS_CONFLICTS_FLAG)
+            | (wasHeld ? WAS_HELD_FLAG : 0));
+    for (long recordHash : recordHashes) {
+      writer.writeHash(recordHash);
+    }
+    writer.writeKey(key);
+    if (refusal != null) {
+      writer.output.writeEnum(refusal);
+    }
+    writer.writeVersion(version);
+    writer.output.writeLong(contentHash);
+    if (conflicts.length > 0) {
+      writer.output.writeBytes(conflicts);
+    }
+    writer.writeHash(authorHash);
+    writer.writeTime(timeMillis);
+  }
+
+  static List<KeyOutcome> readList(CompactReader reader) {
+    return reader.input.readList(_ -> read(reader));
+  }
+
+  static void writeList(Collection<KeyOutcome> outcomes, CompactWriter writer) {
+    writer.output.writeList(outcomes, (outcome, _) -> outcome.write(writer));
   }
 
   /** Returns a hash that is never 0. */
@@ -59,11 +123,46 @@ public record KeyOutcome(
         : MutationResult.refused(refusal);
   }
 
-  KeyOutcome resolve(MutationResult.@Nullable Reason newRefusal, long newVersion) {
-    return new KeyOutcome(key, newRefusal, newVersion, contentHash, recordHashes, conflicts, true);
+  /** Returns about the size of the encoding. */
+  int estimateBytes() {
+    return 32 + Long.BYTES * recordHashes.length + conflicts.length;
   }
 
-  KeyOutcome eraseHashes() {
-    return new KeyOutcome(key, refusal, version, 0, List.of(), JournalEntry.NO_CONFLICTS, wasHeld);
+  /** Returns the time that the key horizon must pass for the key to expire. */
+  long getExpiryMillis() {
+    return wasHeld || timeMillis == 0 ? Long.MAX_VALUE : Math.max(timeMillis, key.getTimestamp());
+  }
+
+  KeyOutcome resolve(MutationResult.@Nullable Reason newRefusal, long newVersion) {
+    return new KeyOutcome(
+        key,
+        newRefusal,
+        newVersion,
+        contentHash,
+        recordHashes,
+        conflicts,
+        true,
+        authorHash,
+        timeMillis);
+  }
+
+  boolean namesAnyRecord(Set<Long> hashes) {
+    return !hashes.isEmpty() && Arrays.stream(recordHashes).anyMatch(hashes::contains);
+  }
+
+  /** Returns the outcome after a purge of the records with {@code purgedHashes}. */
+  KeyOutcome eraseHashes(Set<Long> purgedHashes) {
+    return namesAnyRecord(purgedHashes)
+        ? new KeyOutcome(
+            key,
+            refusal,
+            version,
+            0,
+            new long[0],
+            JournalEntry.NO_CONFLICTS,
+            wasHeld,
+            authorHash,
+            timeMillis)
+        : this;
   }
 }

@@ -1,165 +1,191 @@
 package io.epochsync.core.patient;
 
-import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.MutationResult;
-import java.util.Collections;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The outcomes of one patient's idempotency keys. Not thread-safe.
  *
  * <p>A key with a timestamp expires when the horizon has passed both that timestamp and its commit.
- * Each author's newest expired timestamp is kept, so an unknown key above it is certainly new.
- * Replicas drop expired keys at different times, which no result depends on. Keys that were held,
+ * Each author's newest expired timestamp is kept, so an unknown key above it is certainly new. A
+ * key in the {@link KeyArchive} stays known until a fold rewrites its page. Keys that were held,
  * and those that feature level 1 left behind, never expire.
  */
-public final class KeyTable {
-  private final Map<String, Entry> entries = new TreeMap<>();
+final class KeyTable {
+  /** Beyond this size, a fold archives the older applied keys. */
+  private static final int MAX_RECENT_BYTES = 128 << 10;
+
+  final KeyArchive archive = new KeyArchive();
+
+  /** In order of commit. A key can repeat after it has expired. */
+  private List<KeyOutcome> appliedOutcomes = new ArrayList<>();
+
+  /** Indexes {@link #appliedOutcomes} from the first lookup on. */
+  private @Nullable Map<PackedKey, KeyOutcome> appliedByKey;
+
+  /** The keys that are or were held. */
+  private final Map<PackedKey, KeyOutcome> heldOutcomes = new TreeMap<>();
+
   private final Map<Long, Long> expiredMillisByAuthor = new TreeMap<>();
   private long horizonMillis;
 
-  /** The horizon up to which expired keys have been dropped. */
-  private long droppedHorizonMillis;
-
-  /** Who committed a key, and when. Both are 0 at feature level 1. */
-  record Origin(long authorHash, long timeMillis) {
-    static final Origin UNKNOWN = new Origin(0, 0);
-  }
-
-  /** The newest timestamp among the expired keys of one author. */
-  record ExpiryMark(long authorHash, long keyMillis) {}
-
-  /** What is stored beside the outcomes, with an origin for each of them. */
-  record Expiry(long horizonMillis, List<ExpiryMark> marks, List<Origin> origins) {}
-
-  private record Entry(KeyOutcome outcome, Origin origin) {}
+  /** None of {@link #appliedOutcomes} has an earlier expiry. */
+  private long firstExpiryMillis;
 
   /**
    * Returns whether a key of {@code authorHash} with the timestamp {@code keyMillis} may have
    * expired.
    */
-  public boolean mayHaveExpired(long keyMillis, long authorHash) {
+  boolean mayHaveExpired(long keyMillis, long authorHash) {
     dropExpiredKeys();
     return keyMillis <= expiredMillisByAuthor.getOrDefault(authorHash, -1L);
+  }
+
+  /** Returns the page that {@link #findOutcome} needs, if it is not loaded. */
+  List<KeyPage> findUnloadedPages(PackedKey key) {
+    KeyPage page = archive.findPage(key);
+    return page == null || page.isLoaded() || heldOutcomes.containsKey(key)
+        ? List.of()
+        : List.of(page);
   }
 
   /**
    * Returns the outcome of {@code key}, or null if it is unknown or has expired. Feature level 1
    * expired the keys before {@code initialHorizonMillis}.
    */
-  @Nullable KeyOutcome findOutcome(String key, long initialHorizonMillis) {
-    Entry entry = entries.get(key);
-    return entry == null || isExpired(entry) || isBefore(entry, initialHorizonMillis)
-        ? null
-        : entry.outcome;
+  @Nullable KeyOutcome findOutcome(PackedKey key, long initialHorizonMillis) {
+    KeyOutcome outcome = heldOutcomes.get(key);
+    if (outcome != null || key.getTimestamp() < initialHorizonMillis) {
+      return outcome;
+    }
+    outcome = indexAppliedKeys().get(key);
+    if (outcome == null) {
+      return archive.findOutcome(key);
+    }
+    return outcome.getExpiryMillis() < horizonMillis ? null : outcome;
   }
 
-  Set<String> getKeys() {
-    return entries.keySet();
+  Map<PackedKey, KeyOutcome> indexAppliedKeys() {
+    if (appliedByKey == null) {
+      appliedByKey = HashMap.newHashMap(appliedOutcomes.size());
+      for (KeyOutcome outcome : appliedOutcomes) {
+        appliedByKey.put(outcome.key(), outcome);
+      }
+    }
+    return appliedByKey;
+  }
+
+  /** Returns the outcomes of the keys that were never held and are not archived. */
+  List<KeyOutcome> getAppliedOutcomes() {
+    return appliedOutcomes;
+  }
+
+  Collection<KeyOutcome> getHeldOutcomes() {
+    return heldOutcomes.values();
   }
 
   long getHorizonMillis() {
     return horizonMillis;
   }
 
-  /** Records an {@code APPLIED} or {@code HELD} entry. */
-  void addKey(JournalEntry entry, Hashes hashes) {
-    Origin origin =
-        entry.timeMillis() == 0
-            ? Origin.UNKNOWN
-            : new Origin(entry.authorHash(), entry.timeMillis());
-    if (entries.containsKey(entry.key())) {
-      // The key has expired and is now held. Its author's mark must outlive the replaced outcome.
-      dropExpiredKeys();
+  void addOutcome(KeyOutcome outcome) {
+    if (outcome.wasHeld()) {
+      heldOutcomes.put(outcome.key(), outcome);
+      return;
     }
-    Entry added = new Entry(KeyOutcome.of(entry, hashes), origin);
-    entries.put(entry.key(), added);
-    if (isExpired(added)) {
-      // The leader's clock is behind the horizon.
-      droppedHorizonMillis = 0;
+    appliedOutcomes.add(outcome);
+    if (appliedByKey != null) {
+      appliedByKey.put(outcome.key(), outcome);
     }
-    if (entry.held() == null) {
-      horizonMillis =
-          Math.max(
-              horizonMillis,
-              IdempotencyKeys.computeHorizon(
-                  IdempotencyKeys.getTimestamp(entry.key()), entry.timeMillis()));
-    }
+    firstExpiryMillis = Math.min(firstExpiryMillis, outcome.getExpiryMillis());
+    horizonMillis =
+        Math.max(
+            horizonMillis,
+            IdempotencyKeys.computeHorizon(outcome.key().getTimestamp(), outcome.timeMillis()));
   }
 
   void resolveKey(String key, MutationResult.@Nullable Reason refusal, long version) {
-    entries.computeIfPresent(
-        key, (_, entry) -> new Entry(entry.outcome.resolve(refusal, version), entry.origin));
+    heldOutcomes.computeIfPresent(PackedKey.of(key), (_, held) -> held.resolve(refusal, version));
   }
 
   void eraseHashes(Set<Long> recordHashes) {
-    entries.replaceAll(
-        (_, entry) ->
-            Collections.disjoint(recordHashes, entry.outcome.recordHashes())
-                ? entry
-                : new Entry(entry.outcome.eraseHashes(), entry.origin));
+    appliedOutcomes.replaceAll(outcome -> outcome.eraseHashes(recordHashes));
+    appliedByKey = null;
+    heldOutcomes.replaceAll((_, outcome) -> outcome.eraseHashes(recordHashes));
+    archive.eraseHashes(recordHashes);
   }
 
-  void load(List<KeyOutcome> outcomes, @Nullable Expiry expiry) {
-    for (int index = 0; index < outcomes.size(); index++) {
-      KeyOutcome outcome = outcomes.get(index);
-      entries.put(
-          outcome.key(),
-          new Entry(outcome, expiry == null ? Origin.UNKNOWN : expiry.origins.get(index)));
+  /** Drops the expired keys, and archives all but the newest if there are many. */
+  void foldKeys(long initialHorizonMillis, ContentPage.RowReader rows, PageChanges changes) {
+    Predicate<KeyOutcome> isDropped =
+        outcome -> markIfExpired(outcome) || outcome.key().getTimestamp() < initialHorizonMillis;
+    appliedOutcomes.removeIf(isDropped);
+    appliedByKey = null;
+    int olderCount = 0;
+    long byteCount = 0;
+    for (KeyOutcome outcome : appliedOutcomes.reversed()) {
+      byteCount += outcome.estimateBytes();
+      olderCount += byteCount > MAX_RECENT_BYTES / 4 ? 1 : 0;
     }
-    if (expiry != null) {
-      horizonMillis = expiry.horizonMillis;
-      droppedHorizonMillis = horizonMillis;
-      expiry.marks.forEach(mark -> expiredMillisByAuthor.put(mark.authorHash, mark.keyMillis));
-    }
+    List<KeyOutcome> archived =
+        appliedOutcomes.subList(0, byteCount > MAX_RECENT_BYTES ? olderCount : 0);
+    archive.foldPages(archived, horizonMillis, isDropped.negate(), rows, changes);
+    archived.clear();
   }
 
-  /** Drops the expired keys, and returns the outcomes of the others in key order. */
-  List<KeyOutcome> compactOutcomes(long initialHorizonMillis) {
-    dropExpiredKeys();
-    if (initialHorizonMillis > 0) {
-      entries.values().removeIf(entry -> isBefore(entry, initialHorizonMillis));
+  void read(CompactReader reader) {
+    horizonMillis = reader.readTime();
+    firstExpiryMillis = horizonMillis;
+    for (int count = reader.input.readCount(); count > 0; count--) {
+      expiredMillisByAuthor.put(reader.readHash(), reader.readTime());
     }
-    return entries.values().stream().map(Entry::outcome).toList();
+    appliedOutcomes = KeyOutcome.readList(reader);
+    KeyOutcome.readList(reader).forEach(this::addOutcome);
+    archive.read(reader);
   }
 
-  Expiry getExpiry() {
-    return new Expiry(
-        horizonMillis,
-        expiredMillisByAuthor.entrySet().stream()
-            .map(mark -> new ExpiryMark(mark.getKey(), mark.getValue()))
-            .toList(),
-        entries.values().stream().map(Entry::origin).toList());
+  /** Must follow {@link #foldKeys}, unless the table is empty. */
+  void write(CompactWriter writer) {
+    writer.writeTime(horizonMillis);
+    writer.output.writeVarint(expiredMillisByAuthor.size());
+    expiredMillisByAuthor.forEach(
+        (authorHash, keyMillis) -> {
+          writer.writeHash(authorHash);
+          writer.writeTime(keyMillis);
+        });
+    KeyOutcome.writeList(appliedOutcomes, writer);
+    KeyOutcome.writeList(heldOutcomes.values(), writer);
+    archive.write(writer);
   }
 
   private void dropExpiredKeys() {
-    if (droppedHorizonMillis == horizonMillis) {
-      return;
-    }
-    droppedHorizonMillis = horizonMillis;
-    for (Iterator<Entry> remaining = entries.values().iterator(); remaining.hasNext(); ) {
-      Entry entry = remaining.next();
-      if (isExpired(entry)) {
-        expiredMillisByAuthor.merge(
-            entry.origin.authorHash, IdempotencyKeys.getTimestamp(entry.outcome.key()), Math::max);
-        remaining.remove();
-      }
+    if (firstExpiryMillis < horizonMillis) {
+      appliedOutcomes.removeIf(this::markIfExpired);
+      firstExpiryMillis =
+          appliedOutcomes.stream()
+              .mapToLong(KeyOutcome::getExpiryMillis)
+              .min()
+              .orElse(Long.MAX_VALUE);
     }
   }
 
-  private boolean isExpired(Entry entry) {
-    return entry.origin.timeMillis != 0
-        && entry.origin.timeMillis < horizonMillis
-        && isBefore(entry, horizonMillis);
-  }
-
-  private static boolean isBefore(Entry entry, long timeMillis) {
-    return !entry.outcome.wasHeld()
-        && IdempotencyKeys.getTimestamp(entry.outcome.key()) < timeMillis;
+  /** Returns whether {@code outcome} has expired, and then advances its author's mark. */
+  private boolean markIfExpired(KeyOutcome outcome) {
+    if (outcome.getExpiryMillis() >= horizonMillis) {
+      return false;
+    }
+    expiredMillisByAuthor.merge(outcome.authorHash(), outcome.key().getTimestamp(), Math::max);
+    if (appliedByKey != null) {
+      appliedByKey.remove(outcome.key(), outcome);
+    }
+    return true;
   }
 }

@@ -1,21 +1,20 @@
 package io.epochsync.core.patient;
 
 import io.epochsync.core.store.Checkpoint;
-import io.epochsync.core.store.RowBatch;
-import io.epochsync.core.store.Table;
+import io.epochsync.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The stored and buffered content of one patient copy: an image and a journal. A write appends
- * bytes to a buffer; a checkpoint stores the buffer as one row, and folds the journal into the
- * image when it has grown. Owned by the state thread.
+ * bytes to a buffer; a checkpoint stores the buffer as one row. It merges the rows when they are
+ * many, and folds the journal into the image when it is long. Owned by the state thread.
  */
 public final class PatientContent {
-  private static final int MIN_ROWS_TO_FOLD = 16;
-  private static final int MIN_BYTES_TO_FOLD = 64 << 10;
+  private static final int MIN_ROWS_TO_MERGE = 16;
+  private static final int MIN_BYTES_TO_FOLD = 32 << 10;
+  private static final int MAX_JOURNAL_BYTES = 1 << 20;
   private static final int MAX_ENTRIES_TO_SEARCH = 512;
 
   private final long id;
@@ -30,6 +29,9 @@ public final class PatientContent {
   private long storedJournalBytes;
   private long recordBytesBound;
   private boolean hasPurgedData;
+
+  /** Counts the folds that have added or removed a {@link ContentPage}. */
+  int pageGeneration;
 
   /** The persistent part of the bookkeeping. Replicas can differ in all but {@code id}. */
   public record Header(
@@ -75,8 +77,24 @@ public final class PatientContent {
     return recordBytesBound;
   }
 
-  /** Appends {@code entry} and returns the number of bytes that it takes. */
-  int append(JournalEntry entry, JournalBuffer journal) {
+  /** Returns about the memory that a load of the image and the journal needs. */
+  long estimateLoadBytes() {
+    return Math.min(recordBytesBound, Limits.MAX_REQUEST_BYTES)
+        + storedJournalBytes
+        + bufferedBytes;
+  }
+
+  /** Returns whether the next checkpoint folds the journal because of its size. */
+  boolean hasLongJournal() {
+    return storedJournalBytes + bufferedBytes
+        > Math.clamp(recordBytesBound / 2, MIN_BYTES_TO_FOLD, MAX_JOURNAL_BYTES);
+  }
+
+  /**
+   * Appends {@code entry} and returns the memory that it takes until the next checkpoint. In a long
+   * buffer, that includes the memory of a load or a fold.
+   */
+  long append(JournalEntry entry, JournalBuffer journal) {
     entryCount++;
     if (bufferedBytes == 0) {
       firstBufferedEntry = entryCount;
@@ -86,7 +104,8 @@ public final class PatientContent {
     bufferedBytes += location.byteCount();
     recordBytesBound += entry.operations().getByteCount();
     hasPurgedData |= entry.kind() == JournalEntry.Kind.RECORD_PURGED;
-    return location.byteCount();
+    return location.byteCount()
+        + (bufferedBytes > MAX_JOURNAL_BYTES ? entry.estimateDecodedBytes() : 0);
   }
 
   ContentSnapshot createSnapshot(PatientStorage storage) {
@@ -135,7 +154,12 @@ public final class PatientContent {
   }
 
   Header createHeader() {
-    return new Header(id, entryCount, storedRowCount, storedJournalBytes, recordBytesBound);
+    return new Header(
+        id,
+        entryCount,
+        storedRowCount + Integer.signum(bufferedBytes),
+        storedJournalBytes + bufferedBytes,
+        recordBytesBound);
   }
 
   private ContentRows createRows() {
@@ -152,13 +176,17 @@ public final class PatientContent {
       storedJournalBytes += flushingChunk.byteCount();
     }
     // The threshold depends on the ID so that patients with equal histories do not fold together.
+    boolean hasManyRows = storedRowCount > MIN_ROWS_TO_MERGE + id % MIN_ROWS_TO_MERGE;
     if (hasPurgedData
-        || storedRowCount > MIN_ROWS_TO_FOLD + id % MIN_ROWS_TO_FOLD
-        || storedJournalBytes > Math.max(MIN_BYTES_TO_FOLD, recordBytesBound - storedJournalBytes)
-        || (unstoredImage != null && !PatientImage.isCompressed(unstoredImage))) {
+        || hasLongJournal()
+        || (hasManyRows && storedJournalBytes > recordBytesBound / 2)
+        || (unstoredImage != null && LegacyImage.isUncompressed(unstoredImage))) {
       captureFold(checkpoint, snapshot, keyHorizonMillis);
+    } else if (hasManyRows) {
+      storedRowCount = 1;
+      checkpoint.addStep(snapshot::mergeJournal);
     } else {
-      checkpoint.addStep((store, batch) -> writeRows(snapshot, batch));
+      checkpoint.addStep((_, batch) -> snapshot.writeUnstoredRows(batch::put));
     }
     checkpoint.addCompletion(
         () -> {
@@ -172,39 +200,19 @@ public final class PatientContent {
     checkpoint.addStep(createRows()::deleteRows);
   }
 
-  private static void writeRows(ContentSnapshot snapshot, RowBatch batch) {
-    if (snapshot.unstoredImage() != null) {
-      batch.put(
-          createImageKey(snapshot), ContentSnapshot.encodeImageRow(0, snapshot.unstoredImage()));
-    }
-    for (JournalBuffer.Chunk chunk : snapshot.chunks()) {
-      batch.put(
-          Table.PATIENT_CONTENT.createKey(snapshot.contentId(), chunk.firstEntry()),
-          chunk.gatherEntries());
-    }
-  }
-
   private void captureFold(Checkpoint checkpoint, ContentSnapshot snapshot, long keyHorizonMillis) {
-    long foldedEntryCount = entryCount;
+    PageChanges changes = new PageChanges(snapshot.hashes(), entryCount);
     long[] boundExcess = {recordBytesBound};
     hasPurgedData = false;
     storedRowCount = 0;
     storedJournalBytes = 0;
     checkpoint.addStep(
-        (store, batch) -> {
-          PatientImage image =
-              Objects.requireNonNull(
-                  snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER, batch::delete));
-          batch.put(
-              createImageKey(snapshot),
-              ContentSnapshot.encodeImageRow(
-                  foldedEntryCount, image.encodeForStorage(keyHorizonMillis)));
-          boundExcess[0] -= image.getRecords().getByteCount();
+        (store, batch) ->
+            boundExcess[0] -= snapshot.foldJournal(store, keyHorizonMillis, changes, batch));
+    checkpoint.addCompletion(
+        () -> {
+          recordBytesBound -= boundExcess[0];
+          pageGeneration += changes.isEmpty() ? 0 : 1;
         });
-    checkpoint.addCompletion(() -> recordBytesBound -= boundExcess[0]);
-  }
-
-  private static byte[] createImageKey(ContentSnapshot snapshot) {
-    return Table.PATIENT_CONTENT.createKey(snapshot.contentId(), ContentSnapshot.IMAGE_POSITION);
   }
 }

@@ -7,6 +7,7 @@ import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.PagedValue;
 import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.store.Store;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.Collections;
@@ -16,8 +17,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,6 +158,11 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return content.getRecordBytesBound();
   }
 
+  /** Returns a number that changes when a checkpoint replaces pages of the content. */
+  public int getPageGeneration() {
+    return content.pageGeneration;
+  }
+
   /** Returns a number that grows with every journal entry. */
   public long getEntryCount() {
     return content.getEntryCount();
@@ -226,10 +232,8 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   /** Returns the applied content. It can miss; see {@link CachedStore}. */
   public PatientImage getImage() {
-    if (CachedImage.findImage(image) == null) {
-      storage.store.handleMiss(createImageLoad(this, this::installImage));
-    }
-    return Objects.requireNonNull(CachedImage.findImage(image));
+    image = image == null ? new CachedImage(this, storage, List::of) : image;
+    return image.getImage();
   }
 
   /** Returns whether the decisions that were made at {@code appliedIndex} have been canceled. */
@@ -302,7 +306,9 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     }
     storage.changes.addBufferedBytes(content.append(entry, storage.journal));
     markDirty();
-    CachedImage.applyEntry(image, entry);
+    if (image != null) {
+      image.applyEntry(entry);
+    }
     if (view != null) {
       view.followEntry(entry);
     }
@@ -320,14 +326,16 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   /** Makes the next checkpoint delete the rows of the content. */
   public void deleteContent() {
     content.captureDeletion(storage.changes.getNextCheckpoint());
-    CachedImage.dropImage(image);
+    CachedImage.close(image);
+    image = null;
     discardView();
   }
 
   /** Releases the cached content of a copy that leaves memory or its team. */
   public void unload() {
     isEvicted = true;
-    CachedImage.dropImage(image);
+    CachedImage.close(image);
+    image = null;
     discardView();
   }
 
@@ -360,38 +368,27 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return view != null && view.hasPendingEntries();
   }
 
-  /** Returns a load that passes the applied content to {@code installer}. */
-  Prefetch.Load createImageLoad(
-      Object key, Function<PatientImage, @Nullable CachedImage> installer) {
-    return createLoad(
-        key,
-        loaded ->
-            () ->
-                catchUp(loaded.entryCount, entry -> loaded.apply(entry, storage.hashes))
-                    ? installer.apply(loaded)
-                    : null);
-  }
-
   private Prefetch.Load createViewLoad() {
     return createLoad(
         new ViewLoadKey(this),
-        loaded -> {
-          PatientIndex index = new PatientIndex(loaded, storage.hashes);
-          long entryCount = loaded.entryCount;
-          return () -> installView(index, entryCount);
+        content.estimateLoadBytes(),
+        (snapshot, store) -> {
+          PatientIndex index = snapshot.loadIndex(store);
+          return index == null ? null : () -> installView(index);
         });
   }
 
-  /** Returns a load that runs {@code preparer} on the worker that has read the content. */
-  private Prefetch.Load createLoad(
-      Object key, Function<PatientImage, Prefetch.Installation> preparer) {
+  /** Returns a load that runs {@code reader} on a worker. It returns null if the rows are gone. */
+  Prefetch.Load createLoad(
+      Object key,
+      long byteCount,
+      BiFunction<ContentSnapshot, Store, Prefetch.@Nullable Installation> reader) {
     ContentSnapshot snapshot = createSnapshot();
     return new Prefetch.Load(
         key,
-        getRecordBytesBound(),
+        byteCount,
         store -> {
-          PatientImage loaded = snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER);
-          Prefetch.Installation prepared = loaded == null ? null : preparer.apply(loaded);
+          Prefetch.Installation prepared = reader.apply(snapshot, store);
           return () ->
               isEvicted || snapshot.contentId() != content.getId()
                   ? null
@@ -404,27 +401,18 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   /**
    * Visits the entries that were appended during a load. Returns false if some have left memory.
    */
-  private boolean catchUp(long loadedEntryCount, Consumer<JournalEntry> visitor) {
+  boolean catchUp(long loadedEntryCount, Consumer<JournalEntry> visitor) {
     return createSnapshot().visitEntriesAfter(loadedEntryCount, visitor);
   }
 
-  private @Nullable WriteView installView(PatientIndex index, long entryCount) {
+  private @Nullable WriteView installView(PatientIndex index) {
     if (view == null
         && catchUp(
-            entryCount,
-            entry ->
-                index.applyEntry(
-                    entry, new HashedEntry(entry.key(), entry.operations(), storage.hashes)))) {
+            index.entryCount,
+            entry -> index.applyEntry(entry, new HashedEntry(entry, storage.hashes)))) {
       view = new WriteView(this, storage, index);
     }
     return view;
-  }
-
-  private @Nullable CachedImage installImage(PatientImage loaded) {
-    if (CachedImage.findImage(image) == null) {
-      image = new CachedImage(storage, loaded);
-    }
-    return image;
   }
 
   private void applySummary(CopySummary summary) {

@@ -1,165 +1,262 @@
 package io.epochsync.core.patient;
 
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.Invariants;
+import io.epochsync.core.store.CorruptStoreException;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
-import io.epochsync.protocol.Compression;
+import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.ScratchArray;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The fully decoded content of a patient copy. The write path avoids it through {@link
- * PatientIndex}; states, handoffs, purges and checkpoints load it. Not thread-safe.
+ * The decoded content of a patient copy. The write path avoids it through {@link PatientIndex};
+ * states, purges and folds load it. Not thread-safe.
  *
- * <p>The encoding is a format version, whether it is compressed, the patient version, and two
- * sections: the records and the {@link HomeLedger}. The uncompressed form is the same on every
- * replica.
+ * <p>The encoding is a format version, the patient version, the {@link RecordSet} and the {@link
+ * HomeLedger}. A large patient also has {@link ContentPage}s, which lookups load on demand. On the
+ * state thread such a lookup can miss, and elsewhere it can throw {@link OutdatedImageException}.
  */
 public final class PatientImage {
-  private static final int FORMAT_VERSION = 1;
-  private static final ScratchArray SECTION = new ScratchArray();
+  private static final int FORMAT_VERSION = 2;
   private static final ScratchArray OUTPUT = new ScratchArray();
 
-  private final RecordSet records = new RecordSet();
-  private final HomeLedger ledger = new HomeLedger();
   private final Scope scope;
+  private final Hashes hashes;
+  private final ContentPage.RowReader rows;
+  private RecordSet records;
+  private HomeLedger ledger = new HomeLedger();
   private long version;
-  private long encodedBytes;
+  private long decodedBytes;
 
   /** The number of the last journal entry that the image includes. */
   long entryCount;
 
+  /** The number of entries that the image row includes. */
+  long foldedEntryCount;
+
+  /** Loads pages, or else replaces the content by {@link #adoptContent}. */
+  Consumer<List<? extends ContentPage>> pageLoader;
+
   /** How much of an image is decoded or encoded. */
   public enum Scope {
     RECORDS,
-    RECORDS_AND_LEDGER
-  }
+    RECORDS_AND_LEDGER,
 
-  private PatientImage(Scope scope) {
-    this.scope = scope;
-  }
+    /** What a {@link PatientIndex} is built from. Such an image takes no entries. */
+    INDEX;
 
-  /** Returns the compressed image of a new patient that has {@code records}. */
-  public static byte[] encodeNewPatient(Operations records) {
-    return encode(0, records, new HomeLedger(), 0, true);
-  }
-
-  public static PatientImage decode(byte[] bytes, Scope scope) {
-    PatientImage image = new PatientImage(scope);
-    ByteReader reader = new ByteReader(bytes);
-    reader.readFormatVersion("patient image", FORMAT_VERSION);
-    boolean isCompressed = reader.readBoolean();
-    image.version = reader.readVarint();
-    image.records.load(Operations.read(image.readSection(reader, isCompressed)));
-    if (scope == Scope.RECORDS_AND_LEDGER) {
-      image.ledger.read(image.readSection(reader, isCompressed));
+    boolean hasValues() {
+      return this != INDEX;
     }
-    return image;
+
+    boolean hasLedger() {
+      return this != RECORDS;
+    }
   }
 
-  static boolean isCompressed(byte[] bytes) {
-    return bytes[1] != 0;
+  /**
+   * Decodes {@code bytes}, which includes {@code entryCount} entries and whose pages are in {@code
+   * rows}.
+   */
+  PatientImage(
+      byte[] bytes, long entryCount, Scope scope, Hashes hashes, ContentPage.RowReader rows) {
+    this.entryCount = entryCount;
+    foldedEntryCount = entryCount;
+    this.scope = scope;
+    this.hashes = hashes;
+    this.rows = rows;
+    pageLoader = pages -> pages.forEach(page -> page.createLoad().apply(rows).run());
+    records = new RecordSet(scope, hashes, rows);
+    if (LegacyImage.hasFormat(bytes)) {
+      LegacyImage legacy = LegacyImage.decode(bytes);
+      version = legacy.version();
+      legacy.copyTo(records, ledger, scope, hashes);
+    } else {
+      ByteReader reader = new ByteReader(bytes);
+      version = readVersion(reader);
+      records.read(reader);
+      if (scope.hasLedger()) {
+        ledger.read(reader, scope.hasValues());
+      }
+    }
+    decodedBytes =
+        2L * bytes.length + (records.findPage("").isLoaded() ? 2 * records.getBytesBound() : 0);
   }
 
-  /** Returns an upper bound of the size of the records of a compressed {@code image}. */
-  static long readRecordBytesBound(byte[] image) {
-    ByteReader reader = new ByteReader(image, 2, image.length - 2);
-    reader.readVarint();
-    // The raw length of the first section follows the version.
-    return reader.readVarint();
+  /** Returns the image of a new patient that has {@code creations}. It has no pages. */
+  public static byte[] encodeNewPatient(Operations creations) {
+    RecordRange range = new RecordRange();
+    range.addCreations(creations);
+    ByteWriter output = startEncoding(0);
+    RecordSet.writeUnpaged(range.records.values(), output);
+    new HomeLedger().write(output);
+    return output.toByteArray();
+  }
+
+  /** Returns the size of the records in a result of {@link #encodeNewPatient}. */
+  static long readRecordBytes(byte[] image) {
+    ByteReader reader = new ByteReader(image);
+    readVersion(reader);
+    return RecordSet.readUnpagedBytes(reader);
   }
 
   public long getVersion() {
     return version;
   }
 
-  /** Returns about the memory of the decoded content. */
+  /** Returns about the memory of the decoded content, without the pages that were loaded later. */
   public long estimateBytes() {
-    return 1024 + 3 * encodedBytes;
+    return 1024 + decodedBytes;
   }
 
+  /** The result is valid until the next lookup. */
   public RecordSet getRecords() {
     return records;
   }
 
+  /** The result is valid until the next lookup. */
   public HomeLedger getLedger() {
     return ledger;
   }
 
   public RecordStatus getStatus(String record) {
-    return records.contains(record)
-        ? RecordStatus.LIVE
-        : ledger.removedRecords.getOrDefault(record, RecordStatus.MISSING);
+    return getRecord(record).status;
   }
 
-  /** Returns the uncompressed form that another team receives. */
-  public byte[] encodeForTransfer(Scope transferScope, long keyHorizonMillis) {
-    return encode(
-        version,
-        records.encodeAll(),
-        transferScope == Scope.RECORDS ? new HomeLedger() : ledger,
-        keyHorizonMillis,
-        false);
+  /** Returns a {@code CREATE} operation for each live record among {@code recordIds}. */
+  public Operations encodeRecords(Collection<String> recordIds) {
+    return RecordRange.encodeCreations(recordIds.stream().map(this::getRecord).toList());
   }
 
-  byte[] encodeForStorage(long keyHorizonMillis) {
-    return encode(version, records.encodeAll(), ledger, keyHorizonMillis, true);
+  /**
+   * Returns the outcome of {@code key}, or null if it is unknown or has expired. Feature level 1
+   * expired the keys before {@code initialHorizonMillis}.
+   */
+  public @Nullable KeyOutcome findOutcome(String key, long initialHorizonMillis) {
+    PackedKey packed = PackedKey.of(key);
+    loadPages(() -> ledger.getKeyTable().findUnloadedPages(packed));
+    return ledger.findOutcome(packed, initialHorizonMillis);
   }
 
-  void apply(JournalEntry entry, Hashes hashes) {
-    boolean updatesLedger =
-        scope == Scope.RECORDS_AND_LEDGER && entry.kind() != JournalEntry.Kind.MIRRORED;
-    if (updatesLedger) {
+  /** Returns which size limit applying {@code operations} would exceed, or null if none. */
+  public @Nullable String findExceededLimit(Operations operations) {
+    loadRecords(operations);
+    SizeCheck check = new SizeCheck(operations, this::getRecord);
+    if (check.findExceededLimit(records.getBytesBound()) == null) {
+      return null;
+    }
+    loadRecordPages(() -> records.getPages().stream().filter(RecordPage::hasChanged));
+    return check.findExceededLimit(records.getBytesBound());
+  }
+
+  /** Loads the records that {@code operations} name, with one miss instead of one for each page. */
+  public void loadRecords(Operations operations) {
+    if (records.getPages().size() > 1) {
+      List<String> recordIds = new ArrayList<>();
+      for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
+        recordIds.add(scanner.getRecord());
+      }
+      loadRecords(recordIds);
+    } else {
+      getRecord("");
+    }
+  }
+
+  public void loadRecords(Collection<String> recordIds) {
+    loadRecordPages(() -> recordIds.stream().map(records::findPage));
+  }
+
+  RecordState getRecord(String record) {
+    if (!records.findPage(record).isLoaded()) {
+      loadRecords(List.of(record));
+    }
+    return records.getRecord(record);
+  }
+
+  /** Returns the {@link LegacyImage} that another team receives at feature level 1. */
+  byte[] encodeForTransfer(Scope transferScope, long keyHorizonMillis) {
+    loadPages(
+        () ->
+            Stream.<ContentPage>concat(
+                    records.getPages().stream(), ledger.getKeyTable().archive.getPages().stream())
+                .filter(page -> !page.isLoaded())
+                .toList());
+    return LegacyImage.encodeTransfer(this, transferScope, keyHorizonMillis, hashes);
+  }
+
+  /**
+   * Returns the encoding, and adds the pages that it replaces to {@code changes}. Afterwards only
+   * the sizes of the image can be read.
+   */
+  byte[] encodeForStorage(long keyHorizonMillis, PageChanges changes) {
+    ByteWriter output = startEncoding(version);
+    records.foldPages(changes, output);
+    ledger.getKeyTable().foldKeys(keyHorizonMillis, rows, changes);
+    ledger.write(output);
+    return output.toByteArray();
+  }
+
+  void apply(JournalEntry entry) {
+    if (scope.hasLedger()) {
       ledger.recordEntry(entry, version, hashes);
     }
     version = entry.version();
     entryCount++;
-    encodedBytes += entry.key().length() + entry.operations().getByteCount();
-    if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
-      records.removeRecord(entry.key());
-    } else if (entry.kind() != JournalEntry.Kind.HELD) {
-      if (updatesLedger) {
-        ledger.recordOperations(entry, records, hashes);
-      }
-      records.applyOperations(entry.operations());
+    decodedBytes += entry.estimateDecodedBytes();
+    if (entry.kind() != JournalEntry.Kind.HELD) {
+      records.applyEntry(entry);
     }
   }
 
-  private static byte[] encode(
-      long version,
-      Operations records,
-      HomeLedger ledger,
-      long keyHorizonMillis,
-      boolean isCompressed) {
-    ByteWriter output =
-        OUTPUT
-            .acquireWriter(records.getByteCount() + 64)
-            .writeByte(FORMAT_VERSION)
-            .writeBoolean(isCompressed)
-            .writeVarint(version);
-    ByteWriter section = SECTION.acquireWriter(records.getByteCount() + 20);
-    records.write(section);
-    writeSection(section, output, isCompressed);
-    section.clear();
-    ledger.write(section, keyHorizonMillis);
-    writeSection(section, output, isCompressed);
-    return output.toByteArray();
+  /** Returns a version that no delete without a recorded version follows. */
+  long getUnstampedVersionBound() {
+    return Math.min(ledger.lastInitialVersion, version);
   }
 
-  private static void writeSection(ByteWriter section, ByteWriter output, boolean isCompressed) {
-    if (isCompressed) {
-      Compression.writeSection(section, output);
-    } else {
-      output.writeRaw(section);
+  /**
+   * Requires that a fold explains why an image row with {@code outdatedEntryCount} entries has
+   * missed a page.
+   */
+  void checkFoldedAfter(long outdatedEntryCount) {
+    if (foldedEntryCount <= outdatedEntryCount) {
+      throw new CorruptStoreException(
+          "the store lacks a page of the image at entry " + foldedEntryCount, null);
     }
   }
 
-  private ByteReader readSection(ByteReader reader, boolean isCompressed) {
-    ByteReader section =
-        isCompressed
-            ? Compression.readSection(reader, Integer.MAX_VALUE, SECTION::acquireArray)
-            : reader;
-    encodedBytes += section.getRemaining();
-    return section;
+  /** Takes the content of {@code reloaded}, which is equal but has the pages of a later fold. */
+  void adoptContent(PatientImage reloaded) {
+    Invariants.checkEqual(entryCount, reloaded.entryCount, "entry count", "a reloaded image");
+    foldedEntryCount = reloaded.foldedEntryCount;
+    records = reloaded.records;
+    ledger = reloaded.ledger;
+    decodedBytes = reloaded.decodedBytes;
+  }
+
+  private void loadRecordPages(Supplier<Stream<RecordPage>> selector) {
+    loadPages(() -> selector.get().filter(page -> !page.isLoaded()).distinct().toList());
+  }
+
+  private void loadPages(Supplier<List<? extends ContentPage>> unloadedPages) {
+    for (var pages = unloadedPages.get(); !pages.isEmpty(); pages = unloadedPages.get()) {
+      pageLoader.accept(pages);
+    }
+  }
+
+  private static ByteWriter startEncoding(long version) {
+    return OUTPUT.acquireWriter(32 << 10).writeByte(FORMAT_VERSION).writeVarint(version);
+  }
+
+  private static long readVersion(ByteReader reader) {
+    reader.readFormatVersion("patient image", FORMAT_VERSION);
+    return reader.readVarint();
   }
 }

@@ -3,9 +3,13 @@ package io.epochsync.core.patient;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -14,8 +18,9 @@ import java.util.function.IntToLongFunction;
  *
  * <p>Records and fields are identified by seeded hashes of at least 62 bits, and authors by 52.
  * Keys, values and sizes are conservative: a possible match or excess is decided against the image.
- * So is a write from before the history that the index still has. The three tables share one array,
- * so that a write misses the CPU cache less often.
+ * So is a write from before the history that the index still has, and every write to a patient with
+ * very many records. The three tables share one array, so that a write misses the CPU cache less
+ * often.
  */
 public final class PatientIndex {
   private static final RecordStatus[] STATUSES = RecordStatus.values();
@@ -28,6 +33,9 @@ public final class PatientIndex {
 
   /** An index with fewer keys and stamps than this is not trimmed. */
   private static final int MIN_ENTRIES_TO_TRIM = 32;
+
+  /** An index with more entries than this empties its large tables. */
+  private static final int MAX_ENTRIES = 16_384;
 
   private static final long MAX_KEY_SECONDS = 0xFFFFFFFFL;
 
@@ -48,33 +56,77 @@ public final class PatientIndex {
   /** Keys with timestamps up to this second can be missing. */
   private long trimmedKeySeconds = -1;
 
-  PatientIndex(PatientImage image, Hashes hashes) {
-    HomeLedger ledger = image.getLedger();
-    List<FieldStamp> stamps = ledger.listFieldStamps();
-    Set<String> keys = ledger.getKeyTable().getKeys();
-    keyHorizonMillis = ledger.getKeyTable().getHorizonMillis();
+  private boolean lacksUntimedKeys;
+  private boolean lacksRecords;
+
+  /** The highest version of a {@link RecordHistory#getDefaultStamp default stamp}. */
+  private long defaultStampVersion;
+
+  /** The number of the last journal entry that the index includes. */
+  long entryCount;
+
+  private PatientIndex(
+      Collection<RecordState> records,
+      boolean includesStamps,
+      int keyCount,
+      int spareCount,
+      Hashes hashes) {
+    int expectedStamps = 0;
+    for (RecordState record : records) {
+      expectedStamps += includesStamps ? record.getStampCount() : 0;
+    }
     allocateTables(
-        image.getRecords().getRecordIds().size() + ledger.removedRecords.size(),
-        keys.size() + MIN_SPARE_ENTRIES,
-        stamps.size() + MIN_SPARE_ENTRIES);
-    keys.forEach(key -> addKey(hashes.hashText(key), IdempotencyKeys.getTimestamp(key)));
-    image
-        .getRecords()
-        .getRecordIds()
-        .forEach(record -> setStatus(hashes.hashText(record), RecordStatus.LIVE));
-    ledger.removedRecords.forEach((record, status) -> setStatus(hashes.hashText(record), status));
-    for (FieldStamp stamp : stamps) {
-      putStamp(
-          findStamp(stamp.fieldHash()),
-          stamp.fieldHash(),
-          stamp.authorHash() & ~VALUE_MASK,
-          stamp.version(),
-          stamp.otherVersion());
+        records.size() + spareCount / 16,
+        keyCount + spareCount + MIN_SPARE_ENTRIES,
+        expectedStamps + spareCount / 2 + MIN_SPARE_ENTRIES);
+    for (RecordState record : records) {
+      long recordHash = hashes.hashText(record.id);
+      if (record.status != RecordStatus.MISSING) {
+        setStatus(recordHash, record.status);
+      }
+      if (includesStamps && record.history != null) {
+        addHistory(recordHash, record.history);
+      }
     }
-    if (!stamps.isEmpty()) {
-      addValueHashes(new HashedOperations(image.getRecords().encodeAll(), hashes));
+  }
+
+  /** Returns the index of {@code image}, with capacity for about {@code writeCount} more writes. */
+  static PatientIndex of(PatientImage image, Hashes hashes, long writeCount) {
+    int spareCount = Math.clamp(writeCount, 0, MAX_ENTRIES / 16);
+    List<RecordState> records;
+    try {
+      records = image.getRecords().readRecords(MAX_ENTRIES);
+    } catch (OutdatedImageException e) {
+      records = null;
     }
-    tightenBounds(image.getRecords());
+    KeyTable keys = image.getLedger().getKeyTable();
+    List<KeyOutcome> outcomes = new ArrayList<>(keys.getAppliedOutcomes());
+    outcomes.addAll(keys.getHeldOutcomes());
+    PatientIndex index =
+        new PatientIndex(
+            records == null ? List.of() : records, true, outcomes.size(), spareCount, hashes);
+    for (KeyOutcome outcome : outcomes) {
+      index.addKey(hashes.hashText(outcome.key().toString()), outcome.key().getTimestamp());
+    }
+    index.entryCount = image.entryCount;
+    index.lacksRecords = records == null;
+    index.lacksUntimedKeys = keys.archive.hasUntimedKeys;
+    index.trimmedKeySeconds = Math.floorDiv(keys.archive.newestKeyMillis, 1000);
+    index.keyHorizonMillis = keys.getHorizonMillis();
+    index.tightenBounds(image.getRecords());
+    index.limitSize(image.getVersion());
+    return index;
+  }
+
+  /** Returns an index of only the records that {@code operations} name. It can miss. */
+  public static PatientIndex ofRecords(
+      PatientImage image, Operations operations, boolean includesStamps, Hashes hashes) {
+    image.loadRecords(operations);
+    Map<String, RecordState> records = new HashMap<>();
+    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
+      records.computeIfAbsent(scanner.getRecord(), image::getRecord);
+    }
+    return new PatientIndex(records.values(), includesStamps, 0, 0, hashes);
   }
 
   public long getMemoryBytes() {
@@ -95,14 +147,34 @@ public final class PatientIndex {
 
   /** Returns false if the patient has never seen the key. */
   boolean mayContainKey(long keyHash, long keyMillis) {
-    long word = encodeKey(keyHash, keyMillis);
-    return (word & MAX_KEY_SECONDS) <= trimmedKeySeconds
-        || words[getKeys().findEntry(word, -1)] != 0;
+    boolean mayBeTrimmed =
+        keyMillis / 1000 >= MAX_KEY_SECONDS
+            ? lacksUntimedKeys || trimmedKeySeconds >= MAX_KEY_SECONDS
+            : keyMillis / 1000 <= trimmedKeySeconds;
+    return mayBeTrimmed || containsKey(keyHash, keyMillis);
+  }
+
+  /** Returns whether the patient has probably seen the key recently. */
+  boolean containsKey(long keyHash, long keyMillis) {
+    return words[getKeys().findEntry(encodeKey(keyHash, keyMillis), -1)] != 0;
+  }
+
+  /** Returns whether the index knows the status of every record. */
+  public boolean hasAllRecords() {
+    return !lacksRecords;
   }
 
   /** Returns whether the stamps show every change after {@code version}. */
   public boolean hasStampsAfter(long version) {
-    return version >= trimmedVersion;
+    return version >= trimmedVersion && !lacksRecords;
+  }
+
+  /**
+   * Returns whether another device than the author may have changed, after {@code version}, fields
+   * of the record that have no stamps.
+   */
+  public boolean mayLackStamps(long recordHash, long authorHash, long version) {
+    return version < defaultStampVersion && getForeignVersion(recordHash, authorHash) > version;
   }
 
   /** Drops about the oldest quarter of the stamps and keys. Returns false if too few remain. */
@@ -161,7 +233,7 @@ public final class PatientIndex {
 
   /** Returns whether the patient has a live, deleted or purged record. */
   public boolean hasRecords() {
-    return recordCount > 0;
+    return recordCount > 0 || lacksRecords;
   }
 
   /** See {@link KeyTable}. */
@@ -175,12 +247,10 @@ public final class PatientIndex {
         || patientBytesBound + operations.getByteCount() > Limits.MAX_PATIENT_BYTES;
   }
 
-  /**
-   * Replaces the size bounds, which grow with every write, by the exact sizes of {@code actual}.
-   */
+  /** Replaces the size bounds, which grow with every write, by those of {@code actual}. */
   public void tightenBounds(RecordSet actual) {
-    patientBytesBound = actual.getByteCount();
-    recordBytesBound = actual.getLargestRecordBytes();
+    patientBytesBound = actual.getBytesBound();
+    recordBytesBound = actual.getLargestRecordBound();
   }
 
   /** Applies {@code entry}, which has {@code hashes}. */
@@ -199,13 +269,38 @@ public final class PatientIndex {
       case RECORD_PURGED -> setStatus(hashes.keyHash(), RecordStatus.PURGED);
       case MIRRORED, DISCARDED -> {}
     }
+    entryCount++;
+    limitSize(entry.version());
+  }
+
+  private void limitSize(long version) {
+    if (recordCount + keyCount + stampCount <= MAX_ENTRIES) {
+      return;
+    }
+    if (keyCount > MAX_ENTRIES / 4) {
+      for (int index = recordCapacity; index < recordCapacity + keyCapacity; index++) {
+        long seconds = words[index] & MAX_KEY_SECONDS;
+        lacksUntimedKeys |= seconds == MAX_KEY_SECONDS;
+        trimmedKeySeconds = Math.max(trimmedKeySeconds, seconds % MAX_KEY_SECONDS);
+      }
+      keyCount -= getKeys().clearEntries(_ -> 0, 0);
+    }
+    if (stampCount > MAX_ENTRIES / 4) {
+      trimmedVersion = version;
+      stampCount -= getStamps().clearEntries(_ -> 0, 0);
+    }
+    if (recordCount > MAX_ENTRIES / 2) {
+      lacksRecords = true;
+      recordCount -= getRecords().clearEntries(_ -> 0, 0);
+    }
+    growTables();
   }
 
   private void applyOperations(JournalEntry entry, HashedOperations operations) {
     patientBytesBound += entry.operations().getByteCount();
     recordBytesBound += entry.operations().getByteCount();
     for (int position = 0;
-        position < operations.getEndPosition();
+        position < operations.getEndPosition() && !lacksRecords;
         position = operations.getNextPosition(position)) {
       if (operations.getKind(position) != Operation.Kind.UPDATE) {
         long recordHash = operations.getRecordHash(position);
@@ -224,13 +319,10 @@ public final class PatientIndex {
       for (int fieldIndex = 0; fieldIndex < operations.getFieldCount(position); fieldIndex++) {
         long fieldHash = operations.getFieldHash(position, fieldIndex);
         int index = findStamp(fieldHash);
-        putStamp(
-            index,
-            fieldHash,
-            (entry.authorHash() & ~VALUE_MASK)
-                | (operations.getValueHash(position, fieldIndex) & VALUE_MASK),
-            entry.version(),
-            readForeignVersion(index, entry.authorHash()));
+        Stamp stamp =
+            new Stamp(
+                entry.authorHash(), entry.version(), readForeignVersion(index, entry.authorHash()));
+        putStamp(index, fieldHash, stamp, operations.getValueHash(position, fieldIndex));
       }
     }
   }
@@ -289,18 +381,18 @@ public final class PatientIndex {
     }
   }
 
-  /** Completes the stamps of the fields that {@code records} create. */
-  private void addValueHashes(HashedOperations records) {
-    for (int position = 0;
-        position < records.getEndPosition();
-        position = records.getNextPosition(position)) {
-      for (int fieldIndex = 0; fieldIndex < records.getFieldCount(position); fieldIndex++) {
-        int index = findStamp(records.getFieldHash(position, fieldIndex));
-        if (words[index] != 0) {
-          words[index + 1] |= records.getValueHash(position, fieldIndex) & VALUE_MASK;
-        }
-      }
+  /** The default stamp is stored under the hash of the record. */
+  private void addHistory(long recordHash, RecordHistory history) {
+    history.visitFieldStamps(this::addStamp);
+    Stamp defaultStamp = history.getDefaultStamp();
+    if (defaultStamp.version() != 0) {
+      addStamp(recordHash, defaultStamp, 0);
+      defaultStampVersion = Math.max(defaultStampVersion, defaultStamp.version());
     }
+  }
+
+  private void addStamp(long fieldHash, Stamp stamp, long valueHash) {
+    putStamp(findStamp(fieldHash), fieldHash, stamp, valueHash);
   }
 
   private int findStamp(long fieldHash) {
@@ -308,19 +400,15 @@ public final class PatientIndex {
   }
 
   private long readForeignVersion(int index, long authorHash) {
-    return FieldStamp.getForeignVersion(
-        authorHash & ~VALUE_MASK,
-        words[index + 1] & ~VALUE_MASK,
-        words[index + 2] >>> 32,
-        words[index + 2] & 0xFFFFFFFFL);
+    return Stamp.unpack(words[index + 1] & ~VALUE_MASK, words[index + 2])
+        .getForeignVersion(authorHash & ~VALUE_MASK);
   }
 
-  private void putStamp(
-      int index, long fieldHash, long authorAndValue, long version, long otherVersion) {
+  private void putStamp(int index, long fieldHash, Stamp stamp, long valueHash) {
     boolean isNew = words[index] == 0;
     words[index] = fieldHash | 1;
-    words[index + 1] = authorAndValue;
-    words[index + 2] = version << 32 | otherVersion;
+    words[index + 1] = (stamp.authorHash() & ~VALUE_MASK) | (valueHash & VALUE_MASK);
+    words[index + 2] = stamp.packVersions();
     if (isNew && getStamps().isFull(++stampCount)) {
       growTables();
     }

@@ -4,25 +4,25 @@ import java.util.List;
 
 /** A patient that has arrived at a team, in chunks or as one image. */
 public record ReceivedPatient(CopySummary summary, PatientContent content) {
-  /** Decodes the image only for a handoff of feature level 1, and not for a new patient. */
+  /**
+   * Decodes the image only if it has the format of feature level 1. Any other is of a new patient.
+   */
   public static ReceivedPatient unpackTransfer(PatientCopy.Transfer transfer, long contentId) {
-    PatientImage image =
-        PatientImage.isCompressed(transfer.image())
-            ? null
-            : PatientImage.decode(transfer.image(), PatientImage.Scope.RECORDS_AND_LEDGER);
+    LegacyImage image =
+        LegacyImage.hasFormat(transfer.image()) ? LegacyImage.decode(transfer.image()) : null;
     return new ReceivedPatient(
         new CopySummary(
             transfer.role(),
             transfer.assignment(),
-            image == null ? 0 : image.getVersion(),
+            image == null ? 0 : image.version(),
             transfer.keyHorizonMillis(),
-            image == null ? List.of() : image.getLedger().listHeldWrites(),
-            image == null ? List.of() : image.getLedger().listPurgedRecords()),
+            image == null ? List.of() : image.listHeldWrites(),
+            image == null ? List.of() : image.listPurgedRecords()),
         new PatientContent(
             contentId,
             transfer.image(),
             image == null
-                ? PatientImage.readRecordBytesBound(transfer.image())
-                : image.getRecords().getByteCount()));
+                ? PatientImage.readRecordBytes(transfer.image())
+                : image.records().getByteCount()));
   }
 }

@@ -1,43 +1,103 @@
 package io.epochsync.core.patient;
 
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.Operation;
 
 /** Who last changed one record and each of its fields, and who last deleted it. Not thread-safe. */
 final class RecordHistory {
-  private final long recordHash;
-  private final Map<Long, FieldStamp> fieldStamps = new HashMap<>();
+  /** Beyond this number, every field counts as changed by the record's last writes. */
+  static final int MAX_FIELD_STAMPS = 16_384;
 
-  /** Covers every operation on the record, even one that changes nothing. */
-  private @Nullable FieldStamp recordStamp;
+  private static final int STAMP_WIDTH = 4;
+  private static final HashTable NO_STAMPS = HashTable.allocate(0, STAMP_WIDTH);
+
+  /** An entry is the field hash, the author hash, the packed versions and the value hash. */
+  private HashTable fieldStamps = NO_STAMPS;
+
+  private int fieldStampCount;
+
+  /** Covers every operation above feature level 1, even one that changes nothing. */
+  private Stamp recordStamp = Stamp.NONE;
+
+  /** The stamp of the set fields that have none of their own: that of the record's creation. */
+  private Stamp defaultStamp = Stamp.NONE;
+
+  /** Whether {@link #defaultStamp} has replaced field stamps, and so also covers unset fields. */
+  private boolean isCollapsed;
 
   private long deletionVersion;
 
-  /** The stored form without the field stamps. */
-  record Row(
-      long recordHash, long authorHash, long version, long otherVersion, long deletionVersion) {}
-
-  RecordHistory(long recordHash) {
-    this.recordHash = recordHash;
+  /** Receives a field's stamp, and the low 16 bits of the hash of its value. */
+  interface StampVisitor {
+    void visitStamp(long fieldHash, Stamp stamp, long valueHash);
   }
 
-  Collection<FieldStamp> getFieldStamps() {
-    return fieldStamps.values();
+  static RecordHistory read(CompactReader reader) {
+    ByteReader input = reader.input;
+    RecordHistory history = new RecordHistory();
+    history.recordStamp = Stamp.read(reader);
+    history.defaultStamp = Stamp.read(reader);
+    history.isCollapsed = input.readBoolean();
+    history.deletionVersion = input.readVarint();
+    int count = input.readCount();
+    history.fieldStamps = count == 0 ? NO_STAMPS : HashTable.allocate(count + 1, STAMP_WIDTH);
+    for (; count > 0; count--) {
+      history.putFieldStamp(
+          input.readLong(), Stamp.read(reader), input.readByte() << 8 | input.readByte());
+    }
+    return history;
   }
 
-  /** Returns the last version in which a writer other than {@code authorHash} wrote the field. */
-  long getFieldVersion(long fieldHash, long authorHash) {
-    return FieldStamp.getForeignVersion(fieldStamps.get(fieldHash), authorHash);
+  void write(CompactWriter writer) {
+    recordStamp.write(writer);
+    defaultStamp.write(writer);
+    writer
+        .output
+        .writeBoolean(isCollapsed)
+        .writeVarint(deletionVersion)
+        .writeVarint(fieldStampCount);
+    visitFieldStamps(
+        (fieldHash, stamp, valueHash) -> {
+          writer.output.writeLong(fieldHash);
+          stamp.write(writer);
+          writer.output.writeByte((int) valueHash >> 8).writeByte((int) valueHash);
+        });
+  }
+
+  int getFieldStampCount() {
+    return fieldStampCount;
+  }
+
+  Stamp getDefaultStamp() {
+    return defaultStamp;
+  }
+
+  void visitFieldStamps(StampVisitor visitor) {
+    long[] words = fieldStamps.words();
+    for (int index = 0; index < words.length; index += STAMP_WIDTH) {
+      if (words[index] != 0) {
+        visitor.visitStamp(words[index], readStamp(index), words[index + 3]);
+      }
+    }
+  }
+
+  /** Returns the stamp of a field, which the record currently has if {@code isSet}. */
+  Stamp getFieldStamp(long fieldHash, boolean isSet) {
+    int index = fieldStamps.findEntry(fieldHash, -1);
+    if (fieldStamps.words()[index] != 0) {
+      return readStamp(index);
+    }
+    return isSet || isCollapsed ? defaultStamp : Stamp.NONE;
   }
 
   /** Returns the last version in which a writer other than {@code authorHash} wrote the record. */
   long getRecordVersion(long authorHash) {
-    long version = FieldStamp.getForeignVersion(recordStamp, authorHash);
-    // Feature level 1 stamped only fields.
-    for (FieldStamp stamp : fieldStamps.values()) {
-      version = Math.max(version, FieldStamp.getForeignVersion(stamp, authorHash));
+    long version = recordStamp.getForeignVersion(authorHash);
+    if (version == 0) {
+      // Feature level 1 stamped only fields.
+      for (int index = 0; index < fieldStamps.words().length; index += STAMP_WIDTH) {
+        version = Math.max(version, readStamp(index).getForeignVersion(authorHash));
+      }
     }
     return version;
   }
@@ -48,45 +108,56 @@ final class RecordHistory {
   }
 
   boolean isLastWriter(long authorHash) {
-    return recordStamp != null && recordStamp.authorHash() == authorHash;
+    return recordStamp.version() != 0 && recordStamp.authorHash() == authorHash;
   }
 
-  void stampField(long fieldHash, JournalEntry entry) {
-    fieldStamps.compute(
-        fieldHash,
-        (_, last) ->
-            FieldStamp.advance(last, fieldHash, recordHash, entry.authorHash(), entry.version()));
+  /**
+   * Records an operation of {@code entry}, which is above feature level 1. Returns whether that
+   * also covers the fields that it sets.
+   */
+  boolean stampOperation(JournalEntry entry, Operation.Kind kind, boolean wasLive) {
+    recordStamp = recordStamp.advance(entry);
+    if (kind == Operation.Kind.DELETE && wasLive) {
+      // The fields of a deleted record have no value that a later write could replace.
+      deletionVersion = entry.version();
+      replaceFieldStamps(Stamp.NONE, false);
+    } else if (kind == Operation.Kind.CREATE && !wasLive && fieldStampCount == 0) {
+      replaceFieldStamps(Stamp.NONE.advance(entry), false);
+      return true;
+    }
+    return false;
   }
 
-  void stampRecord(JournalEntry entry) {
-    recordStamp =
-        FieldStamp.advance(recordStamp, 0, recordHash, entry.authorHash(), entry.version());
+  /** Enforces {@link #MAX_FIELD_STAMPS} after an operation above feature level 1. */
+  void limitFieldStamps() {
+    if (fieldStampCount > MAX_FIELD_STAMPS) {
+      long author = recordStamp.authorHash();
+      replaceFieldStamps(new Stamp(author, recordStamp.version(), getRecordVersion(author)), true);
+    }
   }
 
-  /** The fields of a deleted record have no value that a later write could replace. */
-  void recordDeletion(long version) {
-    deletionVersion = version;
-    fieldStamps.clear();
+  void putFieldStamp(long fieldHash, Stamp stamp, long valueHash) {
+    if (fieldStamps.equals(NO_STAMPS)) {
+      fieldStamps = HashTable.allocate(1, STAMP_WIDTH);
+    }
+    long[] words = fieldStamps.words();
+    int index = fieldStamps.findEntry(fieldHash, -1);
+    fieldStampCount += words[index] == 0 ? 1 : 0;
+    words[index] = fieldHash;
+    words[index + 1] = stamp.authorHash();
+    words[index + 2] = stamp.packVersions();
+    words[index + 3] = valueHash;
+    fieldStamps = fieldStamps.growIfFull(fieldStampCount);
   }
 
-  void addFieldStamp(FieldStamp stamp) {
-    fieldStamps.put(stamp.fieldHash(), stamp);
+  private Stamp readStamp(int index) {
+    return Stamp.unpack(fieldStamps.words()[index + 1], fieldStamps.words()[index + 2]);
   }
 
-  void load(Row row) {
-    recordStamp = new FieldStamp(0, recordHash, row.authorHash, row.version, row.otherVersion);
-    deletionVersion = row.deletionVersion;
-  }
-
-  /** Returns null if the record was written only at feature level 1. */
-  @Nullable Row toRow() {
-    return recordStamp == null
-        ? null
-        : new Row(
-            recordHash,
-            recordStamp.authorHash(),
-            recordStamp.version(),
-            recordStamp.otherVersion(),
-            deletionVersion);
+  private void replaceFieldStamps(Stamp stamp, boolean coversUnsetFields) {
+    defaultStamp = stamp;
+    isCollapsed = coversUnsetFields;
+    fieldStamps = NO_STAMPS;
+    fieldStampCount = 0;
   }
 }

@@ -1,143 +1,216 @@
 package io.epochsync.core.patient;
 
-import io.epochsync.protocol.Limits;
-import io.epochsync.protocol.Operation;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.RecordContent;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The live records of a patient, in ID order. It applies operations exactly as a client does. */
+/**
+ * The records of a patient in ID order. Up to {@link RecordPage#TARGET_BYTES} they are part of the
+ * image row, which otherwise lists their pages. Not thread-safe, except for encoding chunks.
+ */
 public final class RecordSet {
-  private final NavigableMap<String, RecordContent> records = new TreeMap<>();
-  private long byteCount;
-  private int largestRecordBytes;
+  /** By first record ID, which is empty for the first page. */
+  private final NavigableMap<String, RecordPage> pages = new TreeMap<>();
+
+  private final PatientImage.Scope scope;
+  private final Hashes hashes;
+  private final ContentPage.RowReader rows;
 
   /** Consecutive records, as {@code CREATE} operations, and the ID after which more follow. */
   public record Chunk(Operations records, @Nullable String resumeAfter) {}
 
-  public boolean contains(String record) {
-    return records.containsKey(record);
+  RecordSet(PatientImage.Scope scope, Hashes hashes, ContentPage.RowReader rows) {
+    this.scope = scope;
+    this.hashes = hashes;
+    this.rows = rows;
   }
 
-  public Set<String> getRecordIds() {
-    return records.keySet();
+  /** Writes {@code records} as part of the image row. */
+  static void writeUnpaged(Collection<RecordState> records, ByteWriter writer) {
+    RecordPage.Header.describeRecords(0, records).write(writer.writeVarint(0));
+    writer.writeBytes(RecordRange.encode(records));
   }
 
-  /** Returns a {@code CREATE} operation for each live record among {@code recordIds}. */
-  public Operations encodeRecords(Collection<String> recordIds) {
-    return RecordContent.encodeCreations(
-        recordIds.stream().map(records::get).filter(Objects::nonNull).toList());
+  /** Returns the size of the live records that {@link #writeUnpaged} wrote. */
+  static long readUnpagedBytes(ByteReader reader) {
+    reader.readBoundedInt(0);
+    return RecordPage.Header.read(reader).byteCount();
   }
 
-  /**
-   * Returns whether the field at which {@code scanner} stands would leave its live record as it is.
-   */
-  boolean hasValue(OperationScanner scanner) {
-    return Objects.requireNonNull(records.get(scanner.getRecord())).hasValue(scanner);
+  void read(ByteReader reader) {
+    for (int count = reader.readCount(); count > 0; count--) {
+      putPage(reader.readString(), RecordPage.Header.read(reader));
+    }
+    if (pages.isEmpty()) {
+      RecordPage.Header header = RecordPage.Header.read(reader);
+      int length = reader.readCount();
+      RecordRange range =
+          RecordRange.decode(new ByteReader(reader.getArray(), reader.skip(length), length), scope);
+      range.byteCount = header.byteCount();
+      range.largestRecordBytes = header.largestRecordBytes();
+      setUnpaged(range);
+    }
   }
 
-  public long getByteCount() {
+  void setUnpaged(RecordRange range) {
+    pages.put("", new RecordPage(null, range, scope, hashes));
+  }
+
+  /** Rewrites the changed pages one at a time, and writes the set's part of the image row. */
+  void foldPages(PageChanges changes, ByteWriter writer) {
+    if (!findPage("").isStored()) {
+      Collection<RecordState> records = findPage("").getRange().records.values();
+      if (splitRecords(records).size() <= 1) {
+        writeUnpaged(records, writer);
+        return;
+      }
+    }
+    NavigableMap<String, RecordPage> oldPages = new TreeMap<>(pages);
+    pages.clear();
+    List<RecordState> unwritten = new ArrayList<>();
+    oldPages.forEach(
+        (firstRecord, page) -> {
+          // Without the ledger, even an unchanged page must lose its histories.
+          if (!page.hasChanged() && scope.hasLedger()) {
+            addPages(unwritten, changes);
+            putPage(firstRecord, page.getHeader());
+            changes.keptIds.add(page.getHeader().id());
+            return;
+          }
+          if (page.isStored()) {
+            changes.removedIds.add(page.getHeader().id());
+          }
+          unwritten.addAll(page.readRange(rows).records.values());
+          if (unwritten.stream().mapToLong(RecordState::estimateBytes).sum()
+              > RecordPage.TARGET_BYTES / 4) {
+            addPages(unwritten, changes);
+          }
+        });
+    addPages(unwritten, changes);
+    if (pages.isEmpty()) {
+      setUnpaged(new RecordRange());
+      writeUnpaged(List.of(), writer);
+    } else {
+      writer.writeVarint(pages.size());
+      pages.forEach((firstRecord, page) -> page.getHeader().write(writer.writeString(firstRecord)));
+    }
+  }
+
+  /** Returns the size of the live records, or an upper bound while a changed page is not loaded. */
+  long getBytesBound() {
+    long byteCount = 0;
+    for (RecordPage page : pages.values()) {
+      byteCount += page.getBytesBound();
+    }
     return byteCount;
   }
 
-  /** Returns the largest size that any record has had in this set. */
-  public int getLargestRecordBytes() {
-    return largestRecordBytes;
+  long getLargestRecordBound() {
+    long byteCount = 0;
+    for (RecordPage page : pages.values()) {
+      byteCount = Math.max(byteCount, page.getLargestRecordBound());
+    }
+    return byteCount;
   }
 
-  /** Fills an empty set from {@code creations}, which names each record and field once. */
-  void load(Operations creations) {
-    RecordContent.splitCreations(creations).forEach(this::addRecord);
+  Collection<RecordPage> getPages() {
+    return pages.values();
   }
 
-  private void addRecord(RecordContent content) {
-    records.put(content.getRecord(), content);
-    addBytes(content);
+  RecordPage findPage(String record) {
+    return Objects.requireNonNull(pages.floorEntry(record)).getValue();
   }
 
-  private void addBytes(RecordContent content) {
-    byteCount += content.getByteCount();
-    largestRecordBytes = Math.max(largestRecordBytes, content.getByteCount());
+  /** Returns the state of {@code record}, whose page must be loaded. */
+  RecordState getRecord(String record) {
+    RecordState state = findPage(record).getRange().records.get(record);
+    return state == null ? new RecordState(record) : state;
   }
 
-  void removeRecord(String record) {
-    RecordContent content = records.remove(record);
-    byteCount -= content == null ? 0 : content.getByteCount();
+  /**
+   * Returns every record, or null if the stored pages have more than {@code maxItemCount} items.
+   */
+  @Nullable List<RecordState> readRecords(int maxItemCount) {
+    long itemCount = 0;
+    for (RecordPage page : pages.values()) {
+      itemCount += page.isStored() ? page.getHeader().itemCount() : 0;
+    }
+    if (itemCount > maxItemCount) {
+      return null;
+    }
+    List<RecordState> records = new ArrayList<>();
+    pages.values().forEach(page -> records.addAll(page.readRange(rows).records.values()));
+    return records;
   }
 
-  void applyOperations(Operations operations) {
-    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-      String record = scanner.getRecord();
-      if (scanner.getKind() == Operation.Kind.DELETE) {
-        removeRecord(record);
-      } else if (scanner.getKind() == Operation.Kind.CREATE && !contains(record)) {
-        addRecord(new RecordContent(record));
-      }
-      RecordContent content = records.get(record);
-      if (content != null) {
-        byteCount -= content.getByteCount();
-        content.applyFields(scanner);
-        addBytes(content);
-      }
+  void applyEntry(JournalEntry entry) {
+    if (pages.size() == 1 || entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
+      findPage(entry.key()).applyEntry(entry);
+      return;
+    }
+    for (Operations operation : entry.operations().split()) {
+      OperationScanner scanner = operation.scan();
+      scanner.nextOperation();
+      findPage(scanner.getRecord()).applyEntry(entry.withOperations(operation));
     }
   }
 
-  /** Returns which size limit applying {@code operations} would exceed, or null if none. */
-  public @Nullable String findExceededLimit(Operations operations) {
-    RecordSet touched = new RecordSet();
-    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-      RecordContent content = records.get(scanner.getRecord());
-      if (content != null && !touched.contains(content.getRecord())) {
-        touched.addRecord(new RecordContent(content));
-      }
-    }
-    long untouchedBytes = byteCount - touched.byteCount;
-    touched.applyOperations(operations);
-    int recordBytes =
-        touched.records.values().stream().mapToInt(RecordContent::getByteCount).max().orElse(0);
-    if (recordBytes > Limits.MAX_RECORD_BYTES) {
-      return "a record would have "
-          + recordBytes
-          + " bytes; the limit is "
-          + Limits.MAX_RECORD_BYTES;
-    }
-    long patientBytes = untouchedBytes + touched.byteCount;
-    return patientBytes > Limits.MAX_PATIENT_BYTES
-        ? "the patient would have "
-            + patientBytes
-            + " bytes; the limit is "
-            + Limits.MAX_PATIENT_BYTES
-        : null;
-  }
-
+  /** It can throw {@link OutdatedImageException}, and must not run on the state thread. */
   public Operations encodeAll() {
     return encodeChunk("", Long.MAX_VALUE).records();
   }
 
   /**
    * Returns at least one of the records after ID {@code after}, and more up to {@code maxBytes}.
+   * See {@link #encodeAll}.
    */
   public Chunk encodeChunk(String after, long maxBytes) {
     List<RecordContent> contents = new ArrayList<>();
-    String lastRecord = after;
     long chunkBytes = 0;
-    for (Map.Entry<String, RecordContent> entry : records.tailMap(after, false).entrySet()) {
-      chunkBytes += entry.getValue().getByteCount();
-      if (chunkBytes > maxBytes && !contents.isEmpty()) {
-        return new Chunk(RecordContent.encodeCreations(contents), lastRecord);
+    for (RecordPage page : pages.tailMap(pages.floorKey(after)).values()) {
+      if (page.getBytesBound() == 0) {
+        continue;
       }
-      contents.add(entry.getValue());
-      lastRecord = entry.getKey();
+      for (RecordState record : page.readRange(rows).records.tailMap(after, false).values()) {
+        if (record.content != null) {
+          chunkBytes += record.getByteCount();
+          if (chunkBytes > maxBytes && !contents.isEmpty()) {
+            return new Chunk(
+                RecordContent.encodeCreations(contents), contents.getLast().getRecord());
+          }
+          contents.add(record.content);
+        }
+      }
     }
     return new Chunk(RecordContent.encodeCreations(contents), null);
+  }
+
+  private static List<List<RecordState>> splitRecords(Collection<RecordState> records) {
+    return ContentPage.splitEvenly(records, RecordState::estimateBytes, RecordPage.TARGET_BYTES);
+  }
+
+  /** Moves {@code records} into new pages. */
+  private void addPages(List<RecordState> records, PageChanges changes) {
+    for (List<RecordState> part : splitRecords(records)) {
+      String firstRecord = part.getFirst().id;
+      long id = changes.addPage("records from " + firstRecord, RecordRange.encode(part));
+      putPage(firstRecord, RecordPage.Header.describeRecords(id, part));
+    }
+    records.clear();
+  }
+
+  /** Adds the next page in ID order. */
+  private void putPage(String firstRecord, RecordPage.Header header) {
+    pages.put(pages.isEmpty() ? "" : firstRecord, new RecordPage(header, null, scope, hashes));
   }
 }

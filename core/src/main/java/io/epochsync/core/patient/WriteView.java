@@ -4,7 +4,7 @@ import io.epochsync.core.store.Cache;
 import io.epochsync.core.store.CachedStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Objects;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,10 +62,11 @@ public final class WriteView extends Cache.Item {
   }
 
   public PatientImage getImage() {
-    if (CachedImage.findImage(image) == null) {
-      storage.store.handleMiss(copy.createImageLoad(this, this::installImage));
+    if (image == null) {
+      image =
+          new CachedImage(copy, storage, () -> pendingEntries == null ? List.of() : pendingEntries);
     }
-    return Objects.requireNonNull(CachedImage.findImage(image));
+    return image.getImage();
   }
 
   /** Returns the outcome of {@code key}, or null if the key is unknown or has expired. */
@@ -74,12 +75,12 @@ public final class WriteView extends Cache.Item {
       return null;
     }
     KeyOutcome outcome =
-        CachedImage.findImage(image) == null && !isBeforeKeyHorizon(keyMillis)
+        (image == null || !image.isLoaded())
+                && index.containsKey(keyHash, keyMillis)
+                && !isBeforeKeyHorizon(keyMillis)
             ? findRecentOutcome(key)
             : null;
-    return outcome == null
-        ? getImage().getLedger().findOutcome(key, copy.getKeyHorizonMillis())
-        : outcome;
+    return outcome == null ? getImage().findOutcome(key, copy.getKeyHorizonMillis()) : outcome;
   }
 
   /** Returns whether an unknown key with the timestamp {@code keyMillis} may have been applied. */
@@ -110,7 +111,7 @@ public final class WriteView extends Cache.Item {
   /** Follows the copy, which has appended {@code entry}. */
   void followEntry(JournalEntry entry) {
     if (pendingEntries == null) {
-      applyEntry(entry, new HashedEntry(entry.key(), entry.operations(), storage.hashes));
+      applyEntry(entry, new HashedEntry(entry, storage.hashes));
       return;
     }
     JournalEntry pending = pendingEntries.remove();
@@ -131,7 +132,7 @@ public final class WriteView extends Cache.Item {
 
   void discard() {
     storage.pendingViews.remove(this);
-    CachedImage.dropImage(image);
+    CachedImage.close(image);
     chargeBytes(0);
     copy.view = null;
   }
@@ -152,17 +153,9 @@ public final class WriteView extends Cache.Item {
     if (index.getMemoryBytes() != previousBytes) {
       chargeIndex();
     }
-    CachedImage.applyEntry(image, entry);
-  }
-
-  private @Nullable CachedImage installImage(PatientImage loaded) {
-    if (equals(copy.view) && CachedImage.findImage(image) == null) {
-      if (pendingEntries != null) {
-        pendingEntries.forEach(entry -> loaded.apply(entry, storage.hashes));
-      }
-      image = new CachedImage(storage, loaded);
+    if (image != null) {
+      image.applyEntry(entry);
     }
-    return image;
   }
 
   private @Nullable KeyOutcome findRecentOutcome(String key) {

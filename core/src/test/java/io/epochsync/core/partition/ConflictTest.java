@@ -12,6 +12,7 @@ import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** No write replaces a value that its author has not seen. */
@@ -103,5 +104,27 @@ final class ConflictTest extends PatientFixture {
     writeAtVersion("b", NURSE, 1, DELETE_CHART);
 
     assertThat(writeAtVersion("c", NURSE, 1, CREATE_CHART)).isEqualTo(createApplied(4));
+  }
+
+  @Test
+  void creationConflictsOnlyInItsFields() {
+    Operation otherField = Operation.create("chart", Field.of("weight", "70"));
+    Operation sameField = Operation.create("chart", Field.of("pulse", "70"));
+
+    assertThat(writeAtVersion("a", OTHER_DEVICE, 0, otherField)).isEqualTo(createApplied(2));
+    assertThat(writeAtVersion("b", OTHER_DEVICE, 0, sameField).reason())
+        .isEqualTo(MutationResult.Reason.CONFLICT);
+  }
+
+  @Test
+  void recordWithTooManyStampsConflictsInEveryField() {
+    List<String> names = IntStream.range(0, 17_000).mapToObj(number -> "f" + number).toList();
+    writeOperations("wide", new Operation(Operation.Kind.UPDATE, "chart", List.of(), names));
+
+    assertThat(writeAtVersion("a", OTHER_DEVICE, 1, updateChart("weight", 70)).reason())
+        .isEqualTo(MutationResult.Reason.CONFLICT);
+    assertThat(writeAtVersion("b", NURSE, 1, updateChart("f1", 1))).isEqualTo(createApplied(3));
+    assertThat(writeAtVersion("c", OTHER_DEVICE, 2, updateChart("weight", 70)))
+        .isEqualTo(createApplied(4));
   }
 }

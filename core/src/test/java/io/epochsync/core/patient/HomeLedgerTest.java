@@ -9,6 +9,7 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Each way of reading a ledger must see the purges that precede it. */
@@ -16,8 +17,7 @@ final class HomeLedgerTest {
   private static final Hashes HASHES = new Hashes(1);
   private static final PatientImage.Scope SCOPE = PatientImage.Scope.RECORDS_AND_LEDGER;
 
-  private final PatientImage image =
-      PatientImage.decode(PatientImage.encodeNewPatient(Operations.EMPTY), SCOPE);
+  private final PatientImage image = decodeImage(PatientImage.encodeNewPatient(Operations.EMPTY));
 
   HomeLedgerTest() {
     for (String record : List.of("first", "kept", "last")) {
@@ -34,7 +34,7 @@ final class HomeLedgerTest {
 
   @Test
   void stampsOfPurgedRecordsAreErased() {
-    assertStampsErased(image.getLedger());
+    assertStampsErased(image);
   }
 
   @Test
@@ -44,10 +44,10 @@ final class HomeLedgerTest {
 
   @Test
   void encodedLedgerHasNothingOfAPurgedRecord() {
-    HomeLedger stored = PatientImage.decode(image.encodeForStorage(0), SCOPE).getLedger();
+    PatientImage stored = decodeImage(image.encodeForStorage(0, new PageChanges(HASHES, 0)));
     assertStampsErased(stored);
-    assertOutcomesErased(stored);
-    assertHeldWritesErased(stored);
+    assertOutcomesErased(stored.getLedger());
+    assertHeldWritesErased(stored.getLedger());
   }
 
   @Test
@@ -69,8 +69,7 @@ final class HomeLedgerTest {
             Operations.of(operations),
             held,
             1,
-            0),
-        HASHES);
+            0));
   }
 
   private static void assertHeldWritesErased(HomeLedger ledger) {
@@ -80,20 +79,26 @@ final class HomeLedgerTest {
   }
 
   private void applyEntry(JournalEntry.Kind kind, String key, Operations operations) {
-    image.apply(JournalEntry.of(kind, key, image.getVersion() + 1, operations), HASHES);
+    image.apply(JournalEntry.of(kind, key, image.getVersion() + 1, operations));
   }
 
-  private static void assertStampsErased(HomeLedger ledger) {
-    assertThat(ledger.listFieldStamps())
-        .extracting(FieldStamp::recordHash)
-        .containsExactly(HASHES.hashText("kept"));
+  private static PatientImage decodeImage(byte[] bytes) {
+    return new PatientImage(bytes, 0, SCOPE, HASHES, _ -> new byte[0]);
+  }
+
+  private static void assertStampsErased(PatientImage image) {
+    assertThat(image.getRecords().readRecords(0))
+        .filteredOn(record -> record.history != null)
+        .extracting(record -> record.id)
+        .containsExactly("kept");
   }
 
   private static void assertOutcomesErased(HomeLedger ledger) {
-    assertThat(ledger.getKeyTable().compactOutcomes(0))
+    KeyTable keys = ledger.getKeyTable();
+    assertThat(Stream.concat(keys.getAppliedOutcomes().stream(), keys.getHeldOutcomes().stream()))
         .hasSize(5)
-        .filteredOn(outcome -> outcome.contentHash() != 0 || !outcome.recordHashes().isEmpty())
-        .extracting(KeyOutcome::key)
+        .filteredOn(outcome -> outcome.contentHash() != 0 || outcome.recordHashes().length > 0)
+        .extracting(outcome -> outcome.key().toString())
         .containsExactly("create-kept");
   }
 }

@@ -37,7 +37,7 @@ final class JournalBufferTest {
     }
 
     void assertComplete() {
-      assertThat(createChunk().gatherEntries()).isEqualTo(expectedRow.toByteArray());
+      assertThat(gatherEntries(createChunk())).isEqualTo(expectedRow.toByteArray());
     }
   }
 
@@ -69,7 +69,7 @@ final class JournalBufferTest {
     JournalBuffer.Chunk chunk = journal.createChunk();
     byte[] expected = journal.expectedRow.toByteArray();
     IntStream.range(0, 1_000).forEach(number -> journal.appendEntry("key" + number, 100));
-    assertThat(chunk.gatherEntries()).isEqualTo(expected);
+    assertThat(gatherEntries(chunk)).isEqualTo(expected);
   }
 
   @Test
@@ -78,5 +78,11 @@ final class JournalBufferTest {
     journal.lastPosition = 99L << Integer.SIZE;
     journal.appendEntry("first", 10);
     journal.assertComplete();
+  }
+
+  private static byte[] gatherEntries(JournalBuffer.Chunk chunk) {
+    ByteWriter entries = new ByteWriter();
+    chunk.visitLastEntries(Long.MAX_VALUE, entry -> entry.write(entries));
+    return entries.toByteArray();
   }
 }

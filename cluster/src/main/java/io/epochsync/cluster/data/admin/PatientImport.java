@@ -20,7 +20,7 @@ import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.PatientImage;
-import io.epochsync.core.patient.RecordSet;
+import io.epochsync.core.patient.SizeCheck;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
@@ -97,8 +97,7 @@ final class PatientImport {
   private static Encoded encode(AdminService.ImportedPatient patient) {
     Operations records = patient.records();
     boolean isTooLarge =
-        records.getByteCount() > Limits.MAX_RECORD_BYTES
-            && new RecordSet().findExceededLimit(records) != null;
+        records.getByteCount() > Limits.MAX_RECORD_BYTES && SizeCheck.exceedsLimit(records);
     return new Encoded(patient, isTooLarge ? null : PatientImage.encodeNewPatient(records));
   }
 

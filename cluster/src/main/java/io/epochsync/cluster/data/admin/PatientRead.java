@@ -103,10 +103,13 @@ final class PatientRead implements GatedTransmission.Sender {
   /** Returns a completed future, because an exception on a worker would stop the node. */
   private CompletableFuture<Optional<GatedResponse>> extractResponse(
       Assignment assignment, ContentSnapshot snapshot, Store store) {
-    PatientImage image = snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER);
     try {
       return completedFuture(
-          Optional.ofNullable(image).map(loaded -> extractor.apply(assignment, loaded)));
+          Optional.ofNullable(
+              snapshot.readImage(
+                  store,
+                  PatientImage.Scope.RECORDS_AND_LEDGER,
+                  image -> extractor.apply(assignment, image))));
     } catch (ApiException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedBuilds {
   private static final int ENTRY_OVERHEAD_BYTES = 160;
-  private static final int IMAGE_OVERHEAD_FACTOR = 4;
 
   private final Region longLived = new Region();
   private final Region shortLived = new Region();
@@ -189,7 +188,7 @@ public final class SharedBuilds {
     if (cached == null || cached.stamp() < value.stamp()) {
       long weight =
           value.value() instanceof PatientImage image
-              ? image.getRecords().getByteCount() * IMAGE_OVERHEAD_FACTOR
+              ? image.estimateBytes()
               : ((byte[]) value.value()).length;
       getRegion(build)
           .put(build.getKey(), new Entry(partition, value, weight + ENTRY_OVERHEAD_BYTES));

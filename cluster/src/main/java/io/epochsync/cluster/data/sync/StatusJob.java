@@ -158,8 +158,8 @@ public final class StatusJob {
                     EventLoop.Priority.READ,
                     store ->
                         Optional.ofNullable(
-                                snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER))
-                            .map(reader)
+                                snapshot.readImage(
+                                    store, PatientImage.Scope.RECORDS_AND_LEDGER, reader))
                             .orElse(MOVING)));
   }
 

@@ -1,0 +1,163 @@
+package io.epochsync.core.patient;
+
+import io.epochsync.core.model.Hashes;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A patient's records from one ID up to the first of the next page. Until the page is loaded, it
+ * only collects the journal entries that change it. Not thread-safe, except for {@link #readRange}.
+ */
+final class RecordPage implements ContentPage {
+  static final int TARGET_BYTES = 256 << 10;
+
+  /** Null for the only page of a patient, which is part of the image row. */
+  private final @Nullable Header header;
+
+  private final PatientImage.Scope scope;
+  private final Hashes hashes;
+  private final List<JournalEntry> deferredEntries = new ArrayList<>(0);
+  private long deferredBytes;
+  private @Nullable RecordRange range;
+  private boolean hasChanged;
+
+  /**
+   * What the image row has of a page.
+   *
+   * @param itemCount the number of records and field stamps
+   */
+  record Header(long id, long byteCount, int largestRecordBytes, int itemCount) {
+    static Header describeRecords(long id, Collection<RecordState> records) {
+      long byteCount = 0;
+      int largestRecordBytes = 0;
+      int itemCount = 0;
+      for (RecordState record : records) {
+        byteCount += record.getByteCount();
+        largestRecordBytes = Math.max(largestRecordBytes, record.getByteCount());
+        itemCount += 1 + record.getStampCount();
+      }
+      return new Header(id, byteCount, largestRecordBytes, itemCount);
+    }
+
+    static Header read(ByteReader reader) {
+      return new Header(
+          reader.readVarint(),
+          reader.readVarint(),
+          reader.readVarintAsInt(),
+          reader.readVarintAsInt());
+    }
+
+    void write(ByteWriter writer) {
+      writer
+          .writeVarint(id)
+          .writeVarint(byteCount)
+          .writeVarint(largestRecordBytes)
+          .writeVarint(itemCount);
+    }
+  }
+
+  /** Creates a page that has either a stored row or a decoded {@code range}. */
+  RecordPage(
+      @Nullable Header header,
+      @Nullable RecordRange range,
+      PatientImage.Scope scope,
+      Hashes hashes) {
+    this.header = header;
+    this.range = range;
+    this.scope = scope;
+    this.hashes = hashes;
+    hasChanged = header == null;
+  }
+
+  boolean isStored() {
+    return header != null;
+  }
+
+  @Override
+  public boolean isLoaded() {
+    return range != null;
+  }
+
+  /** Returns whether the page differs from its row. */
+  boolean hasChanged() {
+    return hasChanged;
+  }
+
+  Header getHeader() {
+    return Objects.requireNonNull(header);
+  }
+
+  RecordRange getRange() {
+    return Objects.requireNonNull(range, "the record page is not loaded");
+  }
+
+  /** Returns the size of the live records. For a changed, unloaded page, it is an upper bound. */
+  long getBytesBound() {
+    return range == null ? getHeader().byteCount + deferredBytes : range.byteCount;
+  }
+
+  long getLargestRecordBound() {
+    return range == null
+        ? getHeader().largestRecordBytes + deferredBytes
+        : range.largestRecordBytes;
+  }
+
+  /** Applies {@code entry}, all of whose records belong to this page. */
+  void applyEntry(JournalEntry entry) {
+    hasChanged = true;
+    if (range == null) {
+      deferredEntries.add(entry);
+      deferredBytes += entry.operations().getByteCount();
+    } else {
+      applyToRange(entry, range);
+    }
+  }
+
+  /** Returns the current records without loading the page. */
+  RecordRange readRange(RowReader rows) {
+    return range == null ? decodeRow(rows, deferredEntries) : range;
+  }
+
+  @Override
+  public Function<RowReader, Runnable> createLoad() {
+    List<JournalEntry> entries = List.copyOf(deferredEntries);
+    return rows -> {
+      RecordRange decoded = decodeRow(rows, entries);
+      return () -> {
+        if (range == null) {
+          range = decoded;
+          deferredEntries.subList(entries.size(), deferredEntries.size()).forEach(this::applyEntry);
+          deferredEntries.clear();
+        }
+      };
+    };
+  }
+
+  @Override
+  public boolean unload() {
+    range = hasChanged ? range : null;
+    return !hasChanged;
+  }
+
+  @Override
+  public long estimateBytes() {
+    return 2 * getHeader().byteCount + 200L * getHeader().itemCount;
+  }
+
+  private RecordRange decodeRow(RowReader rows, List<JournalEntry> entries) {
+    RecordRange decoded = RecordRange.decode(new ByteReader(rows.readRow(getHeader().id)), scope);
+    entries.forEach(entry -> applyToRange(entry, decoded));
+    return decoded;
+  }
+
+  private void applyToRange(JournalEntry entry, RecordRange target) {
+    boolean keepsHistory = scope.hasLedger() && entry.kind() != JournalEntry.Kind.MIRRORED;
+    target.applyEntry(entry, keepsHistory ? hashes : null);
+  }
+}
