@@ -235,7 +235,10 @@ class AuthorizationTest {
     assertThat(response.statusCode())
         .as(response.body())
         .isIn(
-            endpoint.path().matches(".*/(copy|held/release|drain|remove|replace)")
+            endpoint
+                    .path()
+                    .matches(
+                        ".*/(copy|held/release|drain|remove|replace|loss-assessment|declare-lost)")
                 ? List.of(404, 409)
                 : List.of(200));
   }
