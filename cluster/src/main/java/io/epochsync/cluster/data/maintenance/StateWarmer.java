@@ -148,7 +148,7 @@ public final class StateWarmer {
   }
 
   private Role getRole(PartitionReplica replica) {
-    if (replica.isLeader()) {
+    if (replica.isLeader() || Boolean.getBoolean("epochsync.decideAtApply")) {
       return Role.LEADER;
     }
     return context.router.listNodes(replica.partition).indexOf(context.view.getLocalNode()) == 1
