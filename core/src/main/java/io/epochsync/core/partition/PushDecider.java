@@ -29,9 +29,6 @@ final class PushDecider {
   /** One push loads about this much. The patients beyond it are skipped, and routed again. */
   private static final long MAX_PREFETCH_BYTES = 32 << 20;
 
-  /** Makes every replica decide each write; see journal/write-path.md. */
-  private static final boolean DECIDES_AT_APPLY = Boolean.getBoolean("epochsync.decideAtApply");
-
   private static final Decision SKIP = new Decision.Skip();
 
   private final Partition partition;
@@ -50,10 +47,7 @@ final class PushDecider {
    * Returns {@code push} with its decisions, which must be proposed before any later ones. Returns
    * null, and decides nothing, if {@code prefetch} has got loads. The copies must be in memory.
    */
-  @Nullable Command decidePush(Command.Push push, long timeMillis, Prefetch prefetch) {
-    if (DECIDES_AT_APPLY) {
-      return push;
-    }
+  Command.@Nullable DecidedPush decidePush(Command.Push push, long timeMillis, Prefetch prefetch) {
     Batch batch = new Batch(push, FeatureLevel.CHECKED_WRITES, timeMillis);
     batch.decideSeparately(prefetch);
     if (prefetch.hasLoads()) {

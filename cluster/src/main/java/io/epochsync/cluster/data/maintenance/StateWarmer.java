@@ -148,7 +148,7 @@ public final class StateWarmer {
   }
 
   private Role getRole(PartitionReplica replica) {
-    if (replica.isLeader() || Boolean.getBoolean("epochsync.decideAtApply")) {
+    if (replica.isLeader()) {
       return Role.LEADER;
     }
     return context.router.listNodes(replica.partition).indexOf(context.view.getLocalNode()) == 1
