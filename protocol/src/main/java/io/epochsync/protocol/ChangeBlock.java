@@ -20,6 +20,11 @@ public final class ChangeBlock {
 
   /** Decides what {@link #filter} keeps. Its methods must not encode or filter a block. */
   public interface Filter {
+    /** Returns false if every change is kept as it is. */
+    default boolean affectsAnyPatient() {
+      return true;
+    }
+
     /** Returns false if every change of {@code patient} is kept as it is. */
     boolean affectsPatient(String patient);
 

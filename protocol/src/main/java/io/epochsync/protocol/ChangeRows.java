@@ -32,7 +32,8 @@ public record ChangeRows(long firstOffset, byte[] bytes, int start, int end) {
     BlockWriter writer = BlockWriter.acquireWriter();
     ByteReader reader = createReader(start);
     for (long offset = firstOffset; reader.hasRemaining(); offset++) {
-      if (filter.affectsPatient(createReader(reader.getPosition()).readString())) {
+      if (filter.affectsAnyPatient()
+          && filter.affectsPatient(createReader(reader.getPosition()).readString())) {
         writer.writeFilteredChange(readChange(reader, offset), filter);
       } else {
         writer.copyRow(reader, offset);

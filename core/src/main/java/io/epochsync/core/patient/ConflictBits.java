@@ -3,6 +3,7 @@ package io.epochsync.core.patient;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -22,6 +23,34 @@ public final class ConflictBits {
     if (conflicts.length == 0) {
       return List.of();
     }
+    return conflicts.length == 1 && Integer.bitCount(conflicts[0]) == 1
+        ? new SingleConflict(operations, conflicts)
+        : decodeConflicts(operations, conflicts);
+  }
+
+  /** Decodes the names when they are read, because a follower needs only their number. */
+  private static final class SingleConflict extends AbstractList<MutationResult.Conflict> {
+    private final Operations operations;
+    private final byte[] conflicts;
+
+    SingleConflict(Operations operations, byte[] conflicts) {
+      this.operations = operations;
+      this.conflicts = conflicts;
+    }
+
+    @Override
+    public MutationResult.Conflict get(int index) {
+      return decodeConflicts(operations, conflicts).get(index);
+    }
+
+    @Override
+    public int size() {
+      return 1;
+    }
+  }
+
+  private static List<MutationResult.Conflict> decodeConflicts(
+      Operations operations, byte[] conflicts) {
     BitSet bits = BitSet.valueOf(conflicts);
     List<MutationResult.Conflict> found = new ArrayList<>(bits.cardinality());
     int bitIndex = 0;

@@ -27,6 +27,11 @@ final class VisibilityFilter implements ChangeBlock.Filter {
   }
 
   @Override
+  public boolean affectsAnyPatient() {
+    return !firstVisibleOffsets.isEmpty();
+  }
+
+  @Override
   public boolean affectsPatient(String patient) {
     return firstVisibleOffsets.containsKey(patient);
   }

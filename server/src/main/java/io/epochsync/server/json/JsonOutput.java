@@ -28,7 +28,11 @@ final class JsonOutput {
   private long epochMinute = Long.MIN_VALUE;
 
   JsonOutput(int initialCapacity) {
-    writer = new ByteWriter(initialCapacity);
+    this(new ByteWriter(initialCapacity));
+  }
+
+  JsonOutput(ByteWriter writer) {
+    this.writer = writer;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.epochsync.server.json;
 import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.ScratchArray;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param mutations the valid mutations, in order
  */
 public record Push(List<Entry> entries, List<Mutation> mutations) {
-  private static final int TYPICAL_RESULT_BYTES = 128;
+  private static final int TYPICAL_RESULT_BYTES = 192;
+  private static final ScratchArray RESPONSE = new ScratchArray();
   private static final byte[] START = JsonOutput.compileFragment("{'results':[");
   private static final byte[] KEY = JsonOutput.compileFragment("{'key':");
   private static final byte[] APPLIED =
@@ -33,8 +35,7 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
       throw new IllegalArgumentException(
           "results has " + results.size() + " elements, expected " + mutations.size());
     }
-    JsonOutput output =
-        new JsonOutput(START.length + entries.size() * TYPICAL_RESULT_BYTES).writeRaw(START);
+    JsonOutput output = startResponse(entries.size());
     Iterator<MutationResult> remainingResults = results.iterator();
     for (Entry entry : entries) {
       writeResult(
@@ -47,8 +48,7 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
 
   /** Returns a response body with one status for each of {@code keys}. */
   public static byte[] encodeStatuses(List<String> keys, List<WriteStatus> statuses) {
-    JsonOutput output =
-        new JsonOutput(START.length + keys.size() * TYPICAL_RESULT_BYTES).writeRaw(START);
+    JsonOutput output = startResponse(keys.size());
     for (int index = 0; index < keys.size(); index++) {
       WriteStatus status = statuses.get(index);
       output.writeSeparator();
@@ -68,6 +68,11 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
     JsonOutput output = new JsonOutput(TYPICAL_RESULT_BYTES);
     writeResult(output, key, result);
     return output.toByteArray();
+  }
+
+  private static JsonOutput startResponse(int resultCount) {
+    return new JsonOutput(RESPONSE.acquireWriter(resultCount * TYPICAL_RESULT_BYTES))
+        .writeRaw(START);
   }
 
   private static void writeResult(JsonOutput output, String key, MutationResult result) {
