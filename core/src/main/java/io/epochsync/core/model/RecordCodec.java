@@ -5,6 +5,7 @@ import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operations;
+import io.epochsync.protocol.ScratchArray;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
@@ -43,6 +44,9 @@ public final class RecordCodec<T> {
           Operations.class, RecordCodec.<Operations>create(Operations::write, Operations::read),
           Mutation.class, create(RecordCodec::writeMutation, RecordCodec::readMutation));
 
+  private static final ScratchArray ENCODING = new ScratchArray();
+  private static final int MIN_SCRATCH_BYTES = 32 << 10;
+
   private final BiConsumer<T, ByteWriter> encoder;
   private final Function<ByteReader, T> decoder;
 
@@ -69,7 +73,7 @@ public final class RecordCodec<T> {
   }
 
   public byte[] encode(T value) {
-    ByteWriter writer = new ByteWriter(192);
+    ByteWriter writer = ENCODING.acquireWriter(MIN_SCRATCH_BYTES);
     write(value, writer);
     return writer.toByteArray();
   }

@@ -85,7 +85,7 @@ record HomeWriter(
           MutationResult.applied(
               entry.version(),
               false,
-              ConflictBits.listConflicts(entry.operations(), entry.conflicts()));
+              ConflictBits.listConflictsLazily(entry.operations(), entry.conflicts()));
     }
     Set<String> purgedRecords = copy.findPurgedRecords(mutation.operations());
     return purgedRecords.isEmpty() ? result : result.withPurgedRecords(List.copyOf(purgedRecords));

@@ -20,12 +20,15 @@ public final class ConflictBits {
    */
   public static List<MutationResult.Conflict> listConflicts(
       Operations operations, byte[] conflicts) {
-    if (conflicts.length == 0) {
-      return List.of();
-    }
+    return conflicts.length == 0 ? List.of() : decodeConflicts(operations, conflicts);
+  }
+
+  /** As {@link #listConflicts}, for exactly the {@code operations} whose check set the bits. */
+  public static List<MutationResult.Conflict> listConflictsLazily(
+      Operations operations, byte[] conflicts) {
     return conflicts.length == 1 && Integer.bitCount(conflicts[0]) == 1
         ? new SingleConflict(operations, conflicts)
-        : decodeConflicts(operations, conflicts);
+        : listConflicts(operations, conflicts);
   }
 
   /** Decodes the names when they are read, because a follower needs only their number. */

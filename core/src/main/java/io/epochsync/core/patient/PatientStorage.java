@@ -3,9 +3,6 @@ package io.epochsync.core.patient;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** What the patient copies of one partition share. Owned by the state thread. */
@@ -16,8 +13,7 @@ public final class PatientStorage {
   final LongSupplier appliedIndex;
   final AssignmentInterner assignments = new AssignmentInterner();
 
-  /** The views that are ahead of their copies. */
-  final Set<WriteView> pendingViews = new LinkedHashSet<>();
+  final PendingEntries pendingEntries = new PendingEntries();
 
   JournalBuffer journal = new JournalBuffer();
 
@@ -35,6 +31,6 @@ public final class PatientStorage {
 
   /** Forgets the decisions that have not been applied, because they may never commit. */
   public void discardPendingDecisions() {
-    List.copyOf(pendingViews).forEach(WriteView::discard);
+    pendingEntries.discardViews();
   }
 }

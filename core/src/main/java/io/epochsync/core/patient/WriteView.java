@@ -2,8 +2,6 @@ package io.epochsync.core.patient;
 
 import io.epochsync.core.store.Cache;
 import io.epochsync.core.store.CachedStore;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +21,10 @@ public final class WriteView extends Cache.Item {
   private final PatientIndex index;
   private @Nullable CachedImage image;
 
-  /** The entries that are decided but not applied, oldest first, or null if there are none. */
-  private @Nullable Deque<JournalEntry> pendingEntries;
-
+  private int firstPendingSlot = PendingEntries.NO_SLOT;
+  private int lastPendingSlot = PendingEntries.NO_SLOT;
+  private int pendingCount;
+  private long pendingVersion;
   private int pendingHeldCount;
   private long pendingHeldBytes;
 
@@ -46,11 +45,11 @@ public final class WriteView extends Cache.Item {
   }
 
   public long getVersion() {
-    return pendingEntries == null ? copy.getVersion() : pendingEntries.getLast().version();
+    return hasPendingEntries() ? pendingVersion : copy.getVersion();
   }
 
   public long getEntryCount() {
-    return copy.getEntryCount() + (pendingEntries == null ? 0 : pendingEntries.size());
+    return copy.getEntryCount() + pendingCount;
   }
 
   public int getHeldCount() {
@@ -63,8 +62,7 @@ public final class WriteView extends Cache.Item {
 
   public PatientImage getImage() {
     if (image == null) {
-      image =
-          new CachedImage(copy, storage, () -> pendingEntries == null ? List.of() : pendingEntries);
+      image = new CachedImage(copy, storage, this::listPendingEntries);
     }
     return image.getImage();
   }
@@ -95,43 +93,41 @@ public final class WriteView extends Cache.Item {
    * ones.
    */
   public void addPendingEntry(JournalEntry entry, HashedEntry hashes) {
-    if (pendingEntries == null) {
-      pendingEntries = new ArrayDeque<>(2);
-      storage.pendingViews.add(this);
+    lastPendingSlot = storage.pendingEntries.addEntry(this, lastPendingSlot, entry);
+    if (pendingCount++ == 0) {
+      firstPendingSlot = lastPendingSlot;
     }
-    pendingEntries.add(entry);
+    pendingVersion = entry.version();
     countHeldWrite(entry, 1);
     applyEntry(entry, hashes);
   }
 
   boolean hasPendingEntries() {
-    return pendingEntries != null;
+    return pendingCount > 0;
   }
 
   /** Follows the copy, which has appended {@code entry}. */
   void followEntry(JournalEntry entry) {
-    if (pendingEntries == null) {
+    if (!hasPendingEntries()) {
       applyEntry(entry, new HashedEntry(entry, storage.hashes));
       return;
     }
-    JournalEntry pending = pendingEntries.remove();
-    if (!pending.key().equals(entry.key())) {
+    if (!storage.pendingEntries.mayHaveKey(firstPendingSlot, entry.key())) {
       throw new IllegalStateException(
           copy.getAdmission()
               + " got key "
               + entry.key()
               + ", expected the decided key "
-              + pending.key());
+              + listPendingEntries().getFirst().key());
     }
     countHeldWrite(entry, -1);
-    if (pendingEntries.isEmpty()) {
-      pendingEntries = null;
-      storage.pendingViews.remove(this);
-    }
+    removePendingEntry();
   }
 
   void discard() {
-    storage.pendingViews.remove(this);
+    while (hasPendingEntries()) {
+      removePendingEntry();
+    }
     CachedImage.close(image);
     chargeBytes(0);
     copy.view = null;
@@ -142,7 +138,7 @@ public final class WriteView extends Cache.Item {
   protected void shrink(boolean wasRecentlyUsed) {
     if (index.trimHistory()) {
       chargeIndex();
-    } else if (!wasRecentlyUsed && pendingEntries == null) {
+    } else if (!wasRecentlyUsed && !hasPendingEntries()) {
       discard();
     }
   }
@@ -159,14 +155,23 @@ public final class WriteView extends Cache.Item {
   }
 
   private @Nullable KeyOutcome findRecentOutcome(String key) {
-    if (pendingEntries != null) {
-      for (JournalEntry entry : pendingEntries) {
-        if (entry.key().equals(key)) {
-          return KeyOutcome.of(entry, storage.hashes);
-        }
+    for (JournalEntry entry : listPendingEntries()) {
+      if (entry.key().equals(key)) {
+        return KeyOutcome.of(entry, storage.hashes);
       }
     }
     return copy.content.findBufferedOutcome(key, storage);
+  }
+
+  private List<JournalEntry> listPendingEntries() {
+    return storage.pendingEntries.listEntries(firstPendingSlot);
+  }
+
+  private void removePendingEntry() {
+    firstPendingSlot = storage.pendingEntries.removeEntry(firstPendingSlot);
+    if (--pendingCount == 0) {
+      lastPendingSlot = PendingEntries.NO_SLOT;
+    }
   }
 
   private void countHeldWrite(JournalEntry entry, int sign) {
