@@ -181,13 +181,17 @@ public final class StatusJob {
     // A held write that record purges have emptied must not read as a purge of the patient.
     WriteStatus emptied =
         new WriteStatus(PATIENT_PURGED.result(), List.copyOf(copy.getPurgedRecords()));
+    long version = copy.getVersion();
+    // A checkpoint can add later purges, or later writes that the mirrors still lack.
     return image ->
-        new Answer(
-            writes.stream()
-                .map(
-                    write ->
-                        WriteStatus.read(image, keyHorizonMillis, write.key(), write.records()))
-                .map(status -> status.equals(PATIENT_PURGED) ? emptied : status)
-                .toList());
+        image.getVersion() != version
+            ? MOVING
+            : new Answer(
+                writes.stream()
+                    .map(
+                        write ->
+                            WriteStatus.read(image, keyHorizonMillis, write.key(), write.records()))
+                    .map(status -> status.equals(PATIENT_PURGED) ? emptied : status)
+                    .toList());
   }
 }
