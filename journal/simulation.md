@@ -129,7 +129,8 @@ then read from the server and fixed in the model, which is therefore not indepen
 **Time skips instead of a shorter retention.** A test-only retention would not test the constant, and 14 days of heartbeats
 cannot be simulated. All wall clocks jump together while the monotonic clocks continue. A skip of more than 7 days during a
 sync hides the teams that were already pulled, as the client intends. That failed I3 in 20 of 200 seeds, so a patient may
-now be absent after exactly such a sync.
+now be absent after exactly such a sync. I8 had a similar false alarm: an admission that is queued during a sync shows a
+patient that the server has meanwhile assigned elsewhere. The check accepts that only if the view has nothing but queued text.
 
 | Bug | Found by | Fix |
 | --- | --- | --- |

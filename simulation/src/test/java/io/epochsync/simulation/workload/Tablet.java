@@ -10,6 +10,7 @@ import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.MemoryStorage;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.testing.PatientModel;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult.Reason;
@@ -274,7 +275,9 @@ public final class Tablet implements SyncListener {
     checkers
         .violations()
         .require(
-            version < 0 || checkers.access().hasPossibleAccess(author, patient, startTime),
+            version < 0
+                || checkers.access().hasPossibleAccess(author, patient, startTime)
+                || showsOnlyQueuedAdmission(patient),
             "I8: a tablet shows a removed patient after a sync",
             author,
             patient,
@@ -290,6 +293,20 @@ public final class Tablet implements SyncListener {
             patient,
             version,
             startTime);
+  }
+
+  /** An admission that is queued during a sync shows its own text, whatever access it will meet. */
+  private boolean showsOnlyQueuedAdmission(String patient) {
+    List<Mutation> queued =
+        client.listWrites().stream()
+            .filter(LocalWrite::isQueued)
+            .map(LocalWrite::mutation)
+            .filter(mutation -> mutation.patient().equals(patient))
+            .toList();
+    PatientModel expected = new PatientModel(0);
+    queued.forEach(mutation -> expected.applyOperations(mutation.operations()));
+    return queued.stream().anyMatch(Mutation::createPatient)
+        && client.getPatient(patient).orElseThrow().records().equals(expected.getRecords());
   }
 
   private void openClient() {
