@@ -21,6 +21,8 @@ import io.epochsync.simulation.workload.DirectReader;
 import io.epochsync.simulation.workload.ErasureAuditor;
 import io.epochsync.simulation.workload.Tablet;
 import io.epochsync.simulation.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -141,11 +143,18 @@ final class Simulator {
   }
 
   private void checkHeldWrites() {
-    var listing =
-        callCluster(
-            "list held writes",
-            process -> process.getHeldWriteService().listHeldWrites(null, null, null, 10_000));
-    assertThat(listing.items().stream().map(HeldWriteService.HeldSummary::key))
+    List<HeldWriteService.HeldSummary> writes = new ArrayList<>();
+    String next = null;
+    do {
+      String after = next;
+      var page =
+          callCluster(
+              "list held writes",
+              process -> process.getHeldWriteService().listHeldWrites(null, null, after, 100));
+      writes.addAll(page.items());
+      next = page.next();
+    } while (next != null);
+    assertThat(writes.stream().map(HeldWriteService.HeldSummary::key))
         .as("I6: held writes")
         .containsExactlyElementsOf(
             checkers.writes().listHeldWrites().stream().map(Mutation::key).toList());

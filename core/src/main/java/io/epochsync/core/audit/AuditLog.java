@@ -74,7 +74,7 @@ public final class AuditLog extends Persistent {
   }
 
   /** Returns work for any thread that answers {@code query} from the entries that exist now. */
-  public Function<Store, List<Entry>> createSearch(Query query) {
+  public Function<Store, Stream<Entry>> createSearch(Query query) {
     long count = storedCount;
     List<Entry> unstored = List.copyOf(unstoredEntries);
     return store ->
@@ -85,8 +85,7 @@ public final class AuditLog extends Persistent {
                     .filter(
                         entry -> query.target == null || query.target.equals(entry.event.target())))
             .filter(entry -> !query.startsAfter(entry))
-            .limit(query.limit)
-            .toList();
+            .limit(query.limit);
   }
 
   @Override

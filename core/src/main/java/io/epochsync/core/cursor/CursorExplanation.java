@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record CursorExplanation(
     @Nullable Stamps cursor, @Nullable Stamps current, NextPull nextPull) {
-  /** Every removal fits in the page, so that a resync behind them is planned too. */
+  /** Bounds the pages that counting loads. */
+  private static final int MAX_COUNT = 10_000;
+
   private static final PagePlanner.Budget BUDGET =
       new PagePlanner.Budget(1, Integer.MAX_VALUE, SizeEstimator.BINARY);
 
@@ -41,7 +43,10 @@ public record CursorExplanation(
   public record NextPull(
       Action action, @Nullable String reason, @Nullable String detail, Backlog backlog) {}
 
-  /** The events that the tablet would get, apart from the states of a resync. */
+  /**
+   * The events that the tablet would get, apart from the states of a resync. Removals and gains are
+   * counted up to 10,000.
+   */
   public record Backlog(long removalCount, long gainedPatientCount, long changeCount) {
     static final Backlog EMPTY = new Backlog(0, 0, 0);
   }
@@ -65,7 +70,9 @@ public record CursorExplanation(
     }
     Member member = requireNonNull(requireNonNull(team).findMember(reader.user()));
     StartPosition position =
-        cursor == null ? new StartPosition.Invalid() : new StartPosition.At(cursor);
+        cursor == null
+            ? new StartPosition.Invalid()
+            : new StartPosition.At(skipRemovals(cursor, team));
     PagePlan plan = new PagePlanner(partition, team, reader, BUDGET).planPage(position);
     return new CursorExplanation(
         stamps,
@@ -77,14 +84,27 @@ public record CursorExplanation(
         describePull(team, cursor, findResync(plan)));
   }
 
+  /** A page that is full of removals would hide a resync that follows them. */
+  private static Cursor skipRemovals(Cursor cursor, Team team) {
+    return new Cursor(
+        cursor.timeline(),
+        cursor.membershipEpoch(),
+        Math.max(cursor.accessEpoch(), team.getAccessEpoch()),
+        cursor.gainEpoch(),
+        cursor.offset(),
+        cursor.horizon(),
+        cursor.scan(),
+        cursor.partialState());
+  }
+
   private static NextPull describePull(
       Team team, @Nullable Cursor cursor, Event.@Nullable Resync resync) {
     Backlog backlog =
         cursor == null || (resync != null && resync.reason().getScope() == Event.ResyncScope.TEAM)
             ? Backlog.EMPTY
             : new Backlog(
-                team.getAccessLog().getRemovalsAfter(cursor.accessEpoch()).size(),
-                team.countAdmissionsAfter(cursor.gainEpoch()),
+                team.getAccessLog().listRemovalsAfter(cursor.accessEpoch(), MAX_COUNT).size(),
+                team.countAdmissionsAfter(cursor.gainEpoch(), MAX_COUNT),
                 resync == null ? team.getFeed().getHeadOffset() - cursor.offset() : 0);
     if (resync != null) {
       return new NextPull(Action.RESYNC, resync.reason().getWireName(), resync.detail(), backlog);

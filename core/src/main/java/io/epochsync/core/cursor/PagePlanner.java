@@ -35,6 +35,8 @@ public final class PagePlanner {
   /** Bounds the time and the memory of planning one page. */
   private static final int MAX_VISITED_COPIES = 4096;
 
+  private static final int MAX_REMOVALS = 4096;
+
   private final Partition partition;
   private final Team team;
   private final Author reader;
@@ -211,12 +213,11 @@ public final class PagePlanner {
 
   /** Returns whether all removals fit in the page. */
   private boolean planRemovals() {
-    List<Removal> removals = team.getAccessLog().getRemovalsAfter(accessEpoch);
-    int count =
-        (int)
-            Math.min(
-                removals.size(),
-                Math.max(1, budget.maxBytes / budget.estimator.estimateBytes(NOTICE_RAW_BYTES, 1)));
+    int limit =
+        Math.clamp(
+            budget.maxBytes / budget.estimator.estimateBytes(NOTICE_RAW_BYTES, 1), 1, MAX_REMOVALS);
+    List<Removal> removals = team.getAccessLog().listRemovalsAfter(accessEpoch, limit + 1);
+    int count = Math.min(removals.size(), limit);
     if (count > 0) {
       addNotices(removals.subList(0, count).stream().map(Removal::toEvent).toList());
     }

@@ -39,6 +39,6 @@ public record PageScope(
   /** Returns whether the response may still be sent, given everything applied since its plan. */
   public boolean isStillVisible() {
     return !isReaderDenied()
-        && team.getAccessLog().getRemovalsAfter(accessEpoch).stream().noneMatch(this::isAffectedBy);
+        && !team.getAccessLog().mayHaveRemovalAfter(accessEpoch, this::isAffectedBy);
   }
 }

@@ -12,12 +12,12 @@ import io.epochsync.core.patient.AssignmentInterner;
 import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.PagedMap;
+import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +33,7 @@ public final class Directory {
 
   private static final RecordCodec<PendingFence> FENCE_CODEC = RecordCodec.of(PendingFence.class);
 
+  private final CachedStore store;
   private final ChangeTracker changes;
   private final MessageSender sender;
   private final Listener listener;
@@ -63,19 +64,20 @@ public final class Directory {
       Listener listener,
       AuditLog auditLog,
       IntSupplier featureLevel) {
+    this.store = store;
     changes = store.changes;
     patients = createEntries(store, Target.Kind.PATIENT);
     users = createEntries(store, Target.Kind.USER);
     this.sender = sender;
     this.listener = listener;
     this.auditLog = auditLog;
-    purges = new PurgeLedger(changes);
+    purges = new PurgeLedger(store);
     calls = new CallLedger(changes);
     rules =
         new AccessRules(
             partition,
             sender,
-            purges.getPurgesById()::containsKey,
+            purges::containsPurge,
             () -> featureLevel.getAsInt() == FeatureLevel.INITIAL);
   }
 
@@ -91,11 +93,7 @@ public final class Directory {
     calls.load(store);
   }
 
-  /** Returns whether {@code target} has had an operation. Like every lookup, it can miss. */
-  public boolean hasEntry(Target target) {
-    return findEntry(target) != null;
-  }
-
+  /** Returns the entry or null. Like every lookup, it can miss. */
   public @Nullable PatientEntry findPatient(String patient) {
     DirectoryEntry entry = findEntry(Target.ofPatient(patient));
     return entry == null ? null : entry.patient;
@@ -106,9 +104,17 @@ public final class Directory {
     return entry == null ? UserEntry.EMPTY : entry.user;
   }
 
-  /** Returns the completed purges by ID. */
-  public NavigableMap<String, Purge> getPurges() {
-    return purges.getPurgesById();
+  /** Looks up what the queued requests of {@code target} and {@code newRequests} will read. */
+  public void prefetchRequests(Prefetch prefetch, Target target, List<AccessRequest> newRequests) {
+    DirectoryEntry entry = store.attempt(prefetch, () -> findEntry(target));
+    for (List<AccessRequest> requests :
+        List.of(newRequests, entry == null ? List.<AccessRequest>of() : entry.queue)) {
+      for (AccessRequest request : requests) {
+        if (request.operation() instanceof AccessOperation.PurgePatient purge) {
+          purges.prefetchPurge(prefetch, target.id(), purge);
+        }
+      }
+    }
   }
 
   public PurgeLedger getPurgeLedger() {
@@ -255,7 +261,7 @@ public final class Directory {
       AccessOperation.PurgePatient purge,
       AccessOutcome outcome,
       long timeMillis) {
-    if (!getPurges().containsKey(purge.purge())) {
+    if (!purges.containsPurge(purge.purge())) {
       AccessRequest request = entry.queue.getFirst();
       auditLog.append(AuditEvent.ofRequest(entry.target, request, timeMillis));
       purges.addPurge(entry, request.actor(), purge, timeMillis);

@@ -3,7 +3,11 @@ package io.epochsync.core.directory;
 import static java.util.Objects.requireNonNull;
 
 import io.epochsync.core.model.RecordCodec;
-import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.CachedStore;
+import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.PagedMap;
+import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.store.RowValue;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import java.util.Collection;
@@ -13,24 +17,49 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The fenced purges of one patient directory, and their stages. Owned by the state thread. */
+/**
+ * The fenced purges of one patient directory, and their stages. An erased purge is only a stored
+ * row, which workers read. The rules use paged indexes, whose lookups can miss; see {@link
+ * PagedMap}. Owned by the state thread.
+ */
 public final class PurgeLedger {
   private static final RecordCodec<Purge> CODEC = RecordCodec.of(Purge.class);
+  private static final RecordCodec<Key> KEY_CODEC = RecordCodec.of(Key.class);
+  private static final RecordCodec<Head> HEAD_CODEC = RecordCodec.of(Head.class);
 
-  private final ChangeTracker changes;
-  private final NavigableMap<String, Purge> purgesById = new TreeMap<>();
+  private final CachedStore store;
+  private final Map<String, PagedMap<Key, RowValue<Key>>> indexesByName = new HashMap<>();
+  private final PagedMap<Key, RowValue<Key>> idIndex;
+  private final PagedMap<Key, RowValue<Key>> timeIndex;
+  private final PagedMap<Key, RowValue<Key>> missingRecordIndex;
   private final NavigableMap<Long, Purge> unerasedBySequence = new TreeMap<>();
-  private final Map<String, Set<String>> missingRecordsByPatient = new HashMap<>();
+  private final Map<String, Purge> unstoredById = new HashMap<>();
+  private long purgeCount;
 
-  PurgeLedger(ChangeTracker changes) {
-    this.changes = changes;
+  private record Key(String text) {
+    RowValue<Key> toValue() {
+      return new RowValue<>(text, this);
+    }
+  }
+
+  private record Head(long purgeCount) {}
+
+  PurgeLedger(CachedStore store) {
+    this.store = store;
+    idIndex = createIndex("id");
+    timeIndex = createIndex("time");
+    missingRecordIndex = createIndex("missing");
   }
 
   public long getPurgeCount() {
-    return purgesById.size();
+    return purgeCount;
   }
 
   /** Returns the purges that are not erased yet, oldest first. */
@@ -38,38 +67,79 @@ public final class PurgeLedger {
     return Collections.unmodifiableCollection(unerasedBySequence.values());
   }
 
-  /** Moves those of the first {@code purgeCount} purges that are not erased to {@code stage}. */
-  public void advancePurges(long purgeCount, Purge.Stage stage, long timeMillis) {
-    for (Purge purge : List.copyOf(unerasedBySequence.headMap(purgeCount).values())) {
+  /** Returns the IDs that follow a position, in descending order of time and then ID. */
+  public Stream<String> streamIdsAfter(long fencedAtMillis, String id) {
+    int timeLength = formatTimeKey(0, "").length();
+    return timeIndex
+        .streamValuesAfter(formatTimeKey(fencedAtMillis, id))
+        .map(value -> invertOrder(value.getKey().substring(timeLength)));
+  }
+
+  /** Returns work for any thread that reads those of {@code ids} that exist, as it advances. */
+  public Function<Store, Stream<Purge>> createReader(List<String> ids) {
+    Map<String, Purge> unstored = new HashMap<>();
+    ids.stream()
+        .map(unstoredById::get)
+        .filter(Objects::nonNull)
+        .forEach(purge -> unstored.put(purge.id(), purge));
+    return source ->
+        ids.stream()
+            .map(id -> unstored.containsKey(id) ? unstored.get(id) : readPurge(source, id))
+            .filter(Objects::nonNull);
+  }
+
+  /** Moves those of the first {@code count} purges that are not erased to {@code stage}. */
+  public void advancePurges(long count, Purge.Stage stage, long timeMillis) {
+    for (Purge purge : List.copyOf(unerasedBySequence.headMap(count).values())) {
       savePurge(purge.advanceTo(stage, timeMillis));
     }
   }
 
-  NavigableMap<String, Purge> getPurgesById() {
-    return Collections.unmodifiableNavigableMap(purgesById);
+  void load(Store source) {
+    PagedMap.loadBoundaries(source, Table.PURGE, name -> requireNonNull(indexesByName.get(name)));
+    Table.PURGE_HEAD.loadRows(source, HEAD_CODEC, head -> purgeCount = head.purgeCount);
+    Table.UNERASED_PURGE.loadRows(
+        source,
+        KEY_CODEC,
+        id -> {
+          Purge purge = requireNonNull(readPurge(source, id.text));
+          unerasedBySequence.put(purge.sequence(), purge);
+        });
+    if (purgeCount == 0) {
+      // Store format 1 has the purges without indexes.
+      Table.PURGE.loadRows(source, CODEC, this::indexPurge);
+    }
   }
 
-  void load(Store store) {
-    Table.PURGE.loadRows(store, CODEC, this::indexPurge);
+  boolean containsPurge(String id) {
+    return idIndex.find(id) != null;
+  }
+
+  /** Looks up what starting and finishing {@code operation} will read. */
+  void prefetchPurge(Prefetch prefetch, String patient, AccessOperation.PurgePatient operation) {
+    store.attempt(prefetch, () -> containsPurge(operation.purge()));
+    store.attempt(prefetch, () -> timeIndex.find(""));
+    for (String record : operation.records()) {
+      store.attempt(prefetch, () -> wasMissing(patient, record));
+    }
   }
 
   /** Returns those of {@code records} that the running purge or an earlier one found missing. */
   List<String> listMissingRecords(DirectoryEntry entry, List<String> records) {
-    Set<String> earlier = missingRecordsByPatient.getOrDefault(entry.target.id(), Set.of());
     Set<String> current =
-        entry.findings == null ? Set.of() : Set.copyOf(entry.findings.missingRecords());
+        entry.findings == null ? Set.of() : new HashSet<>(entry.findings.missingRecords());
     return records.stream()
-        .filter(record -> earlier.contains(record) || current.contains(record))
+        .filter(record -> current.contains(record) || wasMissing(entry.target.id(), record))
         .toList();
   }
 
   void addPurge(
       DirectoryEntry entry, String actor, AccessOperation.PurgePatient operation, long timeMillis) {
     PatientEntry patient = requireNonNull(entry.patient);
-    savePurge(
+    indexPurge(
         new Purge(
             operation.purge(),
-            getPurgeCount(),
+            purgeCount,
             entry.target.id(),
             operation.records(),
             actor,
@@ -81,22 +151,60 @@ public final class PurgeLedger {
             listMissingRecords(entry, operation.records())));
   }
 
-  private void savePurge(Purge purge) {
-    indexPurge(purge);
-    changes.getNextCheckpoint().putRow(Table.PURGE.createKey(purge.id()), CODEC, purge);
+  private void indexPurge(Purge purge) {
+    savePurge(purge);
+    idIndex.add(new Key(purge.id()).toValue());
+    timeIndex.add(new Key(formatTimeKey(purge.fencedAtMillis(), purge.id())).toValue());
+    for (String record : purge.listMissingRecords()) {
+      missingRecordIndex.put(new Key(formatRecordKey(purge.patient(), record)).toValue());
+    }
+    store
+        .changes
+        .getNextCheckpoint()
+        .putRow(Table.PURGE_HEAD.getPrefix(), HEAD_CODEC, new Head(++purgeCount));
   }
 
-  private void indexPurge(Purge purge) {
-    purgesById.put(purge.id(), purge);
-    if (!purge.listMissingRecords().isEmpty()) {
-      missingRecordsByPatient
-          .computeIfAbsent(purge.patient(), _ -> new HashSet<>())
-          .addAll(purge.listMissingRecords());
-    }
+  private void savePurge(Purge purge) {
+    Checkpoint checkpoint = store.changes.getNextCheckpoint();
+    unstoredById.put(purge.id(), purge);
+    checkpoint.putRow(Table.PURGE.createKey(purge.id()), CODEC, purge);
+    checkpoint.addCompletion(() -> unstoredById.remove(purge.id(), purge));
+    byte[] unerasedKey = Table.UNERASED_PURGE.createKey(purge.sequence());
     if (purge.stage() == Purge.Stage.ERASED) {
       unerasedBySequence.remove(purge.sequence());
+      checkpoint.deleteRow(unerasedKey);
     } else {
       unerasedBySequence.put(purge.sequence(), purge);
+      checkpoint.putRow(unerasedKey, KEY_CODEC, new Key(purge.id()));
     }
+  }
+
+  private boolean wasMissing(String patient, String record) {
+    return missingRecordIndex.find(formatRecordKey(patient, record)) != null;
+  }
+
+  private PagedMap<Key, RowValue<Key>> createIndex(String name) {
+    return indexesByName.computeIfAbsent(
+        name, _ -> new PagedMap<>(store, Table.PURGE, name, KEY_CODEC, Key::toValue, _ -> {}));
+  }
+
+  private static @Nullable Purge readPurge(Store source, String id) {
+    byte[] row = source.get(Table.PURGE.createKey(id));
+    return row == null ? null : CODEC.decode(row);
+  }
+
+  private static String formatRecordKey(String patient, String record) {
+    return patient + " " + record;
+  }
+
+  private static String formatTimeKey(long fencedAtMillis, String id) {
+    return PagedMap.formatKey(Long.MAX_VALUE - fencedAtMillis) + invertOrder(id);
+  }
+
+  /** Reverses the order of ASCII strings of equal length. It is its own inverse. */
+  private static String invertOrder(String text) {
+    StringBuilder inverted = new StringBuilder();
+    text.chars().forEach(character -> inverted.append((char) (character ^ 0x7f)));
+    return inverted.toString();
   }
 }

@@ -1,13 +1,16 @@
 package io.epochsync.core.partition;
 
 import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Mutation;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up what applying a command will read, so that a worker can load what is missing. */
@@ -32,14 +35,14 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
       case Command.FinishHandoff finish ->
           partition.store.attempt(
               prefetch, () -> partition.getOutgoingHandoffs().findSourceCopy(finish.id()));
-      case Command.Submit submit -> prefetchTarget(submit.target());
-      case Command.SubmitCall call -> prefetchTarget(call.submit().target());
+      case Command.Submit submit -> prefetchTarget(submit.target(), submit.request());
+      case Command.SubmitCall call -> prefetchCommand(call.submit());
       case Command.CompleteFence complete -> prefetchTarget(complete.fence().target());
+      case Command.RecordSyncs record -> record.syncs().forEach(this::prefetchDevice);
       case Command.StartTerm _,
           Command.Trim _,
           Command.RecordCall _,
           Command.AdvancePurges _,
-          Command.RecordSyncs _,
           Command.Truncate _ -> {}
     }
   }
@@ -90,7 +93,15 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
     return partition.store.attempt(prefetch, () -> partition.findCopy(team, patient));
   }
 
-  private void prefetchTarget(Target target) {
-    partition.store.attempt(prefetch, () -> partition.getDirectory().hasEntry(target));
+  private void prefetchTarget(Target target, AccessRequest... newRequests) {
+    partition.getDirectory().prefetchRequests(prefetch, target, List.of(newRequests));
+  }
+
+  private void prefetchDevice(DeviceSync sync) {
+    Team team = partition.findTeam(sync.team());
+    if (team != null) {
+      partition.store.attempt(
+          prefetch, () -> team.getDeviceRegistry().hasEverPulled(sync.reader()));
+    }
   }
 }

@@ -114,7 +114,7 @@ public final class Partition {
     partition.heldListing.load(store);
     partition.incomingHandoffs.load(store);
     partition.outgoingHandoffs.load(store);
-    Team.loadTeams(store, partition::getOrCreateTeam);
+    Team.loadTeams(store, partition.store.changes, partition::getOrCreateTeam);
     Table.PATIENT_HEADER.migrateRows(
         store, PatientCopy.ROW_CODEC, partition.changes, partition::migrateCopy);
     return partition;

@@ -80,6 +80,12 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
     markDirty();
   }
 
+  void replaceValue(int index, V value) {
+    getValues().set(index, value).page = null;
+    value.page = this;
+    markDirty();
+  }
+
   /** Removes and returns the values from {@code startIndex} up to {@code endIndex}. */
   List<V> removeValues(int startIndex, int endIndex) {
     List<V> range = getValues().subList(startIndex, endIndex);

@@ -25,8 +25,10 @@ import org.jspecify.annotations.Nullable;
  * kept beyond the current task, because its page can be unloaded. Owned by the state thread.
  */
 public final class PagedMap<R, V extends PagedValue<R>> {
+  public static final int MAX_PAGE_VALUES = 64;
+
   private static final RecordCodec<Boundary> BOUNDARY_CODEC = RecordCodec.of(Boundary.class);
-  private static final int MAX_PAGE_VALUES = 64;
+
   private static final int READ_AHEAD_PAGES = 16;
 
   final CachedStore store;
@@ -97,6 +99,28 @@ public final class PagedMap<R, V extends PagedValue<R>> {
           page.removeValues(isAppend ? index : MAX_PAGE_VALUES / 2, MAX_PAGE_VALUES + 1);
       createPage(upper.getFirst().getKey(), upper);
     }
+  }
+
+  /** Adds {@code value}, or replaces the value that has its key. */
+  public void put(V value) {
+    MapPage<R, V> page = findPage(value.getKey());
+    int index = page == null ? -1 : page.findIndex(value.getKey());
+    if (page == null || index < 0) {
+      add(value);
+    } else {
+      page.replaceValue(index, value);
+    }
+  }
+
+  /** Adds {@code rows}, whose keys follow all others, as a new page. It never misses. */
+  public void appendPage(List<R> rows) {
+    List<V> values = createValues(rows);
+    createPage(hasPages() ? values.getFirst().getKey() : "", values);
+  }
+
+  /** Returns whether a value was ever added. It never misses. */
+  public boolean hasPages() {
+    return !pages.isEmpty();
   }
 
   /** Removes the value of {@code key}, which must be present. */

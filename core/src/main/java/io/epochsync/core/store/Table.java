@@ -35,7 +35,12 @@ public enum Table {
   PENDING_FENCE,
   HANDOFF,
   HANDOFF_ANNOUNCEMENT,
-  HANDOFF_PROGRESS;
+  HANDOFF_PROGRESS,
+  REMOVAL_TAIL,
+  FEED_REMOVAL,
+  REMOVAL_INDEX,
+  PURGE_HEAD,
+  UNERASED_PURGE;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

@@ -36,4 +36,9 @@ public record DeviceSync(String team, Author reader, Kind kind, long accessEpoch
             : 0;
     return new DeviceSync(team.getName(), reader, Kind.CONFIRMED, epoch, timeMillis);
   }
+
+  /** Returns false if the device was told to remove the team. */
+  public boolean hasCopy() {
+    return kind == Kind.STARTED || kind == Kind.CONFIRMED;
+  }
 }

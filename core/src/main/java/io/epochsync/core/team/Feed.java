@@ -175,12 +175,16 @@ public final class Feed extends Persistent {
     if (horizon == getHeadOffset()) {
       sealTail();
     }
+    long firstOffset = getFirstStoredOffset();
     while (!sealedBlocks.isEmpty()
         && sealedBlocks.firstEntry().getValue().getEndOffset() <= horizon) {
       FeedBlock block = sealedBlocks.pollFirstEntry().getValue();
       blocksToWrite.remove(block);
       cache.discardValue(block);
       block.captureDeletion(changes.getNextCheckpoint());
+    }
+    if (getFirstStoredOffset() > firstOffset) {
+      accessLog.feedRemovals.dropRemovalsBelow(getFirstStoredOffset());
     }
   }
 
@@ -191,6 +195,11 @@ public final class Feed extends Persistent {
       changes.markDirty(this);
     }
     return new FeedScrub(sealedBlocks, tail.getStartOffset(), cache);
+  }
+
+  /** Returns the start of the first block, which can precede the horizon. */
+  long getFirstStoredOffset() {
+    return sealedBlocks.isEmpty() ? tail.getStartOffset() : sealedBlocks.firstKey();
   }
 
   void append(Event.Change change) {

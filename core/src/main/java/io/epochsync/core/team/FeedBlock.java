@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ final class FeedBlock implements SharedBuild<byte[]> {
 
   private long checkedEpoch;
   private long lastOverlapEpoch;
+
+  /** A truncated block can no longer be filtered, so a plan that still names it gets no data. */
+  private boolean isDeleted;
+
   private @Nullable ByteWriter rows;
   private int[] rowStarts = new int[0];
 
@@ -124,10 +129,14 @@ final class FeedBlock implements SharedBuild<byte[]> {
 
   /** Returns work for any thread that reads the visible changes of a range. */
   Function<Store, @Nullable List<Event.Change>> createReader(long fromOffset, long toOffset) {
-    VisibilityFilter filter = accessLog.createFilter(cleanEpoch, fromOffset, toOffset);
+    if (isDeleted) {
+      return store -> null;
+    }
+    Supplier<VisibilityFilter> filter =
+        accessLog.feedRemovals.captureFilter(cleanEpoch, fromOffset, toOffset);
     if (rows != null) {
       ChangeRows range = getRows(fromOffset, toOffset);
-      return store -> ChangeBlock.filterChanges(range.decode(), filter);
+      return store -> ChangeBlock.filterChanges(range.decode(), filter.get());
     }
     return store -> {
       byte[] payload = store.get(createPayloadKey());
@@ -137,7 +146,7 @@ final class FeedBlock implements SharedBuild<byte[]> {
               ChangeBlock.decode(payload, fromOffset).stream()
                   .filter(change -> change.offset() < toOffset)
                   .toList(),
-              filter);
+              filter.get());
     };
   }
 
@@ -153,11 +162,14 @@ final class FeedBlock implements SharedBuild<byte[]> {
 
   @Override
   public long getRequiredStamp() {
+    if (isDeleted) {
+      return accessLog.getLastEpoch();
+    }
     if (checkedEpoch < accessLog.getLastEpoch()) {
       lastOverlapEpoch =
           Math.max(
               lastOverlapEpoch,
-              accessLog.findLastOverlap(checkedEpoch, startOffset, getEndOffset()));
+              accessLog.feedRemovals.findLastOverlap(checkedEpoch, startOffset, getEndOffset()));
       checkedEpoch = accessLog.getLastEpoch();
     }
     return lastOverlapEpoch;
@@ -170,20 +182,25 @@ final class FeedBlock implements SharedBuild<byte[]> {
 
   @Override
   public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
+    if (isDeleted) {
+      return new Job<>(accessLog.getLastEpoch(), store -> null);
+    }
     if (outdated != null) {
-      VisibilityFilter filter =
-          accessLog.createFilter(outdated.stamp(), startOffset, getEndOffset());
-      return new Job<>(accessLog.getLastEpoch(), store -> filter.filterBlock(outdated.value()));
+      Supplier<VisibilityFilter> filter =
+          accessLog.feedRemovals.captureFilter(outdated.stamp(), startOffset, getEndOffset());
+      return new Job<>(
+          accessLog.getLastEpoch(), store -> filter.get().filterBlock(outdated.value()));
     }
     if (rows != null) {
       return createSlice(startOffset, getEndOffset(), false).createJob(null);
     }
-    VisibilityFilter filter = accessLog.createFilter(cleanEpoch, startOffset, getEndOffset());
+    Supplier<VisibilityFilter> filter =
+        accessLog.feedRemovals.captureFilter(cleanEpoch, startOffset, getEndOffset());
     return new Job<>(
         accessLog.getLastEpoch(),
         store -> {
           byte[] payload = store.get(createPayloadKey());
-          return payload == null ? null : filter.filterBlock(payload);
+          return payload == null ? null : filter.get().filterBlock(payload);
         });
   }
 
@@ -212,6 +229,7 @@ final class FeedBlock implements SharedBuild<byte[]> {
   }
 
   void captureDeletion(Checkpoint checkpoint) {
+    isDeleted = true;
     checkpoint.deleteRow(Table.BLOCK_HEADER.createKey(team, startOffset));
     checkpoint.deleteRow(createPayloadKey());
   }
@@ -238,11 +256,11 @@ final class FeedBlock implements SharedBuild<byte[]> {
 
     @Override
     public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
-      if (block.rows != null) {
+      if (block.rows != null && !block.isDeleted) {
         ChangeRows range = block.getRows(fromOffset, toOffset);
-        VisibilityFilter filter =
-            block.accessLog.createFilter(block.cleanEpoch, fromOffset, toOffset);
-        return new Job<>(block.accessLog.getLastEpoch(), store -> range.encodeBlock(filter));
+        Supplier<VisibilityFilter> filter =
+            block.accessLog.feedRemovals.captureFilter(block.cleanEpoch, fromOffset, toOffset);
+        return new Job<>(block.accessLog.getLastEpoch(), store -> range.encodeBlock(filter.get()));
       }
       Function<Store, @Nullable List<Event.Change>> reader =
           block.createReader(fromOffset, toOffset);

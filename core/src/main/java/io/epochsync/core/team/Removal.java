@@ -1,6 +1,8 @@
 package io.epochsync.core.team;
 
+import io.epochsync.core.store.Table;
 import io.epochsync.protocol.Event;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,25 @@ public record Removal(
     long toOffset) {
   public boolean overlaps(long startOffset, long endOffset) {
     return Math.max(fromOffset, startOffset) < Math.min(toOffset, endOffset);
+  }
+
+  /** Returns a view of those of {@code removals}, which are in epoch order, after {@code epoch}. */
+  static List<Removal> selectAfter(List<Removal> removals, long epoch) {
+    int low = 0;
+    int high = removals.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (removals.get(middle).epoch <= epoch) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return removals.subList(low, removals.size());
+  }
+
+  byte[] createKey(Table table) {
+    return table.createKey(team, epoch);
   }
 
   public Event toEvent() {

@@ -15,12 +15,12 @@ import io.epochsync.core.store.Table;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operations;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class Team extends Persistent {
   private static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
   private static final RecordCodec<Member> MEMBER_CODEC = RecordCodec.of(Member.class);
-  private static final RecordCodec<Removal> REMOVAL_CODEC = RecordCodec.of(Removal.class);
 
   /** Smaller teams gain too little from sharing states to replay changes for it. */
   private static final int MIN_PATIENTS_TO_SHARE_SCANS = 256;
@@ -41,10 +40,11 @@ public final class Team extends Persistent {
 
   private final String name;
   private final ChangeTracker changes;
-  private final AccessLog accessLog = new AccessLog();
+  private final AccessLog accessLog;
   private final Feed feed;
   private final DeviceRegistry deviceRegistry;
   private final Map<String, Member> members = new HashMap<>();
+  private final NavigableSet<String> sortedUsers = new TreeSet<>();
   private final Roster roster;
   private long patientCount;
   private long accessEpoch;
@@ -60,12 +60,13 @@ public final class Team extends Persistent {
     roster = new Roster(name, storage);
     this.name = name;
     changes = storage.store.changes;
+    accessLog = new AccessLog(name, storage.store);
     feed = new Feed(name, accessLog, changes, cache);
-    deviceRegistry = new DeviceRegistry(name, changes);
+    deviceRegistry = new DeviceRegistry(name, storage.store);
   }
 
   /** Loads the rows of every team into the object that {@code teams} returns for its name. */
-  public static void loadTeams(Store store, Function<String, Team> teams) {
+  public static void loadTeams(Store store, ChangeTracker changes, Function<String, Team> teams) {
     Table.TEAM.loadRows(
         store,
         ROW_CODEC,
@@ -76,15 +77,12 @@ public final class Team extends Persistent {
           team.patientCount = Objects.requireNonNullElse(row.patientCount, 0L);
         });
     Table.MEMBER.loadRows(
-        store,
-        MEMBER_CODEC,
-        member -> teams.apply(member.team()).members.put(member.user(), member));
-    Table.REMOVAL.loadRows(
-        store, REMOVAL_CODEC, removal -> teams.apply(removal.team()).accessLog.add(removal));
+        store, MEMBER_CODEC, member -> teams.apply(member.team()).indexMember(member));
     PagedMap.loadBoundaries(store, Table.PATIENT_HEADER, owner -> teams.apply(owner).roster.copies);
     PagedMap.loadBoundaries(store, Table.ADMISSION, owner -> teams.apply(owner).roster.admissions);
     Feed.loadFeeds(store, teamName -> teams.apply(teamName).feed);
-    DeviceRegistry.loadRegistries(store, teamName -> teams.apply(teamName).deviceRegistry);
+    AccessLog.loadLogs(store, changes, teams);
+    DeviceRegistry.loadRegistries(store, changes, teamName -> teams.apply(teamName).deviceRegistry);
   }
 
   public String getName() {
@@ -103,9 +101,9 @@ public final class Team extends Persistent {
     return deviceRegistry;
   }
 
-  /** Returns the members in no particular order. */
-  public Collection<Member> getMembers() {
-    return Collections.unmodifiableCollection(members.values());
+  /** Returns the members whose user IDs follow {@code user}, in ID order. */
+  public Stream<Member> streamMembersAfter(String user) {
+    return sortedUsers.tailSet(user, false).stream().map(members::get);
   }
 
   public long getAccessEpoch() {
@@ -157,8 +155,15 @@ public final class Team extends Persistent {
     return roster.streamLoadedAdmissions();
   }
 
-  public long countAdmissionsAfter(long epoch) {
-    return roster.admissions.streamValuesAfter(PagedMap.formatKey(epoch)).count();
+  /** Counts up to {@code limit} of the current copies that were admitted after {@code epoch}. */
+  public long countAdmissionsAfter(long epoch, int limit) {
+    return roster.admissions.streamValuesAfter(PagedMap.formatKey(epoch)).limit(limit).count();
+  }
+
+  /** Returns true only if no admission or reassignment followed {@code epoch}. */
+  public boolean hasOnlyPurgesAfter(long epoch) {
+    return epoch == accessEpoch
+        || (accessLog.getLastEpoch() == accessEpoch && accessLog.hasOnlyPurgesAfter(epoch));
   }
 
   /** Returns whether a current copy was admitted at {@code epoch}. */
@@ -197,6 +202,7 @@ public final class Team extends Persistent {
 
   public void revokeMembership(String user) {
     members.remove(user);
+    sortedUsers.remove(user);
     changes.getNextCheckpoint().deleteRow(createMemberKey(user));
   }
 
@@ -261,6 +267,11 @@ public final class Team extends Persistent {
         new Row(name, accessEpoch, membershipEpoch, patientCount));
   }
 
+  /** Appends a new removal, or one that is migrated from store format 1. */
+  void addRemoval(Removal removal) {
+    accessLog.addRemoval(removal, feed.getFirstStoredOffset());
+  }
+
   private Removal logRemoval(PatientCopy copy, @Nullable String record, boolean isPurge) {
     Removal removal =
         new Removal(
@@ -271,19 +282,21 @@ public final class Team extends Persistent {
             isPurge,
             copy.getAdmission().offset(),
             copy.getChangeEndOffset());
-    accessLog.add(removal);
+    addRemoval(removal);
     changes.getDigest().add(accessEpoch, feed.getHeadOffset());
-    changes
-        .getNextCheckpoint()
-        .putRow(Table.REMOVAL.createKey(name, accessEpoch), REMOVAL_CODEC, removal);
     changes.markDirty(this);
     return removal;
   }
 
   private void putMember(Member member) {
     changes.getDigest().add(member.epoch(), member.revokedDevices().size());
-    members.put(member.user(), member);
+    indexMember(member);
     changes.getNextCheckpoint().putRow(createMemberKey(member.user()), MEMBER_CODEC, member);
+  }
+
+  private void indexMember(Member member) {
+    members.put(member.user(), member);
+    sortedUsers.add(member.user());
   }
 
   private byte[] createMemberKey(String user) {

@@ -71,6 +71,11 @@ final class AuditLogTest {
   }
 
   private List<AuditLog.Entry> searchEntries(AuditLog.Query query) {
-    return replica.getPartition().getAuditLog().createSearch(query).apply(replica.getStore());
+    return replica
+        .getPartition()
+        .getAuditLog()
+        .createSearch(query)
+        .apply(replica.getStore())
+        .toList();
   }
 }

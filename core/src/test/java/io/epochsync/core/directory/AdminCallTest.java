@@ -141,7 +141,11 @@ final class AdminCallTest {
     applyAtInitialLevel(PATIENT, new AccessOperation.PurgePatient("c", List.of(), "case-3"));
 
     assertThat(second.outcome()).isEqualTo(new AccessOutcome(Status.UNCHANGED, 1, "b"));
-    assertThat(getDirectory(PATIENT).getPurges().values())
+    assertThat(
+            getDirectory(PATIENT)
+                .getPurgeLedger()
+                .createReader(List.of("a", "b", "c"))
+                .apply(cluster.getLeader(cluster.getDirectoryPartition(PATIENT.id())).getStore()))
         .extracting(Purge::reference)
         .containsExactly("case-1", "case-2");
   }

@@ -70,7 +70,11 @@ final class DeviceRegistryTest {
   private List<Long> reloadEpochs() {
     cluster.getLeader(NORTH).writeCheckpoint();
     cluster.getLeader(NORTH).reloadPartition();
-    return cluster.getTeam(NORTH).getDeviceRegistry().getDevices().stream()
+    return cluster
+        .getTeam(NORTH)
+        .getDeviceRegistry()
+        .streamDevicesAfter(null)
+        .filter(DeviceSync::hasCopy)
         .map(DeviceSync::accessEpoch)
         .toList();
   }

@@ -11,10 +11,12 @@ import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.directory.Target;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the audit logs of all partitions, in order of time, partition and sequence number. */
@@ -32,12 +34,16 @@ public final class AuditTrail {
 
   record Position(long orderMillis, int partition, long sequence) {}
 
-  record Item(Position position, AuditEvent event) {}
+  record Item(Position position, AuditEvent event) {
+    int countRecords() {
+      return event.records().size();
+    }
+  }
 
   /** Selects the events at or after {@code start}. */
   record Query(Position start, @Nullable Target target, int limit) {}
 
-  record Answer(List<Item> items) {}
+  record Answer(List<Item> items, boolean hasMore) {}
 
   private AuditTrail() {}
 
@@ -54,9 +60,12 @@ public final class AuditTrail {
         .thenApply(
             answers -> {
               AdminService.Listing<Item> page =
-                  listing.mergeAnswers(
-                      answers.stream().map(Answer::items).toList(),
+                  listing.mergeParts(
+                      answers.stream()
+                          .map(answer -> MergedListing.Part.ofPrefix(answer.items, answer.hasMore))
+                          .toList(),
                       Comparator.comparing(Item::position, ORDER),
+                      Item::countRecords,
                       last -> formatPosition(last.position));
               return new AdminService.Listing<>(
                   page.items().stream().map(Item::event).toList(), page.next());
@@ -83,7 +92,7 @@ public final class AuditTrail {
             partition < start.partition ? start.orderMillis + 1 : start.orderMillis,
             partition == start.partition ? start.sequence : 0,
             query.target,
-            query.limit);
+            query.limit + 1);
     return replica
         .getGroup()
         .confirmLeadership()
@@ -91,16 +100,22 @@ public final class AuditTrail {
             _ ->
                 replica.store.runJob(
                     EventLoop.Priority.BULK_READ,
-                    replica.getState().getAuditLog().createSearch(localQuery)))
-        .thenApply(
-            entries ->
-                new Answer(
-                    entries.stream()
-                        .map(
-                            entry ->
-                                new Item(
-                                    new Position(entry.orderMillis(), partition, entry.sequence()),
-                                    entry.event()))
-                        .toList()));
+                    replica
+                        .getState()
+                        .getAuditLog()
+                        .createSearch(localQuery)
+                        .andThen(entries -> createAnswer(entries, partition, query.limit))));
+  }
+
+  private static Answer createAnswer(Stream<AuditLog.Entry> entries, int partition, int limit) {
+    Iterator<Item> items =
+        entries
+            .map(
+                entry ->
+                    new Item(
+                        new Position(entry.orderMillis(), partition, entry.sequence()),
+                        entry.event()))
+            .iterator();
+    return new Answer(MergedListing.takeItems(items, limit, Item::countRecords), items.hasNext());
   }
 }

@@ -53,6 +53,9 @@ public final class HeldWrites implements HeldWriteService {
 
   private static final String START_POSITION = "~0~";
 
+  /** Bounds the pages that a query loads while its team matches no patient. */
+  private static final int MAX_VISITED_PATIENTS = 128;
+
   private static final Comparator<HeldSummary> LISTING_ORDER =
       Comparator.comparing(HeldSummary::patient)
           .thenComparingLong(HeldSummary::heldAtMillis)
@@ -68,7 +71,8 @@ public final class HeldWrites implements HeldWriteService {
       String afterKey,
       int limit) {}
 
-  record Answer(List<HeldSummary> writes) {}
+  /** The writes up to the position of {@code end}, or all if that is null. */
+  record Answer(List<HeldSummary> writes, @Nullable HeldSummary end) {}
 
   public HeldWrites(DataContext context) {
     this.context = context;
@@ -241,6 +245,8 @@ public final class HeldWrites implements HeldWriteService {
       @Nullable String team, @Nullable String patient, @Nullable String after, int limit) {
     MatchResult position =
         MergedListing.parsePosition(POSITION, after == null ? START_POSITION : after);
+    // All writes of a patient or a team can be in one partition, so each may fill the page.
+    MergedListing listing = new MergedListing(limit, 1);
     Query query =
         new Query(
             team,
@@ -248,19 +254,24 @@ public final class HeldWrites implements HeldWriteService {
             position.group(1),
             Long.parseLong(position.group(2)),
             position.group(3),
-            limit + 1);
+            listing.getPartitionLimit());
     return context
         .router
         .callAllLeaders(LIST, query)
         .thenApply(
             answers -> {
+              AdminService.Listing<HeldSummary> page =
+                  listing.mergeParts(
+                      answers.stream()
+                          .map(answer -> new MergedListing.Part<>(answer.writes, answer.end))
+                          .toList(),
+                      LISTING_ORDER,
+                      _ -> 0,
+                      last -> last.patient() + "~" + last.heldAtMillis() + "~" + last.key());
               // A patient that changes its home between two answers can appear in both.
               Set<HeldSummary> writes = new TreeSet<>(LISTING_ORDER);
-              answers.forEach(answer -> writes.addAll(answer.writes));
-              return AdminService.Listing.cut(
-                  List.copyOf(writes),
-                  limit,
-                  last -> last.patient() + "~" + last.heldAtMillis() + "~" + last.key());
+              writes.addAll(page.items());
+              return new AdminService.Listing<>(List.copyOf(writes), page.next());
             });
   }
 
@@ -274,6 +285,7 @@ public final class HeldWrites implements HeldWriteService {
         query.patient == null || query.patient.compareTo(query.afterPatient) < 0
             ? query.afterPatient
             : query.patient;
+    int visitedCount = 0;
     for (var homes = state.getHeldListing().streamHomesFrom(firstPatient).iterator();
         homes.hasNext(); ) {
       PatientCopy copy = homes.next();
@@ -291,14 +303,17 @@ public final class HeldWrites implements HeldWriteService {
             patient.equals(query.afterPatient)
                 ? copy.getHeldWrites().tailSet(afterWrite, false)
                 : copy.getHeldWrites()) {
-          writes.add(summarizeWrite(patient, write, admissionTeam));
           if (writes.size() == query.limit) {
-            return new Answer(writes);
+            return new Answer(writes, writes.getLast());
           }
+          writes.add(summarizeWrite(patient, write, admissionTeam));
         }
       }
+      if (++visitedCount == MAX_VISITED_PATIENTS) {
+        return new Answer(writes, summarizeWrite(patient, copy.getHeldWrites().last(), null));
+      }
     }
-    return new Answer(writes);
+    return new Answer(writes, null);
   }
 
   private static HeldSummary summarizeWrite(

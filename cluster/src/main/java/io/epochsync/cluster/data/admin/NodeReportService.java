@@ -13,7 +13,6 @@ import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.Member;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -128,9 +127,7 @@ public final class NodeReportService implements ReportService {
   private static Members readMembers(Partition state, TeamQuery query) {
     return new Members(
         Stream.ofNullable(state.findTeam(query.team))
-            .flatMap(team -> team.getMembers().stream())
-            .filter(member -> member.user().compareTo(query.after) > 0)
-            .sorted(Comparator.comparing(Member::user))
+            .flatMap(team -> team.streamMembersAfter(query.after))
             .limit(query.limit)
             .toList());
   }

@@ -3,20 +3,26 @@ package io.epochsync.cluster.data.admin;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.PurgeLedger;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.store.Store;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the purges of all directories, newest first. */
 public final class PurgeListing {
   public static final PartitionCall<Query, Answer> LIST =
-      PartitionCall.createQuery(
+      PartitionCall.create(
           RpcTypes.LIST_PURGES, Query.class, Answer.class, PurgeListing::listInPartition);
 
   private static final Pattern POSITION = Pattern.compile("([0-9]{1,18})-(.+)");
@@ -29,7 +35,7 @@ public final class PurgeListing {
 
   record Query(Position after, int limit) {}
 
-  record Answer(List<Purge> purges) {}
+  record Answer(List<Purge> purges, boolean hasMore) {}
 
   private PurgeListing() {}
 
@@ -42,19 +48,42 @@ public final class PurgeListing {
         .callAllLeaders(LIST, new Query(position, listing.getPartitionLimit()))
         .thenApply(
             answers ->
-                listing.mergeAnswers(
-                    answers.stream().map(Answer::purges).toList(),
+                listing.mergeParts(
+                    answers.stream()
+                        .map(answer -> MergedListing.Part.ofPrefix(answer.purges, answer.hasMore))
+                        .toList(),
                     PURGE_ORDER,
+                    PurgeListing::countRecords,
                     last -> last.fencedAtMillis() + "-" + last.id()));
   }
 
-  private static Answer listInPartition(Partition state, Query query) {
-    return new Answer(
-        state.getDirectory().getPurges().values().stream()
-            .filter(purge -> POSITION_ORDER.compare(getPosition(purge), query.after) > 0)
-            .sorted(PURGE_ORDER)
-            .limit(query.limit)
-            .toList());
+  private static CompletableFuture<Answer> listInPartition(PartitionReplica replica, Query query) {
+    return replica
+        .getGroup()
+        .confirmLeadership()
+        .thenCompose(_ -> replica.loader.runQuery(state -> createSearch(state, query)))
+        .thenCompose(search -> replica.store.runJob(EventLoop.Priority.BULK_READ, search));
+  }
+
+  private static Function<Store, Answer> createSearch(Partition state, Query query) {
+    PurgeLedger ledger = state.getDirectory().getPurgeLedger();
+    List<String> ids =
+        ledger
+            .streamIdsAfter(query.after.fencedAtMillis, query.after.purge)
+            .limit(query.limit + 1L)
+            .toList();
+    return ledger
+        .createReader(ids)
+        .andThen(Stream::iterator)
+        .andThen(
+            purges ->
+                new Answer(
+                    MergedListing.takeItems(purges, query.limit, PurgeListing::countRecords),
+                    purges.hasNext()));
+  }
+
+  private static int countRecords(Purge purge) {
+    return purge.records().size();
   }
 
   private static Position getPosition(Purge purge) {

@@ -8,8 +8,10 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.erasure.SweepPreparation;
+import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Purge;
@@ -26,11 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts purges and reports their progress. Owned by the event loop. */
 public final class Purges {
   public static final PartitionCall<Query, Answer> READ =
-      PartitionCall.createQuery(
-          RpcTypes.READ_PURGE,
-          Query.class,
-          Answer.class,
-          (state, query) -> new Answer(state.getDirectory().getPurges().get(query.purge)));
+      PartitionCall.create(RpcTypes.READ_PURGE, Query.class, Answer.class, Purges::readInPartition);
 
   /** The directory's partition, and a hash of the request so that a repeat has the same ID. */
   private static final Pattern ID = Pattern.compile("([0-9]{1,4})-[0-9a-f]{16}");
@@ -129,5 +127,23 @@ public final class Purges {
           }
           return answer.purge;
         });
+  }
+
+  private static CompletableFuture<Answer> readInPartition(PartitionReplica replica, Query query) {
+    return replica
+        .getGroup()
+        .confirmLeadership()
+        .thenApply(
+            _ ->
+                replica
+                    .getState()
+                    .getDirectory()
+                    .getPurgeLedger()
+                    .createReader(List.of(query.purge)))
+        .thenCompose(
+            reader ->
+                replica.store.runJob(
+                    EventLoop.Priority.READ,
+                    store -> new Answer(reader.apply(store).findAny().orElse(null))));
   }
 }

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.data.erasure;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
@@ -8,13 +9,13 @@ import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
-import io.epochsync.core.team.AccessLog;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Team;
 import java.util.ArrayList;
@@ -22,7 +23,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records the pulls that this node serves, and finds the devices that may still hold removed data.
@@ -30,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class DeviceConfirmations {
   public static final PartitionCall<Query, Answer> LIST_PENDING =
-      PartitionCall.createQuery(
+      PartitionCall.create(
           RpcTypes.LIST_PENDING_DEVICES,
           Query.class,
           Answer.class,
@@ -43,6 +46,7 @@ public final class DeviceConfirmations {
   private static final int MAX_COMMAND_SYNCS = 1_000;
 
   private static final int MAX_BUFFERED_SYNCS = 200_000;
+  private static final int MAX_VISITED_DEVICES = 1_000;
 
   private final DataContext context;
 
@@ -51,10 +55,14 @@ public final class DeviceConfirmations {
 
   private int bufferedCount;
 
-  /** Asks about {@code records}, or about the whole patient if there are none. */
-  record Query(String team, String patient, List<String> records) {}
+  /**
+   * Asks which devices after {@code after} may hold {@code records}, or the whole patient if there
+   * are none.
+   */
+  record Query(String team, String patient, List<String> records, @Nullable Author after) {}
 
-  record Answer(List<DeviceSync> devices) {}
+  /** {@code next} is the {@code after} of the following query, or null at the end. */
+  record Answer(List<DeviceSync> devices, @Nullable Author next) {}
 
   public DeviceConfirmations(DataContext context) {
     this.context = context;
@@ -72,7 +80,7 @@ public final class DeviceConfirmations {
     // A removal can follow a first pull that the registry does not have yet.
     if (sync.kind() == DeviceSync.Kind.REMOVAL_SENT
         ? position instanceof StartPosition.At
-        : team.getDeviceRegistry().isSignificant(sync)) {
+        : mayBeSignificant(replica.getState(), team, sync)) {
       if (!buffers.containsKey(replica.partition)) {
         scheduleFlush(replica.partition, FLUSH_DELAY_MILLIS);
       }
@@ -87,26 +95,43 @@ public final class DeviceConfirmations {
   public CompletableFuture<List<AdminService.PendingDevice>> listPendingDevices(
       List<TeamRef> teams, String patient, List<String> records) {
     return Futures.callAll(
-            teams,
+            teams.stream().sorted(Comparator.comparing(TeamRef::name)).toList(),
             team ->
-                context.router.callLeader(
-                    team.partition(), LIST_PENDING, new Query(team.name(), patient, records)))
-        .thenApply(
-            answers ->
-                answers.stream()
-                    .flatMap(answer -> answer.devices.stream())
-                    .map(
-                        sync ->
-                            new AdminService.PendingDevice(
-                                sync.team(),
-                                sync.reader().user(),
-                                sync.reader().device(),
-                                sync.timeMillis()))
-                    .sorted(
-                        Comparator.comparing(AdminService.PendingDevice::team)
-                            .thenComparing(AdminService.PendingDevice::user)
-                            .thenComparing(AdminService.PendingDevice::device))
-                    .toList());
+                collectDevices(
+                    team.partition(),
+                    new Query(team.name(), patient, records, null),
+                    new ArrayList<>()))
+        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<List<AdminService.PendingDevice>> collectDevices(
+      int partition, Query query, List<AdminService.PendingDevice> devices) {
+    return context
+        .router
+        .callLeader(partition, LIST_PENDING, query)
+        .thenCompose(
+            answer -> {
+              for (DeviceSync sync : answer.devices) {
+                devices.add(
+                    new AdminService.PendingDevice(
+                        query.team,
+                        sync.reader().user(),
+                        sync.reader().device(),
+                        sync.timeMillis()));
+              }
+              return answer.next == null
+                  ? completedFuture(devices)
+                  : collectDevices(
+                      partition,
+                      new Query(query.team, query.patient, query.records, answer.next),
+                      devices);
+            });
+  }
+
+  /** A pull never waits for the registry: a device whose page is not in memory is recorded. */
+  private static boolean mayBeSignificant(Partition state, Team team, DeviceSync sync) {
+    return Objects.requireNonNullElse(
+        state.store.findLoaded(() -> team.getDeviceRegistry().isSignificant(sync)), true);
   }
 
   private void scheduleFlush(int partition, long delayMillis) {
@@ -134,26 +159,46 @@ public final class DeviceConfirmations {
         _ -> scheduleFlush(partition, FLUSH_DELAY_MILLIS));
   }
 
-  private static Answer listInTeam(Partition state, Query query) {
-    Team team = state.findTeam(query.team);
-    if (team == null) {
-      return new Answer(List.of());
-    }
-    AccessLog accessLog = team.getAccessLog();
-    long removalEpoch =
-        query.records.stream()
-            .mapToLong(record -> accessLog.findRemovalEpoch(query.patient, record))
-            .max()
-            .orElseGet(() -> accessLog.findRemovalEpoch(query.patient, null));
-    // While the team has the patient, the devices that have lost the team have lost the patient
-    // too.
+  private static CompletableFuture<Answer> listInTeam(PartitionReplica replica, Query query) {
+    return replica
+        .getGroup()
+        .confirmLeadership()
+        .thenCompose(
+            _ -> {
+              Team team = replica.getState().findTeam(query.team);
+              if (team == null) {
+                return completedFuture(new Answer(List.of(), null));
+              }
+              return replica
+                  .store
+                  .runJob(
+                      EventLoop.Priority.BULK_READ,
+                      team.getAccessLog()
+                          .getIndex()
+                          .createEpochSearch(query.patient, query.records))
+                  .thenCompose(
+                      epoch ->
+                          replica.loader.runQuery(state -> selectDevices(state, query, epoch)));
+            });
+  }
+
+  private static Answer selectDevices(Partition state, Query query, long removalEpoch) {
+    Team team = requireNonNull(state.findTeam(query.team));
+    // While the team has the patient, a device that has lost the team has lost the patient too.
     boolean includesDenied = query.records.isEmpty() && team.findCopy(query.patient) != null;
+    List<DeviceSync> visited =
+        team.getDeviceRegistry()
+            .streamDevicesAfter(query.after)
+            .limit(MAX_VISITED_DEVICES)
+            .toList();
     return new Answer(
-        team.getDeviceRegistry().getDevices().stream()
+        visited.stream()
+            .filter(DeviceSync::hasCopy)
             .filter(
                 device ->
                     device.accessEpoch() < removalEpoch
                         || (includesDenied && team.findDenial(device.reader()) != null))
-            .toList());
+            .toList(),
+        visited.size() < MAX_VISITED_DEVICES ? null : visited.getLast().reader());
   }
 }

@@ -6,7 +6,6 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.PagePlanner;
 import io.epochsync.core.partition.Partition;
-import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.Team;
 import java.util.ArrayDeque;
@@ -66,10 +65,7 @@ public final class CacheWarmer {
     }
 
     boolean isPaced() {
-      return team.getAccessEpoch() - blocksEpoch
-          == team.getAccessLog().getRemovalsAfter(blocksEpoch).stream()
-              .filter(Removal::isPurge)
-              .count();
+      return team.hasOnlyPurgesAfter(blocksEpoch);
     }
   }
 

@@ -31,11 +31,28 @@ final class MergedListingTest {
     }
   }
 
+  @Test
+  void pageEndsEarlyAfterLargeItemsOrAnUnfinishedScan() {
+    MergedListing listing = new MergedListing(1_000, 2);
+    var complete = new MergedListing.Part<>(IntStream.range(100, 200).boxed().toList(), null);
+    var unfinished = new MergedListing.Part<>(List.of(), 50);
+
+    assertThat(
+            listing
+                .mergeParts(List.of(complete), Integer::compare, _ -> 10_000, String::valueOf)
+                .next())
+        .isEqualTo("109");
+    assertThat(
+            listing.mergeParts(
+                List.of(complete, unfinished), Integer::compare, _ -> 0, String::valueOf))
+        .isEqualTo(new AdminService.Listing<>(List.of(), "50"));
+  }
+
   /** Consecutive runs of {@code runLength} items lie in the same partition. */
   private static AdminService.Listing<Integer> readPage(
       List<Integer> items, int runLength, int limit) {
     MergedListing listing = new MergedListing(limit, PARTITION_COUNT);
-    List<List<Integer>> answers =
+    List<MergedListing.Part<Integer>> parts =
         IntStream.range(0, PARTITION_COUNT)
             .mapToObj(
                 partition ->
@@ -43,7 +60,13 @@ final class MergedListingTest {
                         .filter(item -> item / runLength % PARTITION_COUNT == partition)
                         .limit(listing.getPartitionLimit())
                         .toList())
+            .map(
+                part ->
+                    MergedListing.Part.ofPrefix(
+                        part,
+                        part.size() == listing.getPartitionLimit()
+                            && !part.contains(items.getLast())))
             .toList();
-    return listing.mergeAnswers(answers, Comparator.naturalOrder(), String::valueOf);
+    return listing.mergeParts(parts, Comparator.naturalOrder(), _ -> 0, String::valueOf);
   }
 }

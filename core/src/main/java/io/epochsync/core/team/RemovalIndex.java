@@ -1,0 +1,91 @@
+package io.epochsync.core.team;
+
+import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/**
+ * The epoch of the last removal of each patient and record of one team. The state thread, which
+ * owns it, only writes its rows; workers read them.
+ */
+public final class RemovalIndex {
+  private static final String WHOLE_PATIENT = "";
+
+  /** The memory of a removal and of its checkpoint steps. */
+  private static final int BUFFERED_BYTES_PER_REMOVAL = 400;
+
+  private final String team;
+  private final ChangeTracker changes;
+  private final Deque<Removal> unstoredRemovals = new ArrayDeque<>(0);
+
+  RemovalIndex(String team, ChangeTracker changes) {
+    this.team = team;
+    this.changes = changes;
+  }
+
+  /**
+   * Returns work for any thread that finds the epoch by which the team had removed all of {@code
+   * records}, or the whole patient if the list is empty. The result is 0 if there is no removal.
+   */
+  public Function<Store, Long> createEpochSearch(String patient, List<String> records) {
+    List<Removal> unstored = List.copyOf(unstoredRemovals);
+    return store -> {
+      Map<String, Long> unstoredEpochs = new HashMap<>();
+      unstored.stream()
+          .filter(removal -> removal.patient().equals(patient))
+          .forEach(removal -> unstoredEpochs.put(getRecordKey(removal), removal.epoch()));
+      ToLongFunction<String> findEpoch =
+          record ->
+              Objects.requireNonNullElseGet(
+                  unstoredEpochs.get(record), () -> readEpoch(store, patient, record));
+      long evictionEpoch = findEpoch.applyAsLong(WHOLE_PATIENT);
+      // A purged record never returns, so later evictions lack it.
+      return records.stream()
+          .mapToLong(findEpoch)
+          .map(epoch -> epoch == 0 ? evictionEpoch : epoch)
+          .max()
+          .orElse(evictionEpoch);
+    };
+  }
+
+  void addRemoval(Removal removal) {
+    unstoredRemovals.add(removal);
+    changes.addBufferedBytes(BUFFERED_BYTES_PER_REMOVAL);
+    Checkpoint checkpoint = changes.getNextCheckpoint();
+    checkpoint.addStep(
+        (_, batch) ->
+            batch.put(
+                createKey(removal.patient(), getRecordKey(removal)),
+                new ByteWriter(8).writeVarint(removal.epoch()).toByteArray()));
+    checkpoint.addCompletion(unstoredRemovals::removeFirst);
+  }
+
+  private long readEpoch(Store store, String patient, String record) {
+    byte[] value = store.get(createKey(patient, record));
+    return value == null ? 0 : new ByteReader(value).readVarint();
+  }
+
+  private byte[] createKey(String patient, String record) {
+    return Table.REMOVAL_INDEX
+        .startKey()
+        .writeString(team)
+        .writeString(patient)
+        .writeString(record)
+        .toByteArray();
+  }
+
+  private static String getRecordKey(Removal removal) {
+    return Objects.requireNonNullElse(removal.record(), WHOLE_PATIENT);
+  }
+}
