@@ -1,8 +1,5 @@
 package io.epochsync.protocol;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
@@ -11,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A growable buffer that writes the primitives of every binary format. Not thread-safe. */
 public final class ByteWriter {
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-
   private byte[] buffer;
   private int size;
 
@@ -89,10 +83,7 @@ public final class ByteWriter {
 
   /** Writes eight bytes in big-endian order. */
   public ByteWriter writeLong(long value) {
-    reserve(Long.BYTES);
-    LONG_VIEW.set(buffer, size, value);
-    size += Long.BYTES;
-    return this;
+    return writeInt((int) (value >>> 32)).writeInt((int) value);
   }
 
   public ByteWriter writeRaw(byte[] bytes) {
@@ -117,26 +108,7 @@ public final class ByteWriter {
 
   /** Writes a varint length and then the UTF-8 bytes of {@code value}. */
   public ByteWriter writeString(String value) {
-    return writeShortAscii(value) ? this : writeBytes(value.getBytes(StandardCharsets.UTF_8));
-  }
-
-  /** Writes {@code value} without a temporary array, or returns false unless it is short ASCII. */
-  private boolean writeShortAscii(String value) {
-    int length = value.length();
-    if (length > Byte.MAX_VALUE) {
-      return false;
-    }
-    reserve(1 + length);
-    buffer[size] = (byte) length;
-    for (int index = 0; index < length; index++) {
-      char next = value.charAt(index);
-      if (next > Byte.MAX_VALUE) {
-        return false;
-      }
-      buffer[size + 1 + index] = (byte) next;
-    }
-    size += 1 + length;
-    return true;
+    return writeBytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Writes a string that is never empty, with the empty string standing for null. */
