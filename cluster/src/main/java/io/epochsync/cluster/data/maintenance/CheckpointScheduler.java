@@ -22,8 +22,8 @@ public final class CheckpointScheduler {
   private static final long INTERVAL_MILLIS = 200;
   private static final int MAX_RUNNING_CHECKPOINTS = 4;
 
-  /** About 100,000 single writes, or a few seconds of replay. */
-  private static final long MAX_REPLAY_COST_BYTES = 48 << 20;
+  /** About 100,000 single writes or 500,000 queued ones, which are a few seconds of replay. */
+  private static final long MAX_REPLAY_COST = 48 << 20;
 
   private final DataContext context;
   private int runningCount;
@@ -109,7 +109,7 @@ public final class CheckpointScheduler {
     if (isSyncing || context.isUnderBulkLoad()) {
       return;
     }
-    long maxCost = Math.min(MAX_REPLAY_COST_BYTES, context.config.checkpointBytes());
+    long maxCost = Math.min(MAX_REPLAY_COST, context.config.checkpointBytes());
     List<PartitionStateMachine> machines =
         context.replicas.values().stream().map(PartitionReplica::getStateMachine).toList();
     if (machines.stream().mapToLong(PartitionStateMachine::getUnsyncedCost).sum() > maxCost / 3) {

@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  * the installation of a snapshot run one at a time. Owned by the event loop.
  */
 public final class PartitionStateMachine implements ReplicatedStateMachine {
-  /** Replaying an entry costs about as much as replaying this many bytes of its payload. */
-  private static final int ENTRY_COST_BYTES = 256;
+  /** The fixed cost of replaying an entry. */
+  private static final int ENTRY_COST = 400;
+
+  /** The bytes of a payload or of buffered changes whose replay has the cost 1. */
+  private static final int BYTES_PER_COST = 4;
 
   private final DataContext context;
   private final PartitionReplica replica;
@@ -76,12 +79,12 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     return checkpointingBytes;
   }
 
-  /** Returns the cost, in bytes, of replaying the entries after the last checkpoint. */
+  /** Returns the cost of replaying the entries after the last checkpoint. */
   public long getUncheckpointedCost() {
-    return Math.max(appliedCost - checkpointCost, getState().getBufferedBytes());
+    return Math.max(appliedCost - checkpointCost, getState().getBufferedBytes() / BYTES_PER_COST);
   }
 
-  /** Returns the cost, in bytes, of replaying the entries whose checkpoints are not synced. */
+  /** Returns the cost of replaying the entries whose checkpoints are not synced. */
   public long getUnsyncedCost() {
     return checkpointCost - durableCost;
   }
@@ -194,7 +197,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
       store.stopReplica(failure);
       throw failure;
     }
-    appliedCost += ENTRY_COST_BYTES + payload.length;
+    appliedCost += ENTRY_COST + payload.length / BYTES_PER_COST;
     decodedPayload = null;
     decodedEntry = null;
     entryPrefetch.releaseItems();
