@@ -1,6 +1,7 @@
 package io.epochsync.core.partition;
 
 import io.epochsync.core.command.Command;
+import io.epochsync.core.command.Decision;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.Message;
@@ -9,7 +10,6 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Team;
-import io.epochsync.protocol.Mutation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
   void prefetchCommand(Command command) {
     switch (command) {
       case Command.Push push -> prefetchCopies(push);
-      case Command.DecidedPush decided -> prefetchCopies(decided.push());
+      case Command.DecidedPush decided -> prefetchDecidedPush(decided);
       case Command.ResolveHeld resolve -> prefetchPatient(resolve.team(), resolve.patient(), true);
       case Command.ReleaseHeld release -> prefetchPatient(release.team(), release.patient(), true);
       case Command.Deliver deliver ->
@@ -64,21 +64,31 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
     }
   }
 
-  private void prefetchCopies(Command.Push push) {
-    // Once a load is awaited, the pages must be pinned even if all are in memory.
-    if (partition.store.hasUnloadedPages() || prefetch.getRequestedBytes() > 0) {
-      for (Mutation mutation : push.mutations()) {
-        findCopy(push.team(), mutation.patient());
-        partition.store.attempt(
-            prefetch, () -> partition.getHeldListing().containsPatient(mutation.patient()));
+  private void prefetchDecidedPush(Command.DecidedPush decided) {
+    prefetchCopies(decided.push());
+    for (int index = 0; index < decided.decisions().size(); index++) {
+      if (decided.decisions().get(index) instanceof Decision.Hold) {
+        partition
+            .getHeldListing()
+            .prefetchPatient(decided.push().mutations().get(index).patient(), prefetch);
       }
+    }
+  }
+
+  private void prefetchCopies(Command.Push push) {
+    Team team = partition.findTeam(push.team());
+    // Once a load is awaited, the pages must be pinned even if all are in memory.
+    if (team != null
+        && (partition.store.hasUnloadedPages() || prefetch.getRequestedBytes() > 0)
+        && partition.store.attempt(prefetch, () -> team.findCopies(push.mutations())) == null) {
+      push.mutations().forEach(mutation -> findCopy(push.team(), mutation.patient()));
     }
   }
 
   private void prefetchPatient(String teamName, String patient, boolean needsHomeImage) {
     Team team = partition.findTeam(teamName);
     PatientCopy copy = findCopy(teamName, patient);
-    partition.store.attempt(prefetch, () -> partition.getHeldListing().containsPatient(patient));
+    partition.getHeldListing().prefetchPatient(patient, prefetch);
     if (team != null) {
       partition.store.attempt(prefetch, () -> team.hasAdmission(team.getAccessEpoch() + 1));
       partition.store.attempt(

@@ -3,6 +3,7 @@ package io.epochsync.core.partition;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.store.PagedMap;
+import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.RowValue;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
@@ -38,7 +39,11 @@ public final class HeldListing {
                 Objects.requireNonNull(partition.findCopy(value.getRow().team, value.getKey())));
   }
 
-  boolean containsPatient(String patient) {
+  void prefetchPatient(String patient, Prefetch prefetch) {
+    partition.store.attempt(prefetch, () -> containsPatient(patient));
+  }
+
+  private boolean containsPatient(String patient) {
     return rows.find(patient) != null;
   }
 

@@ -105,9 +105,7 @@ final class PushDecider {
               : new HomeWriter(partition, team, push.author(), featureLevel, timeMillis);
       @Nullable PatientCopy[] copies =
           team == null ? new PatientCopy[0] : team.findCopies(push.mutations());
-      for (PatientCopy copy : copies) {
-        sink += copy == null ? 0 : copy.prefetchMembers();
-      }
+
       for (int index = 0; index < copies.length; index++) {
         Mutation mutation = push.mutations().get(index);
         PatientCopy copy = copies[index];
@@ -128,6 +126,9 @@ final class PushDecider {
                 || prefetch.getRequestedBytes() < MAX_PREFETCH_BYTES;
         decisions[candidate.index] =
             attemptDecision(candidate, mayLoad ? prefetch : new Prefetch());
+        if (decisions[candidate.index] instanceof Decision.Hold) {
+          partition.getHeldListing().prefetchPatient(candidate.mutation.patient(), prefetch);
+        }
       }
     }
 

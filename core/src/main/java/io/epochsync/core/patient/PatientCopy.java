@@ -200,9 +200,16 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return content.createSnapshot(storage);
   }
 
-  /** Loads the objects of a write into the CPU cache. The caller must consume the result. */
+  /** Loads this object into the CPU cache. The caller must consume the result. */
+  public long prefetchFields() {
+    return version + cancellationIndex + role.ordinal() + (image == null ? 0 : 1);
+  }
+
+  /** As {@link #prefetchFields}, for the other objects that a write reads. */
   public long prefetchMembers() {
-    return content.getEntryCount() + (view == null ? 0 : view.getIndex().getMemoryBytes());
+    return patient.length()
+        + content.getEntryCount()
+        + (view == null ? 0 : view.getIndex().getMemoryBytes());
   }
 
   /** As {@link #prefetchMembers}, for the index entries of {@code write}. */

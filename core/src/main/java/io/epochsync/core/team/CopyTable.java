@@ -18,6 +18,10 @@ final class CopyTable {
   private @Nullable PatientCopy[] copies = new PatientCopy[8];
   private int copyCount;
 
+  /** Keeps the compiler from removing the reads that fill the CPU cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long sink;
+
   CopyTable(Hashes hasher) {
     this.hasher = hasher;
   }
@@ -32,16 +36,16 @@ final class CopyTable {
     for (int index = 0; index < results.length; index++) {
       results[index] = findCandidate(patientHashes[index]);
     }
-    int[] lengths = new int[results.length];
-    for (int index = 0; index < results.length; index++) {
-      PatientCopy candidate = results[index];
-      lengths[index] = candidate == null ? 0 : candidate.getPatient().length();
+    for (PatientCopy candidate : results) {
+      sink += candidate == null ? 0 : candidate.prefetchFields();
+    }
+    for (PatientCopy candidate : results) {
+      sink += candidate == null ? 0 : candidate.prefetchMembers();
     }
     for (int index = 0; index < results.length; index++) {
       PatientCopy candidate = results[index];
       String patient = mutations.get(index).patient();
-      if (candidate != null
-          && !(lengths[index] == patient.length() && candidate.getPatient().equals(patient))) {
+      if (candidate != null && !candidate.getPatient().equals(patient)) {
         results[index] = find(patient);
       }
     }

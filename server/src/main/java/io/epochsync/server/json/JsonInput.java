@@ -71,15 +71,16 @@ final class JsonInput {
     if (tokens.nextToken() == JsonToken.END_OBJECT) {
       return null;
     }
-    String name = getName(expectedNames);
+    String name = getText(expectedNames);
     tokens.nextToken();
     return name;
   }
 
-  private String getName(List<String> expectedNames) {
-    for (int index = 0; index < expectedNames.size(); index++) {
-      if (tokens.matchesText(expectedNames.get(index))) {
-        return expectedNames.get(index);
+  private String getText(List<String> expectedTexts) {
+    for (int index = 0; index < expectedTexts.size(); index++) {
+      String text = expectedTexts.get(index);
+      if (tokens.matchesText(text)) {
+        return text;
       }
     }
     return tokens.getText();
@@ -168,7 +169,12 @@ final class JsonInput {
 
   /** Returns the current string, or the empty string after a fault. */
   String readString(String name) {
-    return expectToken(JsonToken.VALUE_STRING, name, "a string") ? tokens.getText() : "";
+    return readString(name, List.of());
+  }
+
+  /** Returns one of {@code expectedTexts}, which must need no escapes, without allocation. */
+  String readString(String name, List<String> expectedTexts) {
+    return expectToken(JsonToken.VALUE_STRING, name, "a string") ? getText(expectedTexts) : "";
   }
 
   /** Returns the current integer, or {@code minimum}, which must not be negative, after a fault. */

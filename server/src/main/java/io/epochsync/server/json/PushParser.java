@@ -22,9 +22,14 @@ public final class PushParser {
   private static final List<String> MUTATION_MEMBERS =
       List.of("key", "patient", "operations", "baseVersion", "team", "onConflict", "createPatient");
   private static final List<String> OPERATION_MEMBERS = List.of("op", "record", "set", "unset");
+  private static final List<String> OPERATION_KINDS = List.of("update", "create", "delete");
+  private static final List<String> CONFLICT_POLICIES = List.of("hold", "overwrite");
 
   private final JsonInput input;
   private final Push push = new Push(new ArrayList<>(), new ArrayList<>());
+
+  /** The last valid team, if any, which the next mutation probably repeats. */
+  private List<String> expectedTeams = List.of();
 
   /** Leaves the document unfinished. It is frequent, so it has no stack trace. */
   private static final class MutationLimitException extends RuntimeException {
@@ -109,7 +114,7 @@ public final class PushParser {
         case "patient" -> patient = input.readString(name);
         case "operations" -> operations = readOperations();
         case "baseVersion" -> baseVersion = input.readInteger(name, 0, Long.MAX_VALUE);
-        case "team" -> team = input.readIdentifier(name);
+        case "team" -> team = readTeam();
         case "onConflict" -> holdOnConflict = readHoldOnConflict();
         case "createPatient" -> createPatient = input.readBoolean(name);
         default -> input.skipValue();
@@ -154,9 +159,18 @@ public final class PushParser {
     push.entries().add(new Push.Entry(mutation.key(), rejection));
   }
 
+  private String readTeam() {
+    String team = input.readString("team", expectedTeams);
+    if (!expectedTeams.contains(team)) {
+      input.checkIdentifier("team", team);
+      expectedTeams = input.hasFault() ? List.of() : List.of(team);
+    }
+    return team;
+  }
+
   private boolean readHoldOnConflict() {
-    String policy = input.readString("onConflict");
-    if (!policy.equals("hold") && !policy.equals("overwrite")) {
+    String policy = input.readString("onConflict", CONFLICT_POLICIES);
+    if (!CONFLICT_POLICIES.contains(policy)) {
       input.addFault("onConflict must be hold or overwrite");
     }
     return policy.equals("hold");
@@ -188,7 +202,7 @@ public final class PushParser {
         name = input.nextMember(OPERATION_MEMBERS)) {
       seenMask = input.markMember(OPERATION_MEMBERS, seenMask, name, "operation");
       switch (input.isAt(JsonToken.VALUE_NULL) ? "" : name) {
-        case "op" -> kindName = input.readString(name);
+        case "op" -> kindName = input.readString(name, OPERATION_KINDS);
         case "record" -> record = input.readString(name);
         case "set" -> set = input.readFields(name);
         case "unset" -> unset = readFieldNames();
