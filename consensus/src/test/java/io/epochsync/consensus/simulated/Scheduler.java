@@ -25,6 +25,8 @@ public final class Scheduler {
   private long nextSequence;
   private long traceHash;
 
+  boolean isRunningLoopTask;
+
   public Scheduler(long seed) {
     random = new SplittableRandom(seed);
   }
@@ -32,6 +34,11 @@ public final class Scheduler {
   /** Returns a new generator whose use does not change the values that other generators return. */
   public SplittableRandom createRandom() {
     return random.split();
+  }
+
+  /** Returns whether the caller runs on the event loop of some process. */
+  public boolean isRunningLoopTask() {
+    return isRunningLoopTask;
   }
 
   public long getTimeMicros() {

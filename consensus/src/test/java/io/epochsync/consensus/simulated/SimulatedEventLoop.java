@@ -152,9 +152,11 @@ public final class SimulatedEventLoop implements EventLoop {
   }
 
   private void runBatch() {
+    scheduler.isRunningLoopTask = true;
     for (int count = tasks.size(); count > 0 && !isPaused && !isTerminated; count--) {
       runOrHalt(tasks.remove());
     }
+    scheduler.isRunningLoopTask = false;
     isBatchScheduled = false;
     scheduleBatch();
   }

@@ -6,6 +6,7 @@ import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.Decision;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.message.Outbox;
+import io.epochsync.core.message.OutboxBudget;
 import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.PatientCopy;
@@ -21,12 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Sequences the writes of the patients whose home is in this partition. */
 final class MutationApplier {
-  /** Writes to shared patients wait while a mirror's partition lags by this much. */
-  private static final long MAX_OUTBOX_BYTES = 128 << 20;
 
   private static final WriteOutcome REROUTE = new WriteOutcome.Reroute();
 
   private final Partition partition;
+  private final OutboxBudget outboxBudget;
   private final PushDecider decider;
 
   /** The mirrors' outboxes on which the result of the current command depends. */
@@ -34,6 +34,7 @@ final class MutationApplier {
 
   MutationApplier(Partition partition, PushDecider decider) {
     this.partition = partition;
+    outboxBudget = new OutboxBudget(partition.config.partitionCount());
     this.decider = decider;
   }
 
@@ -166,7 +167,7 @@ final class MutationApplier {
     }
     for (TeamRef mirror : copy.getMirrors()) {
       Outbox outbox = partition.getOutbox(mirror.partition());
-      if (outbox.getByteCount() > MAX_OUTBOX_BYTES) {
+      if (outboxBudget.isFull(outbox, partition::getOutboxes, partition.getFeatureLevel())) {
         return false;
       }
       dependencies.add(outbox);

@@ -4,7 +4,9 @@ import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicatedStateMachine;
+import io.epochsync.core.store.Store;
 import io.epochsync.simulation.check.Checkers;
+import io.epochsync.simulation.check.Violations;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Observes the partition replicas of one process through proxies that change no behavior. */
@@ -58,12 +61,32 @@ final class ReplicaObserver {
     return createProxy(
         DataPlane.class,
         dataPlane,
+        (methodName, arguments) -> {
+          if (methodName.equals("openReplica")) {
+            arguments[1] = observeStore((Store) arguments[1]);
+          }
+        },
         (methodName, arguments, result) ->
             methodName.equals("openReplica")
                 ? ((CompletableFuture<?>) result)
                     .thenApply(
                         replica -> observeReplica((int) arguments[0], (DataPlane.Replica) replica))
                 : result);
+  }
+
+  private Store observeStore(Store store) {
+    Violations violations = checkers.violations();
+    return createProxy(
+        Store.class,
+        store,
+        (methodName, _, result) -> {
+          violations.require(
+              !violations.scheduler().isRunningLoopTask(),
+              "a state thread has used the store",
+              methodName,
+              node);
+          return result;
+        });
   }
 
   private DataPlane.Replica observeReplica(int partition, DataPlane.Replica replica) {
@@ -133,11 +156,17 @@ final class ReplicaObserver {
   }
 
   private static <T> T createProxy(Class<T> type, T target, CallListener listener) {
+    return createProxy(type, target, (_, _) -> {}, listener);
+  }
+
+  private static <T> T createProxy(
+      Class<T> type, T target, BiConsumer<String, Object[]> argumentEditor, CallListener listener) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
             (_, method, arguments) -> {
+              argumentEditor.accept(method.getName(), arguments);
               try {
                 return listener.onReturn(
                     method.getName(), arguments, method.invoke(target, arguments));

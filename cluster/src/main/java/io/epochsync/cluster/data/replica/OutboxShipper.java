@@ -9,6 +9,7 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.message.Outbox;
+import io.epochsync.core.message.OutboxBudget;
 import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.PartitionTable;
 import java.util.Comparator;
@@ -31,6 +32,11 @@ public final class OutboxShipper {
   private final int source;
   private final CommandQueue commands;
   private final PartitionTable<Link> links = new PartitionTable<>();
+  private final long maxUntrimmedBytes;
+
+  /** The bytes that were delivered since the last trim, which still count toward the budget. */
+  private long untrimmedBytes;
+
   private boolean isTrimScheduled;
   private @Nullable UnavailableException closure;
 
@@ -54,6 +60,7 @@ public final class OutboxShipper {
     this.context = context;
     this.source = source;
     this.commands = commands;
+    maxUntrimmedBytes = new OutboxBudget(context.view.getPartitionCount()).getPartitionBytes() / 8;
   }
 
   void scheduleDelivery(Outbox outbox) {
@@ -88,7 +95,7 @@ public final class OutboxShipper {
     if (closure != null) {
       return;
     }
-    Command batch =
+    Command.Deliver batch =
         new Command.Deliver(
             source,
             link.deliveredSequence + 1,
@@ -96,14 +103,14 @@ public final class OutboxShipper {
     Futures.onComplete(
         context.loop,
         context.router.callLeader(link.outbox.getDestination(), PartitionLeader.EXECUTE, batch),
-        result -> finishBatch(link, ((CommandResult.Delivered) result).sequence()),
+        result -> finishBatch(link, batch, ((CommandResult.Delivered) result).sequence()),
         failure -> {
           failWaiters(link, failure);
           context.loop.schedule(RETRY_DELAY_MILLIS, () -> deliverBatch(link));
         });
   }
 
-  private void finishBatch(Link link, long sequence) {
+  private void finishBatch(Link link, Command.Deliver batch, long sequence) {
     // A newer leader may have delivered messages that this replica has not applied.
     link.deliveredSequence =
         Math.clamp(sequence, link.deliveredSequence, link.outbox.getLastSequence());
@@ -112,18 +119,28 @@ public final class OutboxShipper {
     while (!link.waiters.isEmpty() && link.waiters.element().sequence <= sequence) {
       link.waiters.remove().future.complete(sequence);
     }
-    scheduleTrim();
+    batch.fragments().forEach(fragment -> untrimmedBytes += fragment.length);
+    if (untrimmedBytes > maxUntrimmedBytes) {
+      trimOutboxes();
+    } else {
+      scheduleTrim();
+    }
   }
 
   private void scheduleTrim() {
     if (!isTrimScheduled && closure == null) {
       isTrimScheduled = true;
-      context.loop.schedule(TRIM_DELAY_MILLIS, this::trimOutboxes);
+      context.loop.schedule(
+          TRIM_DELAY_MILLIS,
+          () -> {
+            isTrimScheduled = false;
+            trimOutboxes();
+          });
     }
   }
 
   private void trimOutboxes() {
-    isTrimScheduled = false;
+    untrimmedBytes = 0;
     List<OutboxPosition> positions =
         links.values().stream()
             .filter(link -> link.deliveredSequence > link.outbox.getTrimmedSequence())

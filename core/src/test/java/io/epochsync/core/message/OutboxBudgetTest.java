@@ -1,0 +1,40 @@
+package io.epochsync.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.store.ChangeTracker;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class OutboxBudgetTest {
+  private final OutboxBudget budget = new OutboxBudget(64);
+  private final List<Outbox> outboxes =
+      IntStream.range(0, 3).mapToObj(index -> new Outbox(index, new ChangeTracker())).toList();
+
+  @Test
+  void exceededTotalBlocksOnlyTheDestinationsThatLag() {
+    fillOutbox(0, budget.getPartitionBytes() / 2);
+    fillOutbox(2, 1_000);
+    assertThat(listFullDestinations(FeatureLevel.LATEST)).isEmpty();
+
+    fillOutbox(1, budget.getPartitionBytes() / 2);
+
+    assertThat(listFullDestinations(FeatureLevel.LATEST)).containsExactly(0, 1);
+    assertThat(listFullDestinations(FeatureLevel.INITIAL)).isEmpty();
+  }
+
+  private void fillOutbox(int destination, long byteCount) {
+    while (outboxes.get(destination).getByteCount() < byteCount) {
+      outboxes.get(destination).append(new Message.Revoke("north", "nurse"));
+    }
+  }
+
+  private List<Integer> listFullDestinations(int featureLevel) {
+    return outboxes.stream()
+        .filter(outbox -> budget.isFull(outbox, () -> outboxes, featureLevel))
+        .map(Outbox::getDestination)
+        .toList();
+  }
+}
