@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -57,6 +58,7 @@ final class Database implements AutoCloseable {
   }
 
   private static final Logger logger = LoggerFactory.getLogger(Database.class);
+  private static final int READS_PER_CACHE_FILL = 16;
   private static final long RETRY_INTERVAL_MILLIS = 100;
   private static final String CORRUPTION_MARKER_FILE = "CORRUPT";
 
@@ -65,7 +67,8 @@ final class Database implements AutoCloseable {
   private final Tuning tuning;
   private final RocksDB rocks;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
-  private final ReadOptions readOptions = createReadOptions();
+  private final ReadOptions cachingReadOptions = new ReadOptions();
+  private final ReadOptions readOptions = new ReadOptions().setFillCache(false);
   private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
   private final AtomicLong batchCount = new AtomicLong();
   private final Object flushLock = new Object();
@@ -112,7 +115,7 @@ final class Database implements AutoCloseable {
   }
 
   byte @Nullable [] get(byte[] key) {
-    return callOnce(() -> rocks.get(readOptions, key));
+    return callOnce(() -> rocks.get(shouldFillCache() ? cachingReadOptions : readOptions, key));
   }
 
   /**
@@ -131,7 +134,8 @@ final class Database implements AutoCloseable {
         () -> {
           try (Slice upperBound = new Slice(endKey);
               ReadOptions options =
-                  createReadOptions()
+                  new ReadOptions()
+                      .setFillCache(usesFilters && shouldFillCache())
                       .setIterateUpperBound(upperBound)
                       .setTotalOrderSeek(!usesFilters);
               RocksIterator iterator = rocks.newIterator(options)) {
@@ -270,6 +274,7 @@ final class Database implements AutoCloseable {
     try {
       rocks.close();
       readOptions.close();
+      cachingReadOptions.close();
       writeOptions.close();
       tuning.close();
     } finally {
@@ -389,9 +394,13 @@ final class Database implements AutoCloseable {
         "the store in " + directory + " failed: " + error.getMessage(), new IOException(error));
   }
 
-  /** The callers cache decoded rows and the kernel caches files, so blocks are not cached again. */
-  private static ReadOptions createReadOptions() {
-    return new ReadOptions().setVerifyChecksums(true).setFillCache(false);
+  /**
+   * The callers cache decoded rows and the kernel caches files, so caching a data block only costs
+   * time. RocksDB caches index and filter blocks under the same option, so a sample of reads has
+   * it.
+   */
+  private static boolean shouldFillCache() {
+    return ThreadLocalRandom.current().nextInt(READS_PER_CACHE_FILL) == 0;
   }
 
   private static Set<String> listTableFiles(Path directory) {

@@ -14,15 +14,19 @@ import org.rocksdb.SstPartitionerFixedPrefixFactory;
 
 /**
  * The RocksDB options; journal/storage-engine.md has the measurements behind them. Memory is at
- * most three memtables, the block cache, indexes of about 0.3% of the data, and filters of up to
- * 2.5 bytes per row.
+ * most three memtables and the block cache, which also holds the indexes and filters.
  */
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
   static final long MEMTABLE_BYTES = 64 * MIB;
   static final int COMPACTION_TRIGGER_FILE_COUNT = 8;
 
-  private final Cache blockCache = new LRUCache(32 * MIB);
+  private final Cache blockCache =
+      new LRUCache(
+          128 * MIB,
+          /* numShardBits= */ 3,
+          /* strictCapacityLimit= */ false,
+          /* highPriPoolRatio= */ 0.95);
   private final SstPartitionerFixedPrefixFactory filePartitioner =
       new SstPartitionerFixedPrefixFactory(Keys.GROUP_KEY_LENGTH);
   private final BloomFilter filter = new BloomFilter(10);
@@ -37,7 +41,7 @@ final class Tuning implements AutoCloseable {
     options.setStatsDumpPeriodSec(0).setStatsPersistPeriodSec(0);
 
     // One flush thread and one compaction thread. Only the flush delays a caller.
-    options.setMaxBackgroundJobs(2).setMaxFileOpeningThreads(2);
+    options.setMaxBackgroundJobs(2).setMaxFileOpeningThreads(2).setMaxOpenFiles(4_096);
     Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
     // Steady writeback, so that an fsync of the Raft log does not wait behind a whole table file.
     options.setBytesPerSync(MIB);
@@ -55,12 +59,18 @@ final class Tuning implements AutoCloseable {
     options.setLevel0SlowdownWritesTrigger(48).setLevel0StopWritesTrigger(64);
     // Without filters, reading a patient costs one block of every level-0 file.
     options.useCappedPrefixExtractor(Keys.FILTER_PREFIX_LENGTH);
+    options.setMemtablePrefixBloomSizeRatio(0.01);
+    // Nearly every read finds its row, so filters in the last level would exclude nothing.
+    options.setOptimizeFiltersForHits(true);
     options.setTableFormatConfig(
         new BlockBasedTableConfig()
             .setBlockCache(blockCache)
             .setFilterPolicy(filter)
-            .setBlockSize(16 * 1024)
-            .setIndexType(IndexType.kBinarySearchWithFirstKey));
+            .setBlockSize(8 * 1024)
+            .setIndexType(IndexType.kBinarySearchWithFirstKey)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinL0FilterAndIndexBlocksInCache(true));
   }
 
   Options getOptions() {
