@@ -11,6 +11,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
@@ -24,27 +25,38 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     showDefaultValues = true,
-    version = "epochsync 0.1.0",
-    subcommands = {
-      DevCommand.class,
-      DemoCommand.class,
-      ServerCommand.class,
-      TokenCommand.class,
-      AdminCommand.class,
-      BenchCommand.class,
-      HistoryCommand.class,
-      CertificatesCommand.class,
-    })
+    version = "epochsync 0.1.0")
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DevCommand.class,
+          DemoCommand.class,
+          ServerCommand.class,
+          TokenCommand.class,
+          AdminCommand.class,
+          BenchCommand.class,
+          HistoryCommand.class,
+          CertificatesCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Building the other subcommands would delay each restart of a node.
+    boolean isServer = arguments.length > 0 && arguments[0].equals("server");
+    System.exit(
+        createCommandLine(isServer ? List.of(ServerCommand.class) : SUBCOMMANDS)
+            .execute(arguments));
   }
 
   /** Returns the command with every subcommand, for running it inside this process. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine commandLine = new CommandLine(new Main());
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
         .setExecutionStrategy(Main::executeAndClose)
         .setExecutionExceptionHandler(Main::reportFailure);
   }

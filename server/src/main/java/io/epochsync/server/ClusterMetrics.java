@@ -4,16 +4,21 @@ import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.NodeStatistics;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The meters of the cluster node. A thread of its own samples them, so that a scrape never waits
  * for the state thread.
  */
 final class ClusterMetrics implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterMetrics.class);
+  private static final long STARTUP_POLL_MILLIS = 50;
   private static final long SAMPLE_INTERVAL_MILLIS = 1000;
 
   private final ScheduledExecutorService executor =
@@ -44,11 +49,25 @@ final class ClusterMetrics implements AutoCloseable {
         .register(registry);
     executor.scheduleWithFixedDelay(
         this::sampleStatistics, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    recordStartupTime(registry);
   }
 
   @Override
   public void close() {
     executor.shutdownNow();
+  }
+
+  /** Logs and exports the time from the start of the process until the node is first ready. */
+  private void recordStartupTime(MeterRegistry registry) {
+    if (node.getReadiness().isReady()) {
+      double seconds = ManagementFactory.getRuntimeMXBean().getUptime() / 1e3;
+      Gauge.builder("epochsync.startup.seconds", () -> seconds).register(registry);
+      LOGGER.info("the node was ready {} s after its process started", seconds);
+    } else {
+      var _ =
+          executor.schedule(
+              () -> recordStartupTime(registry), STARTUP_POLL_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   private void sampleStatistics() {

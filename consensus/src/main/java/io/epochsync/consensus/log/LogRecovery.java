@@ -28,6 +28,9 @@ final class LogRecovery {
   private final SortedMap<Integer, GroupLog> groups = new TreeMap<>();
   private final NavigableMap<Integer, Integer> segmentSizes = new TreeMap<>();
 
+  /** Holds one file at a time. Faulting in new heap pages costs more than reading and decoding. */
+  private byte[] fileBuffer = new byte[0];
+
   /** The recovered groups, and the valid length of each segment that is kept. */
   record Result(SortedMap<Integer, GroupLog> groups, NavigableMap<Integer, Integer> segmentSizes) {}
 
@@ -162,6 +165,11 @@ final class LogRecovery {
 
   private ByteBuffer readFile(int segment) throws IOException {
     Disk.File file = files.open(segment);
-    return ByteBuffer.wrap(file.read(0, Math.toIntExact(file.getSize())));
+    int size = Math.toIntExact(file.getSize());
+    if (size > fileBuffer.length) {
+      fileBuffer = new byte[size + size / 8];
+    }
+    file.readInto(0, fileBuffer, size);
+    return ByteBuffer.wrap(fileBuffer, 0, size);
   }
 }

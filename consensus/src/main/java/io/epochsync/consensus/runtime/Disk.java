@@ -16,6 +16,11 @@ public interface Disk {
     /** Reads exactly {@code length} bytes, or throws. */
     byte[] read(long position, int length) throws IOException;
 
+    /** Like {@link #read}, into the first {@code length} bytes of {@code target}. */
+    default void readInto(long position, byte[] target, int length) throws IOException {
+      System.arraycopy(read(position, length), 0, target, 0, length);
+    }
+
     /**
      * Writes {@code length} bytes of {@code bytes}, starting at {@code offset}.
      *

@@ -110,18 +110,23 @@ public final class FileDisk implements Disk {
     @Override
     public byte[] read(long position, int length) throws IOException {
       byte[] bytes = new byte[length];
+      readInto(position, bytes, length);
+      return bytes;
+    }
+
+    @Override
+    public void readInto(long position, byte[] target, int length) throws IOException {
       int done = 0;
       while (done < length) {
         int count =
             channel.read(
-                ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_TRANSFER_BYTES)),
+                ByteBuffer.wrap(target, done, Math.min(length - done, MAX_TRANSFER_BYTES)),
                 position + done);
         if (count < 0) {
           throw new EOFException(name + " ends before offset " + (position + length));
         }
         done += count;
       }
-      return bytes;
     }
 
     @Override
