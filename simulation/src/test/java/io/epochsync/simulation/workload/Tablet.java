@@ -20,7 +20,6 @@ import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +48,7 @@ public final class Tablet implements SyncListener {
   private final Map<String, PendingEdit> editsByKey = new LinkedHashMap<>();
   private final Set<String> seenPatients = new TreeSet<>();
   private final Set<String> seenTeams = new TreeSet<>();
-  private final Map<String, Long> highestEditedVersions = new HashMap<>();
+
   private final List<Event> notices = new ArrayList<>();
   private final double holdProbability;
   private SyncClient client;
@@ -127,10 +126,10 @@ public final class Tablet implements SyncListener {
             !choices.drawBoolean(holdProbability),
             Mutation.NO_BASE_VERSION,
             newPatientTeam);
-    long highestVersion = highestEditedVersions.merge(patient, seenVersion, Math::max);
+
     if (seenVersion == 0 && showsOnlyQueuedAdmission(patient)) {
-      // The tablet may have lost a copy that the application saw at an earlier edit.
-      seenVersion = highestVersion;
+      // This view has no copy, so the edit can be based on one that the tablet has lost.
+      seenVersion = -1;
     } else if (seenVersion > 0 && choices.drawBoolean(0.1)) {
       edit = edit.withBaseVersion(--seenVersion);
     }
