@@ -18,11 +18,22 @@ public final class Compression {
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   private static final ScratchArray COMPRESSED = new ScratchArray();
+  private static final ScratchArray OPERATIONS = new ScratchArray();
 
   private Compression() {}
 
   public static void writeSection(ByteWriter raw, ByteWriter output) {
     writeSection(raw, new int[] {raw.size()}, output);
+  }
+
+  /**
+   * Writes a section for {@link Operations#read}. Values compress better in a frame of their own.
+   */
+  public static void writeSection(Operations operations, ByteWriter output) {
+    ByteWriter raw = OPERATIONS.acquireWriter(operations.getByteCount() + 20);
+    operations.write(raw);
+    int valuesStart = raw.size() - operations.getByteCount() + operations.structureLength;
+    writeSection(raw, new int[] {valuesStart, raw.size()}, output);
   }
 
   /** Writes a zstd frame up to each of {@code frameEnds}, the last of which is the raw size. */

@@ -136,6 +136,15 @@ public final class Operations {
     return operations;
   }
 
+  /** Returns the record ID of each operation. */
+  public List<String> listRecords() {
+    List<String> records = new ArrayList<>(1);
+    for (OperationScanner scanner = scan(); scanner.nextOperation(); ) {
+      records.add(scanner.getRecord());
+    }
+    return records;
+  }
+
   /** Returns each operation in an encoding of its own. */
   public List<Operations> split() {
     List<Operations> parts = new ArrayList<>(1);

@@ -7,10 +7,12 @@ import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Team;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up what applying a command will read, so that a worker can load what is missing. */
@@ -19,8 +21,16 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
     switch (command) {
       case Command.Push push -> prefetchCopies(push);
       case Command.DecidedPush decided -> prefetchDecidedPush(decided);
-      case Command.ResolveHeld resolve -> prefetchPatient(resolve.team(), resolve.patient(), true);
-      case Command.ReleaseHeld release -> prefetchPatient(release.team(), release.patient(), true);
+      case Command.ResolveHeld resolve ->
+          prefetchHome(
+              resolve.team(),
+              resolve.patient(),
+              image -> HeldDecision.loadPages(image, List.of(resolve.key())));
+      case Command.ReleaseHeld release ->
+          prefetchHome(
+              release.team(),
+              release.patient(),
+              image -> HeldDecision.loadPages(image, release.keys()));
       case Command.Deliver deliver ->
           partition
               .getInbox(deliver.source())
@@ -29,7 +39,7 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
       case Command.StageChunk stage -> {
         Message.Announce announcement = partition.incomingHandoffs.findAnnouncement(stage.key());
         if (announcement != null) {
-          prefetchPatient(stage.key().team(), announcement.patient(), false);
+          prefetchPatient(stage.key().team(), announcement.patient());
         }
       }
       case Command.FinishHandoff finish ->
@@ -52,12 +62,13 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
       case Message.Mirror mirror -> findCopy(mirror.team(), mirror.patient());
       case Message.Barrier barrier -> findCopy(barrier.team(), barrier.patient());
       case Message.Activate activate -> findCopy(activate.team(), activate.patient());
-      case Message.Admit admit -> prefetchPatient(admit.team(), admit.patient(), false);
-      case Message.Evict evict -> prefetchPatient(evict.team(), evict.patient(), false);
-      case Message.Reassign reassign ->
-          prefetchPatient(
-              reassign.team(), reassign.patient(), featureLevel == FeatureLevel.INITIAL);
-      case Message.PurgeRecords purge -> prefetchPatient(purge.team(), purge.patient(), true);
+      case Message.Admit admit -> prefetchPatient(admit.team(), admit.patient());
+      case Message.Evict evict -> prefetchPatient(evict.team(), evict.patient());
+      case Message.Reassign reassign when featureLevel == FeatureLevel.INITIAL ->
+          prefetchHome(reassign.team(), reassign.patient(), PatientImage::loadAllPages);
+      case Message.Reassign reassign -> prefetchPatient(reassign.team(), reassign.patient());
+      case Message.PurgeRecords purge ->
+          prefetchHome(purge.team(), purge.patient(), image -> image.loadRecords(purge.records()));
       case Message.Report report -> prefetchTarget(report.target());
       case Message.ReportFindings report -> prefetchTarget(Target.ofPatient(report.patient()));
       case Message.Announce _, Message.Grant _, Message.Revoke _, Message.RevokeDevices _ -> {}
@@ -85,7 +96,7 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
     }
   }
 
-  private void prefetchPatient(String teamName, String patient, boolean needsHomeImage) {
+  private @Nullable PatientCopy prefetchPatient(String teamName, String patient) {
     Team team = partition.findTeam(teamName);
     PatientCopy copy = findCopy(teamName, patient);
     partition.getHeldListing().prefetchPatient(patient, prefetch);
@@ -94,8 +105,19 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
       partition.store.attempt(
           prefetch, () -> copy != null && team.hasAdmission(copy.getAdmission().epoch()));
     }
-    if (copy != null && needsHomeImage && copy.getRole() != PatientCopy.Role.MIRROR) {
-      partition.store.attempt(prefetch, copy::getImage);
+    return copy;
+  }
+
+  /** Also loads the image of a home, and the pages that {@code pageLoader} looks up. */
+  private void prefetchHome(String team, String patient, Consumer<PatientImage> pageLoader) {
+    PatientCopy copy = prefetchPatient(team, patient);
+    if (copy != null && copy.getRole() != PatientCopy.Role.MIRROR) {
+      partition.store.attempt(
+          prefetch,
+          () -> {
+            pageLoader.accept(copy.getImage());
+            return copy;
+          });
     }
   }
 

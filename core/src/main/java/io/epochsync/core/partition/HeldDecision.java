@@ -56,6 +56,22 @@ final class HeldDecision {
     hashes = partition.config.hashes();
   }
 
+  /** Loads the pages of {@code image} that a decision on {@code keys} reads. */
+  static void loadPages(PatientImage image, List<String> keys) {
+    Set<String> records = new LinkedHashSet<>();
+    List<String> decidedKeys = new ArrayList<>();
+    for (String key : keys) {
+      HeldMutation held = image.getLedger().findHeldMutation(key);
+      if (held == null) {
+        decidedKeys.addAll(List.of(key, COPY_PREFIX + key));
+      } else {
+        records.addAll(held.operations().listRecords());
+      }
+    }
+    image.loadRecords(records);
+    image.loadKeys(decidedKeys);
+  }
+
   WriteOutcome discardWrite(String key) {
     HeldMutation held = image.getLedger().findHeldMutation(key);
     if (held != null) {

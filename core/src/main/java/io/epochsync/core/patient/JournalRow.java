@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 final class JournalRow {
   private static final int PLAIN_MARKER = 0xFE;
   private static final int COMPRESSED_MARKER = 0xFF;
-  private static final int MIN_BYTES_TO_COMPRESS = 2048;
+  private static final int MIN_BYTES_TO_COMPRESS = 384;
   private static final int HAS_CONFLICTS_FLAG = 64;
   private static final JournalEntry.Kind[] KINDS = JournalEntry.Kind.values();
   private static final ScratchArray SECTION = new ScratchArray();

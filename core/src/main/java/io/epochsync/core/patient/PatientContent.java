@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * many, and folds the journal into the image when it is long. Owned by the state thread.
  */
 public final class PatientContent {
-  private static final int MIN_ROWS_TO_MERGE = 16;
+  private static final int MIN_ROWS_TO_MERGE = 8;
   private static final int MIN_BYTES_TO_FOLD = 32 << 10;
   private static final int MAX_JOURNAL_BYTES = 1 << 20;
   private static final int MAX_ENTRIES_TO_SEARCH = 512;
@@ -179,7 +179,6 @@ public final class PatientContent {
     boolean hasManyRows = storedRowCount > MIN_ROWS_TO_MERGE + id % MIN_ROWS_TO_MERGE;
     if (hasPurgedData
         || hasLongJournal()
-        || (hasManyRows && storedJournalBytes > recordBytesBound / 2)
         || (unstoredImage != null && LegacyImage.isUncompressed(unstoredImage))) {
       captureFold(checkpoint, snapshot, keyHorizonMillis);
     } else if (hasManyRows) {

@@ -5,10 +5,8 @@ import io.epochsync.core.model.Invariants;
 import io.epochsync.core.store.CorruptStoreException;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
-import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.ScratchArray;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -148,7 +146,7 @@ public final class PatientImage {
 
   /** Returns which size limit applying {@code operations} would exceed, or null if none. */
   public @Nullable String findExceededLimit(Operations operations) {
-    loadRecords(operations);
+    loadRecords(operations.listRecords());
     SizeCheck check = new SizeCheck(operations, this::getRecord);
     if (check.findExceededLimit(records.getBytesBound()) == null) {
       return null;
@@ -157,19 +155,17 @@ public final class PatientImage {
     return check.findExceededLimit(records.getBytesBound());
   }
 
-  /** Loads the records that {@code operations} name, with one miss instead of one for each page. */
-  public void loadRecords(Operations operations) {
-    if (records.getPages().size() > 1) {
-      List<String> recordIds = new ArrayList<>();
-      for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-        recordIds.add(scanner.getRecord());
-      }
-      loadRecords(recordIds);
-    } else {
-      getRecord("");
-    }
+  /** Loads the pages of {@code keys}, with one miss instead of one for each page. */
+  public void loadKeys(Collection<String> keys) {
+    loadPages(
+        () ->
+            keys.stream()
+                .flatMap(key -> ledger.getKeyTable().findUnloadedPages(PackedKey.of(key)).stream())
+                .distinct()
+                .toList());
   }
 
+  /** As {@link #loadKeys}, for records. */
   public void loadRecords(Collection<String> recordIds) {
     loadRecordPages(() -> recordIds.stream().map(records::findPage));
   }
@@ -181,14 +177,19 @@ public final class PatientImage {
     return records.getRecord(record);
   }
 
-  /** Returns the {@link LegacyImage} that another team receives at feature level 1. */
-  byte[] encodeForTransfer(Scope transferScope, long keyHorizonMillis) {
+  /** Loads what a handoff at feature level 1 reads. */
+  public void loadAllPages() {
     loadPages(
         () ->
             Stream.<ContentPage>concat(
                     records.getPages().stream(), ledger.getKeyTable().archive.getPages().stream())
                 .filter(page -> !page.isLoaded())
                 .toList());
+  }
+
+  /** Returns the {@link LegacyImage} that another team receives at feature level 1. */
+  byte[] encodeForTransfer(Scope transferScope, long keyHorizonMillis) {
+    loadAllPages();
     return LegacyImage.encodeTransfer(this, transferScope, keyHorizonMillis, hashes);
   }
 

@@ -3,13 +3,12 @@ package io.epochsync.core.patient;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
-import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -121,12 +120,10 @@ public final class PatientIndex {
   /** Returns an index of only the records that {@code operations} name. It can miss. */
   public static PatientIndex ofRecords(
       PatientImage image, Operations operations, boolean includesStamps, Hashes hashes) {
-    image.loadRecords(operations);
-    Map<String, RecordState> records = new HashMap<>();
-    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-      records.computeIfAbsent(scanner.getRecord(), image::getRecord);
-    }
-    return new PatientIndex(records.values(), includesStamps, 0, 0, hashes);
+    Set<String> recordIds = new HashSet<>(operations.listRecords());
+    image.loadRecords(recordIds);
+    return new PatientIndex(
+        recordIds.stream().map(image::getRecord).toList(), includesStamps, 0, 0, hashes);
   }
 
   public long getMemoryBytes() {

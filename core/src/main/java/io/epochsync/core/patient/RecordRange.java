@@ -54,14 +54,12 @@ final class RecordRange {
   static byte[] encode(Collection<RecordState> records) {
     Operations creations = encodeCreations(records);
     int capacity = creations.getByteCount() + 1024;
-    ByteWriter section = SECTION.acquireWriter(capacity);
+    ByteWriter section = SECTION.acquireWriter(64 * records.size());
     CompactWriter histories = new CompactWriter(section);
     records.forEach(record -> record.writeHistory(histories));
     ByteWriter output =
         OUTPUT.acquireWriter(capacity).writeVarint(section.size()).writeRaw(section);
-    section.clear();
-    creations.write(section);
-    Compression.writeSection(section, output);
+    Compression.writeSection(creations, output);
     return output.toByteArray();
   }
 
