@@ -2,6 +2,7 @@ package io.epochsync.cli;
 
 import io.epochsync.cli.admin.AdminCommand;
 import io.epochsync.cli.bench.BenchCommand;
+import io.epochsync.cli.bench.ExtremeCommand;
 import io.epochsync.cli.bench.HistoryCommand;
 import io.epochsync.cli.demo.DemoCommand;
 import io.epochsync.server.config.ConfigException;
@@ -36,6 +37,7 @@ public final class Main {
           AdminCommand.class,
           BenchCommand.class,
           HistoryCommand.class,
+          ExtremeCommand.class,
           CertificatesCommand.class);
 
   private Main() {}
