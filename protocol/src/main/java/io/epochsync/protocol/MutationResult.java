@@ -43,7 +43,9 @@ public record MutationResult(
     TOO_LARGE(Status.REJECTED),
     DISCARDED(Status.REJECTED),
     UNAVAILABLE(Status.RETRY),
-    RECORD_PURGED(Status.HELD);
+    RECORD_PURGED(Status.HELD),
+    CREATED_PATIENT_QUOTA(Status.RETRY),
+    HELD_WRITE_QUOTA(Status.RETRY);
 
     private final Status status;
 

@@ -3,6 +3,7 @@ package io.epochsync.server;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -37,17 +38,23 @@ final class HeapReserve {
                 .getVMOption("ExplicitGCInvokesConcurrent")
                 .getValue());
     HeapReserve reserve = new HeapReserve(Runtime.getRuntime().maxMemory());
-    for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
-      if (isConcurrent && pool.getName().equals("G1 Old Gen")) {
-        Runnable check =
-            () -> {
-              if (reserve.recordUsage(pool.getUsage().getUsed())) {
-                System.gc();
-              }
-            };
-        var _ = executor.scheduleWithFixedDelay(check, 0, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
-      }
+    MemoryPoolMXBean pool = findOldGeneration().orElse(null);
+    if (isConcurrent && pool != null) {
+      Runnable check =
+          () -> {
+            if (reserve.recordUsage(pool.getUsage().getUsed())) {
+              System.gc();
+            }
+          };
+      var _ = executor.scheduleWithFixedDelay(check, 0, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
+  }
+
+  /** Returns empty if the collector is not G1. */
+  static Optional<MemoryPoolMXBean> findOldGeneration() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getName().equals("G1 Old Gen"))
+        .findFirst();
   }
 
   /** Records the size of the old generation, and returns whether to collect it now. */

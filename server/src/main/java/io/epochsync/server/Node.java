@@ -88,7 +88,9 @@ public final class Node implements AutoCloseable {
     MemoryPool memory = config.limits().createMemoryPool(Runtime.getRuntime().maxMemory());
     ClusterNodeConfig clusterConfig = config.toClusterConfig();
     lockDataDirectory();
-    startProcessTuning();
+    ResourceMonitor monitor =
+        new ResourceMonitor((long) config.limits().minFreeDiskMegabytes() << 20, registry);
+    startPeriodicChecks(monitor, memory);
     Authenticator authenticator = addResource(new Authenticator(config.auth()));
     TlsContexts tls = config.tls() == null ? null : addResource(new TlsContexts(config.tls()));
     addResource(NodeMetrics.registerMeters(registry, config.dataDirectory(), memory));
@@ -101,6 +103,7 @@ public final class Node implements AutoCloseable {
     NodeRuntime runtime = createRuntime(clusterConfig, tls == null ? null : tls::getPeerTls);
     DataPlaneConfig dataConfig =
         DataPlaneConfig.createDefault(memory)
+            .withLimits(config.limits().getQuotas(), monitor::findShortage)
             .withRetentionMillis(TimeUnit.HOURS.toMillis(config.cluster().retentionHours()));
     ClusterNode clusterNode =
         ClusterNode.start(
@@ -118,12 +121,17 @@ public final class Node implements AutoCloseable {
         config.peer().getReachableAddress());
   }
 
-  private void startProcessTuning() {
+  private void startPeriodicChecks(ResourceMonitor monitor, MemoryPool memory) {
     // A collection blocks its thread until marking ends.
     ScheduledExecutorService executor =
         Executors.newScheduledThreadPool(2, new DefaultThreadFactory("tuning", true));
     addResource(executor::shutdownNow);
     HeapReserve.scheduleChecks(executor);
+    Runnable sampling =
+        () ->
+            monitor.recordSample(
+                ResourceMonitor.Sample.readCurrent(config.dataDirectory(), memory));
+    var _ = executor.scheduleWithFixedDelay(sampling, 0, 500, TimeUnit.MILLISECONDS);
     if (CoreReservation.isSupported()) {
       var _ =
           executor.scheduleWithFixedDelay(

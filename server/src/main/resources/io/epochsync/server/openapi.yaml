@@ -685,7 +685,8 @@ components:
         duplicate: {type: boolean}
         conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
         reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict,
-          forbidden, purged, key_reused, invalid, too_large, discarded, unavailable, record_purged]}
+          forbidden, purged, key_reused, invalid, too_large, discarded, unavailable, record_purged,
+          created_patient_quota, held_write_quota]}
         detail: {type: string}
         purgedRecords: {type: array, items: {$ref: "#/components/schemas/Id"}}
     Conflict:

@@ -15,8 +15,6 @@ import java.util.function.Supplier;
  * Futures complete on the event loop and fail only with {@link ApiException}.
  */
 public interface SyncService {
-  /** A push with more mutations is a bulk push, which yields to smaller ones. */
-  int MAX_LIVE_MUTATIONS = 8;
 
   /** How the frames of a pull reach the client, which decides how page sizes are estimated. */
   enum PageEncoding {

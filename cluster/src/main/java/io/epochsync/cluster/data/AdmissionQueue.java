@@ -52,6 +52,10 @@ public final class AdmissionQueue {
     return isPaused || runningWeight >= window.getAsLong() || !queue.isEmpty();
   }
 
+  public long getRunningWeight() {
+    return runningWeight;
+  }
+
   public long getQueuedWeight() {
     return queuedWeight;
   }

@@ -29,6 +29,7 @@ public final class DataContext {
   private static final long MAX_PUSH_HOLD_MILLIS = 2_000;
   private static final long MAX_HOLD_MILLIS = 500;
   private static final int MAX_WAITING_PURGES = 1_024;
+  private static final int MAX_WAITING_PATIENTS = 50_000;
 
   /** Each node starts at least 40 waiting purges per second, however slow they are. */
   private static final long MAX_PURGE_HOLD_MILLIS = 25;
@@ -62,6 +63,16 @@ public final class DataContext {
 
   /** Where purges wait, at the leader of the patient's directory. */
   public final AdmissionQueue purges;
+
+  /** Where the patients of imports wait for their creation, at the node that got the request. */
+  public final AdmissionQueue importedPatients;
+
+  /** As {@link #importedPatients}, for the patients that bulk pushes create. */
+  public final AdmissionQueue pushedPatients;
+
+  public final DeviceQuota createdPatientQuota;
+  public final DeviceQuota heldWriteQuota;
+  public final ShortageGuard shortages;
 
   /** Where handoffs wait for the memory of their rows. Large ones do not delay small ones. */
   public final AdmissionQueue smallExports;
@@ -116,6 +127,12 @@ public final class DataContext {
             loop, "purges", windows::getPurgeWindow, MAX_WAITING_PURGES, MAX_PURGE_HOLD_MILLIS);
     smallExports = createExportQueue("small handoffs");
     largeExports = createExportQueue("large handoffs");
+    importedPatients = createPatientQueue("imported patients");
+    pushedPatients = createPatientQueue("new patients");
+    createdPatientQuota =
+        new DeviceQuota(loop::getMonotonicMillis, config.quotas().createdPatientCount());
+    heldWriteQuota = new DeviceQuota(loop::getMonotonicMillis, config.quotas().heldWriteCount());
+    shortages = new ShortageGuard(this);
     changePages = createPageQueue("pages");
     resyncPages = createPageQueue("resync pages");
     devices = new DeviceConfirmations(this);
@@ -171,7 +188,16 @@ public final class DataContext {
    */
   private AdmissionQueue createExportQueue(String name) {
     return new AdmissionQueue(
-        loop, name, () -> config.checkpointBytes() / 8, Long.MAX_VALUE, Integer.MAX_VALUE);
+        loop,
+        name,
+        () -> getGrantedBytes(MemoryGrant.TRANSFERS) / 2,
+        Long.MAX_VALUE,
+        Integer.MAX_VALUE);
+  }
+
+  private AdmissionQueue createPatientQueue(String name) {
+    return new AdmissionQueue(
+        loop, name, windows::getCreationWindow, MAX_WAITING_PATIENTS, MAX_PUSH_HOLD_MILLIS);
   }
 
   private AdmissionQueue createPageQueue(String name) {

@@ -3,23 +3,42 @@ package io.epochsync.cluster.data;
 import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.MemoryPool;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
- * The timing and memory of one node's data plane.
+ * The timing and limits of one node's data plane.
  *
  * @param leaseMillis the length of a serving lease, which must be the same on every node
  * @param requestTimeoutMillis how long a request is retried inside the cluster
  * @param retentionMillis how long feeds keep their changes
+ * @param shortage describes the resource that the node lacks, if any; it must not block
  */
 public record DataPlaneConfig(
-    long leaseMillis, long requestTimeoutMillis, long retentionMillis, MemoryPool memory) {
+    long leaseMillis,
+    long requestTimeoutMillis,
+    long retentionMillis,
+    MemoryPool memory,
+    Quotas quotas,
+    Supplier<Optional<String>> shortage) {
+  /** The limits of the {@link DeviceQuota}s. */
+  public record Quotas(int createdPatientCount, int heldWriteCount) {
+    public static final Quotas DEFAULT = new Quotas(10_000, 50_000);
+  }
+
   /** Returns the settings for production. */
   public static DataPlaneConfig createDefault(MemoryPool memory) {
-    return new DataPlaneConfig(1_500, 8_000, Duration.ofDays(14).toMillis(), memory);
+    return new DataPlaneConfig(
+        1_500, 8_000, Duration.ofDays(14).toMillis(), memory, Quotas.DEFAULT, Optional::empty);
   }
 
   public DataPlaneConfig withRetentionMillis(long millis) {
-    return new DataPlaneConfig(leaseMillis, requestTimeoutMillis, millis, memory);
+    return new DataPlaneConfig(leaseMillis, requestTimeoutMillis, millis, memory, quotas, shortage);
+  }
+
+  public DataPlaneConfig withLimits(Quotas newQuotas, Supplier<Optional<String>> newShortage) {
+    return new DataPlaneConfig(
+        leaseMillis, requestTimeoutMillis, retentionMillis, memory, newQuotas, newShortage);
   }
 
   /**

@@ -88,6 +88,7 @@ public final class NodeDataPlane implements DataPlane {
     new MemoryMonitor(context).schedule();
     new DigestChecker(context).schedule();
     Retention.schedule(context);
+    context.shortages.schedule();
   }
 
   @Override

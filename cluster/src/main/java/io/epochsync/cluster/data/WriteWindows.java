@@ -22,6 +22,11 @@ public final class WriteWindows {
 
   private static final int EXCLUSIVE_PURGE_WINDOW = 256;
 
+  /** The creation of a patient costs three commits, however small the patient is. */
+  private static final int SHARED_CREATION_WINDOW = 256;
+
+  private static final int EXCLUSIVE_CREATION_WINDOW = 4_096;
+
   /** If even the fastest commit is slower, it waits for the disk or the network and not the CPU. */
   private static final long NEARBY_COMMIT_MILLIS = 8;
 
@@ -78,6 +83,10 @@ public final class WriteWindows {
   /** Returns the size of the request bodies of bulk pushes that may be parsed and unanswered. */
   long getParsedWindowBytes() {
     return Math.min(MAX_PARSED_WINDOW_BYTES, PARSED_WINDOW_FACTOR * getWriteWindowBytes());
+  }
+
+  long getCreationWindow() {
+    return hasLivePushes() ? SHARED_CREATION_WINDOW : EXCLUSIVE_CREATION_WINDOW;
   }
 
   long getPurgeWindow() {

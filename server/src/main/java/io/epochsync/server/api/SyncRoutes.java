@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.api.SyncService.WriteQuery;
+import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Frame;
@@ -63,7 +64,11 @@ final class SyncRoutes {
   }
 
   private CompletableFuture<Response> pushMutations(Request request) {
-    return PushParser.parseIfShort(request.body(), SyncService.MAX_LIVE_MUTATIONS)
+    if (request.body().length > WriteCost.MAX_LIVE_BODY_BYTES) {
+      return pushInBulk(request);
+    }
+    return PushParser.parseIfShort(request.body(), WriteCost.MAX_LIVE_MUTATIONS)
+        .filter(push -> !WriteCost.of(push.mutations()).isBulk())
         .map(push -> executePush(request, push))
         .orElseGet(() -> pushInBulk(request));
   }

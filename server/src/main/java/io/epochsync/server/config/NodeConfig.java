@@ -5,6 +5,7 @@ import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.MemoryPool;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.consensus.ConsensusConfig;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
@@ -215,7 +216,10 @@ public record NodeConfig(
       int readTimeoutSeconds,
       int writeTimeoutSeconds,
       int idleTimeoutSeconds,
-      int minBytesPerSecond) {
+      int minBytesPerSecond,
+      int createdPatientsPerDevicePerDay,
+      int heldWritesPerDevicePerDay,
+      int minFreeDiskMegabytes) {
     private static final int HEAP_BYTES_PER_CONNECTION = 64 << 10;
     private static final int MIN_BUDGET_MEGABYTES = 16;
     private static final int MIN_HEAP_MEGABYTES = 384;
@@ -234,6 +238,13 @@ public record NodeConfig(
       requireRange("limits.writeTimeoutSeconds", writeTimeoutSeconds, 1, MAX_TIMEOUT_SECONDS);
       requireRange("limits.idleTimeoutSeconds", idleTimeoutSeconds, 1, MAX_TIMEOUT_SECONDS);
       requireAtLeast("limits.minBytesPerSecond", minBytesPerSecond, 1);
+      requireAtLeast("limits.createdPatientsPerDevicePerDay", createdPatientsPerDevicePerDay, 1);
+      requireAtLeast("limits.heldWritesPerDevicePerDay", heldWritesPerDevicePerDay, 1);
+      requireAtLeast("limits.minFreeDiskMegabytes", minFreeDiskMegabytes, 0);
+    }
+
+    public DataPlaneConfig.Quotas getQuotas() {
+      return new DataPlaneConfig.Quotas(createdPatientsPerDevicePerDay, heldWritesPerDevicePerDay);
     }
 
     public long getConnectionLimit() {

@@ -25,6 +25,9 @@ limits:
   writeTimeoutSeconds: 30
   idleTimeoutSeconds: 300
   minBytesPerSecond: 1024
+  createdPatientsPerDevicePerDay: 10000
+  heldWritesPerDevicePerDay: 50000
+  minFreeDiskMegabytes: 1024
 threads:
   http: 0
   workers: 0

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.MemoryGrant;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.server.TestConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ class ConfigLoaderTest {
         TestConfig.load(directory, Map.of("cluster", Map.of("transferMegabytesPerSecond", 7)));
     assertThat(config.dataDirectory()).isEqualTo(directory.resolve("data"));
     assertThat(config.cors().allowedOrigins()).isEmpty();
+    assertThat(config.limits().getQuotas()).isEqualTo(DataPlaneConfig.Quotas.DEFAULT);
 
     assertThat(config.toClusterConfig().control()).isEqualTo(ControlConfig.DEFAULT);
     assertThat(config.toClusterConfig().consensus().snapshotBytesPerSecond()).isEqualTo(7 << 20);

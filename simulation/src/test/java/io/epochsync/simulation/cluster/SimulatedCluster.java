@@ -6,6 +6,7 @@ import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.simulated.Scheduler;
@@ -241,7 +242,7 @@ public final class SimulatedCluster {
   private CompletableFuture<List<MutationResult>> submitPush(
       SimulatedNode node, Caller caller, List<Mutation> mutations) {
     SyncService service = node.getProcess().getSyncService();
-    if (mutations.size() <= SyncService.MAX_LIVE_MUTATIONS) {
+    if (!WriteCost.of(mutations).isBulk()) {
       return service.push(caller, mutations);
     }
     long arrivalMillis = scheduler.getTimeMillis();

@@ -3,6 +3,7 @@ package io.epochsync.simulation.cluster;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.NodeDataPlane;
 import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicaStatus;
@@ -14,6 +15,7 @@ import io.epochsync.core.store.InMemoryStoreProvider;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.simulation.check.Checkers;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,9 @@ import java.util.function.Consumer;
 
 /** A machine that runs the production {@link ClusterNode} on simulated threads, disks and links. */
 public final class SimulatedNode {
+  /** Above what a device uses in a random run. */
+  public static final DataPlaneConfig.Quotas QUOTAS = new DataPlaneConfig.Quotas(300, 3_000);
+
   /** Everything that a node stores. */
   public record Backup(SimulatedDisk disk, InMemoryStoreProvider stores) {}
 
@@ -38,6 +43,7 @@ public final class SimulatedNode {
   private long skippedMillis;
   private long clockErrorMillis;
   private boolean isExemptFromErasure;
+  private String shortage;
 
   SimulatedNode(
       ClusterNodeConfig config, ClusterShape shape, SimulatedMachine machine, Checkers checkers) {
@@ -73,7 +79,18 @@ public final class SimulatedNode {
             process == null,
             (host, view) ->
                 observer.observeDataPlane(
-                    new NodeDataPlane(loop, host, view, shape.createDataPlaneConfig())));
+                    new NodeDataPlane(
+                        loop,
+                        host,
+                        view,
+                        shape
+                            .createDataPlaneConfig()
+                            .withLimits(QUOTAS, () -> Optional.ofNullable(shortage)))));
+  }
+
+  /** Sets the resource that the node lacks, or null for none. */
+  public void setShortage(String description) {
+    shortage = description;
   }
 
   public void killProcess() {

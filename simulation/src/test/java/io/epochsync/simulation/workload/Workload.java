@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.Limits;
@@ -168,7 +169,7 @@ public final class Workload {
   private void writeOnTablet() {
     Tablet tablet = choices.selectElement(tablets);
     List<String> patients = tablet.listSeenPatients();
-    int editCount = choices.drawBoolean(0.03) ? 2 * SyncService.MAX_LIVE_MUTATIONS : 1;
+    int editCount = choices.drawBoolean(0.03) ? 2 * WriteCost.MAX_LIVE_MUTATIONS : 1;
     for (int count = 0; count < editCount && !patients.isEmpty(); count++) {
       tablet.writeEdit(choices.selectElement(patients), generator.createMutation(), null);
     }

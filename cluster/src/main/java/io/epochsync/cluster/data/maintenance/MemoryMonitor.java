@@ -24,6 +24,8 @@ public final class MemoryMonitor {
     pool.trackUsage(MemoryGrant.IMAGES, context.caches.images()::getUsedBytes);
     pool.trackUsage(MemoryGrant.CHECKPOINTS, this::sumBufferedBytes);
 
+    pool.trackUsage(MemoryGrant.TRANSFERS, context.smallExports::getRunningWeight);
+    pool.trackUsage(MemoryGrant.TRANSFERS, context.largeExports::getRunningWeight);
     pool.trackUsage(MemoryGrant.PAGES, context.pageMemory::getPinnedBytes);
   }
 

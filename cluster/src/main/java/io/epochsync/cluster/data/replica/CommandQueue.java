@@ -3,7 +3,7 @@ package io.epochsync.cluster.data.replica;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.api.CommandDeadline;
-import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -14,7 +14,7 @@ import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.patient.ContentChunk;
-import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.ApiException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * queue, so that live writes overtake them. Owned by the event loop.
  */
 public final class CommandQueue {
-  private static final int MAX_ENTRY_BYTES = 256 << 10;
+  private static final int MAX_ENTRY_WEIGHT = 256 << 10;
   private static final int MAX_UNCOMMITTED_ENTRIES = 2;
 
   /** The typical size of the IDs and the key that accompany record data. */
@@ -41,16 +41,14 @@ public final class CommandQueue {
   private @Nullable UnavailableException closure;
 
   private record Pending(
-      byte[] command, CommandDeadline deadline, CompletableFuture<CommandResult> result) {}
+      byte[] command,
+      long weight,
+      CommandDeadline deadline,
+      CompletableFuture<CommandResult> result) {}
 
   CommandQueue(DataContext context, PartitionReplica replica) {
     this.context = context;
     this.replica = replica;
-  }
-
-  /** Returns whether a push of {@code mutationCount} mutations yields to smaller ones. */
-  public static boolean isBulkPush(int mutationCount) {
-    return mutationCount > SyncService.MAX_LIVE_MUTATIONS;
   }
 
   /** Returns a deadline that passes now. */
@@ -64,14 +62,18 @@ public final class CommandQueue {
 
   /** Fails without effect unless {@code command} enters the log before {@code deadline}. */
   public CompletableFuture<CommandResult> commit(Command command, CommandDeadline deadline) {
-    int bulkBytes =
+    ApiException refusal =
+        addsData(command) ? context.shortages.findRefusal(replica.partition) : null;
+    if (refusal != null) {
+      return failedFuture(refusal);
+    }
+    long bulkWeight =
         command instanceof Command.StageChunk stage
             ? countBulkBytes(stage.chunk())
-            : estimateBulkBytes(command);
-    return bulkBytes > 0
-        ? context.bulkWrites.submit(
-            bulkBytes, () -> enqueue(command, deadline, EventLoop.Priority.READ))
-        : enqueue(command, deadline, EventLoop.Priority.URGENT);
+            : estimateBulkWeight(command);
+    return bulkWeight > 0
+        ? context.bulkWrites.submit(bulkWeight, () -> enqueue(command, deadline, bulkWeight))
+        : enqueue(command, deadline, 0);
   }
 
   void close(UnavailableException failure) {
@@ -81,24 +83,35 @@ public final class CommandQueue {
     }
   }
 
-  /** Returns about the encoded size of a bulk command, and 0 for any other. */
-  public static int estimateBulkBytes(Command command) {
-    int byteCount = 0;
-    // Forwarded and held writes have passed an admission queue on their first route.
-    if (command instanceof Command.Push push
-        && (isBulkPush(push.mutations().size()) || push.authority() instanceof Authority.AsImporter)
-        && !(push.authority() instanceof Authority.ViaMirror
-            || push.authority() instanceof Authority.Denied)) {
-      for (Mutation mutation : push.mutations()) {
-        byteCount += IDENTIFIER_BYTES + mutation.operations().getByteCount();
+  /**
+   * Returns the weight of a bulk command, as in {@link WriteCost#getWeight}, and 0 for any other.
+   */
+  public static long estimateBulkWeight(Command command) {
+    return switch (command) {
+      case Command.Push push -> {
+        WriteCost cost = WriteCost.of(push.mutations());
+        yield cost.isBulk() || push.authority() instanceof Authority.AsImporter
+            ? cost.getWeight()
+            : 0;
       }
-    } else if (command instanceof Command.SubmitCall call) {
-      byteCount = estimateBulkBytes(call.submit());
-    } else if (command instanceof Command.Submit submit
-        && submit.request().operation() instanceof AccessOperation.CreatePatient creation) {
-      byteCount = IDENTIFIER_BYTES + creation.image().length;
-    }
-    return byteCount;
+      case Command.SubmitCall call -> estimateBulkWeight(call.submit());
+      case Command.Submit submit
+          when submit.request().operation() instanceof AccessOperation.CreatePatient creation ->
+          IDENTIFIER_BYTES + creation.image().length;
+      default -> 0;
+    };
+  }
+
+  /** Any other command removes data, changes access or finishes work that has committed. */
+  private static boolean addsData(Command command) {
+    return switch (command) {
+      case Command.Push _ -> true;
+      case Command.SubmitCall call -> addsData(call.submit());
+      case Command.Submit submit ->
+          submit.request().operation() instanceof AccessOperation.CreatePatient
+              || submit.request().operation() instanceof AccessOperation.RequestAdmission;
+      default -> false;
+    };
   }
 
   /** An access change awaits its chunks, so a single one waits only while checkpoints lag. */
@@ -110,24 +123,26 @@ public final class CommandQueue {
 
   /** The command is prepared here, because a purge can overtake a command that awaits admission. */
   private CompletableFuture<CommandResult> enqueue(
-      Command command, CommandDeadline deadline, EventLoop.Priority priority) {
+      Command command, CommandDeadline deadline, long bulkWeight) {
     return replica.loader.runOperation(
-        priority,
+        bulkWeight > 0 ? EventLoop.Priority.READ : EventLoop.Priority.URGENT,
         prefetch ->
             closure == null
                 ? replica.getState().prepareCommand(command, context.loop.getWallMillis(), prefetch)
                 : command,
-        prepared -> enqueuePrepared(prepared, deadline));
+        prepared -> enqueuePrepared(prepared, deadline, bulkWeight));
   }
 
   private CompletableFuture<CommandResult> enqueuePrepared(
-      Command command, CommandDeadline deadline) {
+      Command command, CommandDeadline deadline, long bulkWeight) {
     if (closure != null) {
       return failedFuture(closure);
     }
     byte[] encoded = Command.CODEC.encode(command);
     replica.addLoad(1 + encoded.length / 1024);
-    Pending pending = new Pending(encoded, deadline, new CompletableFuture<>());
+    Pending pending =
+        new Pending(
+            encoded, Math.max(encoded.length, bulkWeight), deadline, new CompletableFuture<>());
     queue.add(pending);
     scheduleFlush();
     return pending.result;
@@ -154,7 +169,7 @@ public final class CommandQueue {
     List<byte[]> commands = new ArrayList<>();
     List<CompletableFuture<CommandResult>> futures = new ArrayList<>();
     long timeMillis = context.loop.getWallMillis();
-    for (int byteCount = 0; byteCount < MAX_ENTRY_BYTES && !queue.isEmpty(); ) {
+    for (long weight = 0; weight < MAX_ENTRY_WEIGHT && !queue.isEmpty(); ) {
       Pending pending = queue.remove();
       if (pending.deadline.hasPassed(context.view.getLocalNode(), timeMillis)) {
         context.loop.execute(
@@ -163,7 +178,7 @@ public final class CommandQueue {
       }
       commands.add(pending.command);
       futures.add(pending.result);
-      byteCount += pending.command.length;
+      weight += pending.weight;
     }
     if (commands.isEmpty()) {
       return;

@@ -13,8 +13,10 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.PartitionTable;
+import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.ErrorCode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +43,8 @@ public final class PartitionRouter {
   /** The order of the constants is part of the peer protocol. */
   private enum Status {
     OK,
-    NOT_LEADER
+    NOT_LEADER,
+    OVERLOADED
   }
 
   public PartitionRouter(
@@ -79,8 +82,7 @@ public final class PartitionRouter {
               .handle(
                   (response, failure) -> {
                     if (failure != null) {
-                      throw new UnavailableException(
-                          String.valueOf(ApiCalls.toApiException(failure).getMessage()));
+                      return encodeRefusal(ApiCalls.toApiException(failure));
                     }
                     ByteWriter writer = new ByteWriter(64).writeEnum(Status.OK);
                     call.responseCodec().write(response, writer);
@@ -127,6 +129,18 @@ public final class PartitionRouter {
 
   public boolean isLeaderLocal(int partition) {
     return findLocalLeader(partition) != null;
+  }
+
+  /**
+   * Returns the response for an overload, which the caller does not retry. Throws for any other
+   * error.
+   */
+  private static byte[] encodeRefusal(ApiException error) {
+    String detail = String.valueOf(error.getMessage());
+    if (error.getCode() != ErrorCode.OVERLOADED) {
+      throw new UnavailableException(detail);
+    }
+    return new ByteWriter().writeEnum(Status.OVERLOADED).writeString(detail).toByteArray();
   }
 
   private @Nullable PartitionReplica findLocalLeader(int partition) {
@@ -199,9 +213,12 @@ public final class PartitionRouter {
     }
 
     private void receiveResponse(int node, ByteReader reader) {
-      if (reader.readEnum(STATUSES) == Status.OK) {
+      Status status = reader.readEnum(STATUSES);
+      if (status == Status.OK) {
         leaderHints[partition] = node;
         result.complete(call.responseCodec().read(reader));
+      } else if (status == Status.OVERLOADED) {
+        retryUnknownOutcome(new ApiException(ErrorCode.OVERLOADED, reader.readString()));
       } else {
         leaderHints[partition] = (int) reader.readSignedVarint();
         retry(new UnavailableException("partition " + partition + " has no reachable leader"));

@@ -7,8 +7,8 @@ import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.replica.CommandQueue;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.WriteStatus;
@@ -64,7 +64,7 @@ public final class NodeSyncService implements SyncService {
   @Override
   public CompletableFuture<List<MutationResult>> push(Caller caller, List<Mutation> mutations) {
     long byteCount = estimateBytes(mutations);
-    boolean isBulk = CommandQueue.isBulkPush(mutations.size());
+    boolean isBulk = WriteCost.of(mutations).isBulk();
     // Live writes are still accepted when bulk pushes have used their budget.
     long budgetBytes = context.getGrantedBytes(MemoryGrant.PUSHES) * (isBulk ? 4 : 5) / 5;
     return ApiCalls.runOnLoop(
@@ -79,7 +79,7 @@ public final class NodeSyncService implements SyncService {
           if (!isBulk) {
             context.windows.recordLivePush();
           }
-          return new PushJob(context, caller, mutations)
+          return new PushJob(context, caller, mutations, isBulk)
               .run()
               .whenComplete((_, _) -> pendingPushBytes -= byteCount);
         });

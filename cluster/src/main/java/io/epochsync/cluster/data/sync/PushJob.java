@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.CommandQueue;
 import io.epochsync.cluster.data.replica.PartitionLeader;
@@ -14,6 +15,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.directory.UserEntry;
@@ -50,13 +52,14 @@ import org.jspecify.annotations.Nullable;
  * Owned by the event loop.
  */
 final class PushJob {
-  private static final int MAX_COMMAND_MUTATIONS = 512;
-  private static final int MAX_COMMAND_BYTES = 256 << 10;
+  private static final int MAX_COMMAND_WEIGHT = 128 << 10;
   private static final long MAX_REROUTE_DELAY_MILLIS = 100;
 
   private final DataContext context;
   private final Caller caller;
+  private final Author author;
   private final List<Mutation> mutations;
+  private final boolean isBulk;
   private final MutationResult[] results;
 
   /** For each mutation, the index of its patient's next one, or -1. */
@@ -90,10 +93,12 @@ final class PushJob {
     }
   }
 
-  PushJob(DataContext context, Caller caller, List<Mutation> mutations) {
+  PushJob(DataContext context, Caller caller, List<Mutation> mutations, boolean isBulk) {
     this.context = context;
     this.caller = caller;
+    author = new Author(caller.user(), caller.device());
     this.mutations = mutations;
+    this.isBulk = isBulk;
     results = new MutationResult[mutations.size()];
     nextIndexes = new int[mutations.size()];
     undecidedCount = mutations.size();
@@ -178,7 +183,7 @@ final class PushJob {
   /** Sends one command from the queues at {@code start}, and returns the index after them. */
   private int sendCommand(WriteRoute.ToTeam route, List<PatientQueue> queues, int start) {
     List<Mutation> batch = new ArrayList<>();
-    int byteCount = 0;
+    WriteCost cost = new WriteCost();
     int end = start;
     for (boolean isFull = false; end < queues.size() && !isFull; end++) {
       PatientQueue queue = queues.get(end);
@@ -186,17 +191,12 @@ final class PushJob {
       for (int index = queue.headIndex; index >= 0 && !isFull; index = nextIndexes[index]) {
         batch.add(mutations.get(index));
         queue.sentCount++;
-        byteCount += mutations.get(index).operations().getByteCount();
-        isFull = batch.size() == MAX_COMMAND_MUTATIONS || byteCount >= MAX_COMMAND_BYTES;
+        cost.addMutation(mutations.get(index));
+        isFull = cost.getWeight() >= MAX_COMMAND_WEIGHT;
       }
     }
     List<PatientQueue> sent = queues.subList(start, end);
-    Command push =
-        new Command.Push(
-            route.team().name(),
-            new Author(caller.user(), caller.device()),
-            route.authority(),
-            batch);
+    Command push = new Command.Push(route.team().name(), author, route.authority(), batch);
     continueWith(
         sent,
         executeCommand(route.team().partition(), push, sent),
@@ -221,10 +221,9 @@ final class PushJob {
                 PartitionLeader.EXECUTE,
                 push,
                 () -> queues.forEach(queue -> queue.hasUnknownOutcome = true));
-    int bulkBytes = CommandQueue.estimateBulkBytes(push);
-    return bulkBytes == 0 || context.router.isLeaderLocal(partition)
-        ? call.get()
-        : context.forwardedPushes.submit(bulkBytes, call);
+    long bulkWeight =
+        context.router.isLeaderLocal(partition) ? 0 : CommandQueue.estimateBulkWeight(push);
+    return bulkWeight == 0 ? call.get() : context.forwardedPushes.submit(bulkWeight, call);
   }
 
   private void receiveOutcomes(PatientQueue queue, Iterator<WriteOutcome> outcomes) {
@@ -319,11 +318,7 @@ final class PushJob {
             AccessOperation admission = WriteRoute.selectAdmission(caller, patient, user, team);
             if (admission != null) {
               queue.route = WriteRoute.createDirectRoute(caller, team);
-              Target target = Target.ofPatient(queue.patient);
-              continueWith(
-                  queues,
-                  context.directories.runOperation(target, caller.user(), admission),
-                  _ -> dispatch(queues));
+              admitPatient(queue, admission);
               return;
             }
           }
@@ -331,6 +326,25 @@ final class PushJob {
           dispatch(queues);
         });
     return false;
+  }
+
+  private void admitPatient(PatientQueue queue, AccessOperation admission) {
+    List<PatientQueue> queues = List.of(queue);
+    if (!context.createdPatientQuota.tryAcquire(author, 1)) {
+      refuseRemaining(queue, MutationResult.Reason.CREATED_PATIENT_QUOTA);
+      dispatch(queues);
+      return;
+    }
+    Supplier<CompletableFuture<AccessOutcome>> call =
+        () ->
+            context.directories.runOperation(
+                Target.ofPatient(queue.patient), caller.user(), admission);
+    CompletableFuture<AccessOutcome> outcome =
+        isBulk ? context.pushedPatients.submit(1, call) : call.get();
+    // Otherwise the retries during an outage would use up the quota.
+    Futures.onComplete(
+        context.loop, outcome, _ -> {}, _ -> context.createdPatientQuota.releaseOne(author));
+    continueWith(queues, outcome, _ -> dispatch(queues));
   }
 
   /** Returns the teams in which any mutation of {@code queue} asks to create the patient. */
@@ -348,11 +362,7 @@ final class PushJob {
   private void followRoute(PatientQueue queue, WriteRoute route) {
     switch (route) {
       case WriteRoute.ToTeam toTeam -> queue.route = toTeam;
-      case WriteRoute.Rejected rejected -> {
-        while (queue.headIndex >= 0) {
-          decideHead(queue, MutationResult.refused(rejected.reason()));
-        }
-      }
+      case WriteRoute.Rejected rejected -> refuseRemaining(queue, rejected.reason());
     }
   }
 
@@ -375,12 +385,14 @@ final class PushJob {
   }
 
   private void answerWithRetry(List<PatientQueue> queues) {
-    for (PatientQueue queue : queues) {
-      while (queue.headIndex >= 0) {
-        decideHead(queue, MutationResult.refused(MutationResult.Reason.UNAVAILABLE));
-      }
-    }
+    queues.forEach(queue -> refuseRemaining(queue, MutationResult.Reason.UNAVAILABLE));
     dispatch(queues);
+  }
+
+  private void refuseRemaining(PatientQueue queue, MutationResult.Reason reason) {
+    while (queue.headIndex >= 0) {
+      decideHead(queue, MutationResult.refused(reason));
+    }
   }
 
   private void decideHead(PatientQueue queue, MutationResult result) {

@@ -1,0 +1,57 @@
+package io.epochsync.cluster.api;
+
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.OperationScanner;
+import java.util.List;
+
+/**
+ * Sums the bytes of mutations and the work that they cause on the state thread. A unit of work is
+ * chosen so that an ordinary mutation has about as many units as bytes. Not thread-safe.
+ */
+public final class WriteCost {
+  private static final int MUTATION_WORK = 256;
+  private static final int OPERATION_WORK = 32;
+  private static final int FIELD_WORK = 8;
+
+  /** The typical size of the IDs and the key that accompany operations. */
+  private static final int IDENTIFIER_BYTES = 50;
+
+  private static final int MAX_LIVE_WORK = 3 << 10;
+  private static final int MAX_LIVE_BYTES = 64 << 10;
+
+  /** A push with more mutations is bulk, whatever they contain. */
+  public static final int MAX_LIVE_MUTATIONS = MAX_LIVE_WORK / (MUTATION_WORK + OPERATION_WORK);
+
+  /** A push with a larger JSON body is treated as bulk without being parsed. */
+  public static final int MAX_LIVE_BODY_BYTES = 2 * MAX_LIVE_BYTES;
+
+  private long work;
+  private long byteCount;
+
+  public static WriteCost of(List<Mutation> mutations) {
+    WriteCost cost = new WriteCost();
+    mutations.forEach(cost::addMutation);
+    return cost;
+  }
+
+  public void addMutation(Mutation mutation) {
+    byteCount += IDENTIFIER_BYTES + mutation.operations().getByteCount();
+    work += MUTATION_WORK;
+    for (OperationScanner scanner = mutation.operations().scan(); scanner.nextOperation(); ) {
+      work += OPERATION_WORK;
+      while (scanner.nextField()) {
+        work += FIELD_WORK;
+      }
+    }
+  }
+
+  /** Returns whether the mutations wait for admission, so that live writes overtake them. */
+  public boolean isBulk() {
+    return work > MAX_LIVE_WORK || byteCount > MAX_LIVE_BYTES;
+  }
+
+  /** Returns the larger of work and bytes, so that a limit on the weight bounds both. */
+  public long getWeight() {
+    return Math.max(work, byteCount);
+  }
+}

@@ -1,0 +1,107 @@
+package io.epochsync.server;
+
+import io.epochsync.cluster.MemoryPool;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether the node lacks memory or disk. One thread at a time records samples, and any
+ * thread may read the result.
+ */
+final class ResourceMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResourceMonitor.class);
+  private static final String DISK = "disk";
+  private static final String MEMORY = "memory";
+  private static final int MAX_LIVE_HEAP_PERCENT = 85;
+
+  private final long minFreeDiskBytes;
+  private final Map<String, String> shortagesByResource = new ConcurrentSkipListMap<>();
+  private long fullCollectionCount;
+  private boolean isHeapExhausted;
+
+  /**
+   * The state of the resources at one time.
+   *
+   * @param sparePoolBytes see {@link MemoryPool#getSpareBytes}
+   * @param oldGenerationPercent relative to the maximum heap size
+   */
+  record Sample(
+      long freeDiskBytes,
+      long sparePoolBytes,
+      long oldGenerationPercent,
+      long fullCollectionCount) {
+
+    static Sample readCurrent(Path dataDirectory, MemoryPool memory) {
+      return new Sample(
+          dataDirectory.toFile().getUsableSpace(),
+          memory.getSpareBytes(),
+          HeapReserve.findOldGeneration()
+              .map(pool -> 100 * pool.getUsage().getUsed() / Runtime.getRuntime().maxMemory())
+              .orElse(0L),
+          ManagementFactory.getGarbageCollectorMXBeans().stream()
+              .filter(collector -> collector.getName().equals("G1 Old Generation"))
+              .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+              .sum());
+    }
+  }
+
+  ResourceMonitor(long minFreeDiskBytes, MeterRegistry registry) {
+    this.minFreeDiskBytes = minFreeDiskBytes;
+    for (String resource : List.of(DISK, MEMORY)) {
+      Gauge.builder("epochsync.shortage", () -> shortagesByResource.containsKey(resource) ? 1 : 0)
+          .tag("resource", resource)
+          .register(registry);
+    }
+  }
+
+  /** Returns a description, such as "lacks disk (...)", of a current shortage. */
+  Optional<String> findShortage() {
+    return shortagesByResource.values().stream().findFirst();
+  }
+
+  void recordSample(Sample sample) {
+    // Only a full collection shows that a large old generation is not garbage.
+    isHeapExhausted =
+        sample.oldGenerationPercent > MAX_LIVE_HEAP_PERCENT
+            && (isHeapExhausted || sample.fullCollectionCount > fullCollectionCount);
+    fullCollectionCount = sample.fullCollectionCount;
+    updateShortage(MEMORY, findMemoryShortage(sample));
+    updateShortage(
+        DISK,
+        sample.freeDiskBytes < minFreeDiskBytes
+            ? (sample.freeDiskBytes >> 20)
+                + " MiB are free, and limits.minFreeDiskMegabytes is "
+                + (minFreeDiskBytes >> 20)
+            : null);
+  }
+
+  private @Nullable String findMemoryShortage(Sample sample) {
+    if (isHeapExhausted) {
+      return sample.oldGenerationPercent + "% of the heap is in use after a full collection";
+    }
+    return sample.sparePoolBytes < 0
+        ? "the memory pool is exceeded by " + -sample.sparePoolBytes + " bytes"
+        : null;
+  }
+
+  private void updateShortage(String resource, @Nullable String cause) {
+    if (cause != null) {
+      String description = "lacks " + resource + " (" + cause + ")";
+      if (shortagesByResource.put(resource, description) == null) {
+        LOGGER.error("This node {}.", description);
+      }
+    } else if (shortagesByResource.remove(resource) != null) {
+      LOGGER.info("This node has enough {} again.", resource);
+    }
+  }
+}
