@@ -99,6 +99,15 @@ export class UnsentWritesError extends Error {
   }
 }
 
+/** The device has reached the server's quota `reason`. The affected writes stay queued. */
+export class QuotaError extends Error {
+  override readonly name = 'QuotaError';
+
+  constructor(readonly reason: string) {
+    super(`writes stay queued because the device has reached ${reason}`);
+  }
+}
+
 /** Returns the error for a response in which some results have the status `retry`. */
 export function createRetryError(retryCount: number, resultCount: number): ApiError {
   return new ApiError(

@@ -6,6 +6,7 @@ export {
   IdentityError,
   MalformedDataError,
   NetworkError,
+  QuotaError,
   StoreError,
   TokenError,
   UnsentWritesError,

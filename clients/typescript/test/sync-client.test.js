@@ -218,3 +218,36 @@ it('fails a running sync and later calls when it is closed', async (context) => 
   await client.close();
   await assert.rejects(client.listTeams(), { name: 'ClientClosedError' });
 });
+
+it('keeps a write past a quota and delays no other patient', async (context) => {
+  const push = ({ body }) =>
+    Response.json({
+      results: JSON.parse(body).mutations.map(({ key, patient }) =>
+        patient === PATIENT
+          ? { key, status: 'applied', version: 9 }
+          : { key, status: 'retry', reason: 'created_patient_quota' },
+      ),
+    });
+  const delays = { initialDelayMillis: 600_000, maxDelayMillis: 600_000 };
+  const client = await openClient(context, { push }, delays);
+  await client.sync();
+  await client.write({
+    ...createEdit('new', 'chart', {}),
+    team: FIRST_PAGE.team,
+    createPatient: true,
+  });
+  await assert.rejects(client.sync(), { name: 'QuotaError', reason: 'created_patient_quota' });
+  const errorNames = [];
+  client.addListener('error', ({ name }) => errorNames.push(name));
+  client.startFollowing();
+  await waitUntil(() => assert.ok(errorNames.includes('QuotaError')));
+
+  await client.write(createEdit(PATIENT, 'visit', {}));
+
+  await waitUntil(async () =>
+    assert.deepEqual(
+      (await client.listWrites()).map(({ patient }) => patient),
+      ['new'],
+    ),
+  );
+});

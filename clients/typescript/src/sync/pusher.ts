@@ -1,4 +1,4 @@
-import { createRetryError, isRequestRefused } from '../errors.js';
+import { createRetryError, isRequestRefused, QuotaError } from '../errors.js';
 import type { QueuedMutation, UploadQueue } from '../local/upload-queue.js';
 import { encodeMutation } from '../protocol/mutation.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
@@ -85,12 +85,21 @@ export async function pushMutations(
     answers.forEach(({ mutation, result }) => writes.recordResult(mutation, result)),
   );
   const retries = answers.filter(({ result }) => result.status === 'retry');
+  const quotas = retries.flatMap(({ result: { reason } }) =>
+    reason?.endsWith('_quota') ? [reason] : [],
+  );
+  const hasNewPatient = answers.some(({ mutation }) => !push.failedPatients.has(mutation.patient));
+  answers.forEach(({ mutation }) => push.failedPatients.delete(mutation.patient));
   retries.forEach(({ mutation }) => push.recordFailedPatient(mutation.patient));
   if (retries.length < answers.length) {
     route.recordProgress();
   }
-  if (retries.length > 0) {
+  if (retries.length > quotas.length) {
     throw createRetryError(retries.length, answers.length);
+  }
+  // The delay for a quota starts only after the writes of all other patients were sent.
+  if (quotas[0] !== undefined && !hasNewPatient) {
+    throw new QuotaError(quotas[0]);
   }
   return 'incomplete';
 }

@@ -1,4 +1,4 @@
-import { ApiError, IdentityError, isTransient, TokenError } from '../errors.js';
+import { ApiError, IdentityError, isTransient, QuotaError, TokenError } from '../errors.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
 import { Route } from './route.js';
 import type { SyncContext } from './sync-context.js';
@@ -16,7 +16,8 @@ export class TaskRunner {
   private readonly controller = new AbortController();
   private readonly transport: Transport;
   private readonly tasks = new Map<string, Promise<void>>();
-  private readonly sleepers = new Set<() => void>();
+  /** What ends each delay, and the task whose restart ends it too. */
+  private readonly sleepers = new Map<() => void, string | undefined>();
   /** The error of each task that was given up. */
   private readonly failedTasks = new Map<string, unknown>();
   /** The tasks that were started again while they were running. */
@@ -41,6 +42,11 @@ export class TaskRunner {
   startTask(name: string, team: string | undefined, runAttempt: AttemptFunction): void {
     if (this.isRunning(name)) {
       this.repeatedTasks.add(name);
+      for (const [wake, task] of this.sleepers) {
+        if (task === name) {
+          wake();
+        }
+      }
     } else if (!this.isStopped() && !this.failedTasks.has(name)) {
       this.tasks.set(
         name,
@@ -61,20 +67,21 @@ export class TaskRunner {
   /** Aborts all requests and delays, and resolves when every task has ended. */
   async stop(reason?: unknown): Promise<void> {
     this.controller.abort(reason);
-    this.sleepers.forEach((wake) => wake());
+    this.sleepers.forEach((_, wake) => wake());
     await this.awaitTasks();
   }
 
-  /** Resolves after `delayMillis`, or at `stop`. */
-  sleep(delayMillis: number): Promise<void> {
+  /** Resolves after `delayMillis`, at `stop`, or when `task` is started again. */
+  sleep(delayMillis: number, task?: string): Promise<void> {
     return new Promise((resolve) => {
       const wake = (): void => {
         clearTimeout(timer);
         this.sleepers.delete(wake);
         resolve();
       };
-      const timer = setTimeout(wake, this.isStopped() ? 0 : delayMillis);
-      this.sleepers.add(wake);
+      const isRepeated = task !== undefined && this.repeatedTasks.has(task);
+      const timer = setTimeout(wake, this.isStopped() || isRepeated ? 0 : delayMillis);
+      this.sleepers.set(wake, task);
     });
   }
 
@@ -109,7 +116,10 @@ export class TaskRunner {
         if (!(error instanceof ApiError && error.status === 421)) {
           listeners.emit('error', error);
         }
-        await this.sleep(route.recordFailure(error));
+        await this.sleep(
+          route.recordFailure(error),
+          error instanceof QuotaError ? name : undefined,
+        );
       }
     }
     this.tasks.delete(name);

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * push is repeated.
  *
  * <p>A write that gets {@code retry}, or whose request is refused, stays queued. Its patient is
- * deferred until the other writes that were queued by then have been pushed.
+ * deferred until the other writes that were queued by then have been pushed. A patient whose write
+ * exceeds a quota waits for all other writes, and a new one ends the retry delay.
  */
 final class TeamUploader extends BatchLoop {
   private final WriteQueue writeQueue;
@@ -39,6 +40,9 @@ final class TeamUploader extends BatchLoop {
 
   private @Nullable Problem deferredRefusal;
 
+  private final Map<String, MutationResult.Reason> exceededQuotasByPatient = new HashMap<>();
+  private boolean isWaitingForQuota;
+
   TeamUploader(
       SyncContext context, Observer observer, List<String> replicas, WriteQueue writeQueue) {
     super(context, observer, replicas);
@@ -48,6 +52,10 @@ final class TeamUploader extends BatchLoop {
   void addWrite(LocalWrite write) {
     if (patientsBySequence.put(write.sequence(), write.mutation().patient()) == null) {
       writeCountsByPatient.merge(write.mutation().patient(), 1, Integer::sum);
+      if (isWaitingForQuota && !exceededQuotasByPatient.containsKey(write.mutation().patient())) {
+        isWaitingForQuota = false;
+        cancel();
+      }
     }
   }
 
@@ -62,6 +70,10 @@ final class TeamUploader extends BatchLoop {
 
   @Override
   void sendIfNeeded() {
+    if (isWaitingForQuota) {
+      isWaitingForQuota = false;
+      exceededQuotasByPatient.clear();
+    }
     selectBatch();
     if (!batch.isEmpty()) {
       send(
@@ -73,6 +85,9 @@ final class TeamUploader extends BatchLoop {
       endDeferral();
     } else {
       saveResults();
+      if (!exceededQuotasByPatient.isEmpty()) {
+        waitForQuota();
+      }
     }
   }
 
@@ -85,9 +100,15 @@ final class TeamUploader extends BatchLoop {
   void handleResults(String baseUrl, byte[] body) {
     List<MutationResult> results = ResponseDecoder.decodePushResults(body, batch.size());
     int retryCount = 0;
+    int overQuotaCount = 0;
     for (int index = 0; index < batch.size(); index++) {
       LocalWrite write = batch.get(index);
-      if (results.get(index).status() == MutationResult.Status.RETRY) {
+      MutationResult.Reason reason = results.get(index).reason();
+      if (reason == MutationResult.Reason.CREATED_PATIENT_QUOTA
+          || reason == MutationResult.Reason.HELD_WRITE_QUOTA) {
+        exceededQuotasByPatient.put(write.mutation().patient(), reason);
+        overQuotaCount++;
+      } else if (results.get(index).status() == MutationResult.Status.RETRY) {
         deferPatient(write);
         retryCount++;
       } else {
@@ -96,7 +117,9 @@ final class TeamUploader extends BatchLoop {
       }
     }
     trySaveResults();
-    finishBatch(baseUrl, retryCount);
+    if (overQuotaCount < batch.size()) {
+      finishBatch(baseUrl, retryCount);
+    }
   }
 
   @Override
@@ -117,7 +140,9 @@ final class TeamUploader extends BatchLoop {
                     resolvedSequences.add(sequence);
                     return false;
                   }
-                  return !deferredPatients.contains(write.mutation().patient());
+                  String patient = write.mutation().patient();
+                  return !deferredPatients.contains(patient)
+                      && !exceededQuotasByPatient.containsKey(patient);
                 })
             .iterator());
     resolvedSequences.forEach(this::removeWrite);
@@ -138,6 +163,15 @@ final class TeamUploader extends BatchLoop {
     } else {
       retryLater(route.getBaseUrl(), refusal, true);
     }
+  }
+
+  private void waitForQuota() {
+    isWaitingForQuota = true;
+    String quota = exceededQuotasByPatient.values().iterator().next().getWireName();
+    retryLater(
+        route.getBaseUrl(),
+        Problem.withoutResponse("writes stay queued because the device has reached " + quota),
+        true);
   }
 
   /** Lets the later writes reach the server even if the disk is full. */

@@ -57,6 +57,22 @@ final class RequestFailureTest extends ScriptedClientTest {
     assertThat(transport.getOpen(PUSH).getBody()).contains(retriedKey);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"created_patient_quota", "held_write_quota"})
+  void writePastAQuotaDelaysNoOtherPatient(String reason) {
+    String retriedKey = writePulse(72);
+    startFollowing();
+    transport
+        .getOpen(PUSH)
+        .respond(200, "{'results':[{'status':'retry','reason':'" + reason + "'}]}");
+    String otherKey =
+        client.write(Edit.of("p2", Operation.create("chart")).createPatientIn("north"));
+    assertThat(transport.getOpen(PUSH).getBody()).contains(otherKey).doesNotContain(retriedKey);
+    transport.getOpen(PUSH).respond(200, APPLIED);
+    assertThat(measureDelayMillis(PUSH)).isPositive();
+    assertThat(transport.getOpen(PUSH).getBody()).contains(retriedKey);
+  }
+
   @Test
   void batchShrinksAfterFailureAndGrowsAfterSuccess() {
     IntStream.range(0, 10).forEach(index -> writeNote("p1", 30_000));

@@ -13,6 +13,8 @@ package io.epochsync.consensus;
  * @param snapshotInterval the number of entries between a group's snapshot manifests
  * @param minFreeDiskBytes the free space below which the node accepts no new entries
  * @param snapshotBytesPerSecond the rate at which the node sends snapshots, for all groups together
+ * @param entryCacheBytes the size of the entries in memory above which synced ones are read from
+ *     disk instead. At twice this size, proposals are refused.
  */
 public record ConsensusConfig(
     long heartbeatMillis,
@@ -23,12 +25,13 @@ public record ConsensusConfig(
     int retentionFactor,
     int snapshotInterval,
     long minFreeDiskBytes,
-    long snapshotBytesPerSecond) {
+    long snapshotBytesPerSecond,
+    long entryCacheBytes) {
 
   /** The settings for production. A restart reads the whole log, so its usual size is small. */
   public static final ConsensusConfig DEFAULT =
       new ConsensusConfig(
-          200, 1_000, 32 << 20, 256L << 20, 750_000, 12, 1_024, 256L << 20, 100L << 20);
+          200, 1_000, 32 << 20, 256L << 20, 750_000, 12, 1_024, 256L << 20, 100L << 20, 128 << 20);
 
   public ConsensusConfig {
     requireAtLeast("heartbeatMillis", heartbeatMillis, 10);
@@ -40,9 +43,10 @@ public record ConsensusConfig(
     requireAtLeast("snapshotInterval", snapshotInterval, 10);
     requireAtLeast("minFreeDiskBytes", minFreeDiskBytes, 0);
     requireAtLeast("snapshotBytesPerSecond", snapshotBytesPerSecond, 1_024);
+    requireAtLeast("entryCacheBytes", entryCacheBytes, 1_024);
   }
 
-  public ConsensusConfig withSnapshotBytesPerSecond(long bytesPerSecond) {
+  public ConsensusConfig withResourceLimits(long snapshotBytesPerSecond, long entryCacheBytes) {
     return new ConsensusConfig(
         heartbeatMillis,
         electionTimeoutMillis,
@@ -52,7 +56,8 @@ public record ConsensusConfig(
         retentionFactor,
         snapshotInterval,
         minFreeDiskBytes,
-        bytesPerSecond);
+        snapshotBytesPerSecond,
+        entryCacheBytes);
   }
 
   private static void requireAtLeast(String name, long value, long minimum) {

@@ -16,9 +16,10 @@ public interface RaftHost {
   /**
    * The state of the write-ahead log.
    *
+   * @param cachedBytes the size of the entries in memory
    * @param isDiskFull whether the node refuses new entries for lack of space
    */
-  record LogStatus(long sizeBytes, long syncCount, boolean isDiskFull) {}
+  record LogStatus(long sizeBytes, long cachedBytes, long syncCount, boolean isDiskFull) {}
 
   PeerRpc getRpc();
 

@@ -86,7 +86,7 @@ public final class Node implements AutoCloseable {
 
   private void startComponents(boolean createsCluster) throws IOException {
     MemoryPool memory = config.limits().createMemoryPool(Runtime.getRuntime().maxMemory());
-    ClusterNodeConfig clusterConfig = config.toClusterConfig();
+    ClusterNodeConfig clusterConfig = config.toClusterConfig(memory);
     lockDataDirectory();
     ResourceMonitor monitor =
         new ResourceMonitor((long) config.limits().minFreeDiskMegabytes() << 20, registry);

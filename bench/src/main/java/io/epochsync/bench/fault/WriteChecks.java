@@ -136,7 +136,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
           : !isPurged(trace.write, reply.start());
     }
     return switch (reason) {
-      case UNAVAILABLE -> true;
+      case UNAVAILABLE, CREATED_PATIENT_QUOTA, HELD_WRITE_QUOTA -> true;
       // Every write has an operation on the chart, which only the patient's purge removes.
       case PURGED -> access.mayBePurged(trace.write.patient(), "", reply.end());
       case RECORD_PURGED -> mayBePurged(trace.write, reply.end());

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 final class TestCluster {
   static final ControlConfig CONTROL = new ControlConfig(500, 20_000, 2, 10_000, 5_000);
   private static final ConsensusConfig CONSENSUS =
-      new ConsensusConfig(200, 1_000, 16 << 10, 256 << 10, 10_000, 3, 20, 0, 100L << 20);
+      new ConsensusConfig(200, 1_000, 16 << 10, 256 << 10, 10_000, 3, 20, 0, 100L << 20, 128 << 20);
   private static final long TIMEOUT_MILLIS = 300_000;
   private static final long POLL_MILLIS = 250;
 

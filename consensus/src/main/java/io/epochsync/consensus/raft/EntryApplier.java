@@ -36,6 +36,7 @@ final class EntryApplier {
   private final ReplicaScheduler scheduler;
   private final EventLoop loop;
   private final WriteAheadLog wal;
+  private final long entryCacheBytes;
   private final GroupLog log;
   private final ReplicatedStateMachine stateMachine;
   private final Listener listener;
@@ -71,6 +72,7 @@ final class EntryApplier {
     this.scheduler = context.scheduler();
     this.loop = context.loop();
     this.wal = context.wal();
+    this.entryCacheBytes = context.config().entryCacheBytes();
     this.log = log;
     this.stateMachine = stateMachine;
     this.listener = listener;
@@ -141,7 +143,7 @@ final class EntryApplier {
   private boolean isBacklogWithin(double limitFraction) {
     return log.isCached(appliedIndex + 1)
         && log.getCachedBytes() < MAX_POSTPONED_BYTES * limitFraction
-        && wal.getCachedBytes() < Replica.MAX_CACHED_BYTES * limitFraction / 2
+        && wal.getCachedBytes() < entryCacheBytes * limitFraction / 2
         && scheduler.getActiveMillis() - backlogStartMillis < MAX_POSTPONED_MILLIS * limitFraction;
   }
 

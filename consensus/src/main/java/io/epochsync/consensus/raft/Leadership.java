@@ -192,7 +192,7 @@ final class Leadership {
     boolean hasCapacity =
         pending.hasProposalCapacity()
             && log.getLastIndex() - replica.getAppliedIndex() < RaftCore.MAX_UNCOMMITTED_ENTRIES
-            && context.wal().getCachedBytes() < 2 * Replica.MAX_CACHED_BYTES;
+            && context.wal().getCachedBytes() < 2 * context.config().entryCacheBytes();
     return hasCapacity ? null : "too many entries wait for their commit";
   }
 

@@ -178,7 +178,7 @@ final class LogCompactor {
     LogPosition last = log.getLastPosition();
     if (log.isSynced(last.index())
         && log.sumBytes(firstIndex, last.index()) <= MAX_REWRITE_BYTES / (1 + busyGroups.size())
-        && wal.getCachedBytes() < Replica.MAX_CACHED_BYTES) {
+        && wal.getCachedBytes() < context.config().entryCacheBytes()) {
       awaitOperation(
           log,
           log.readEntries(firstIndex, last.index()),

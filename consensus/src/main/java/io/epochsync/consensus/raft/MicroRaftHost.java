@@ -103,7 +103,8 @@ public final class MicroRaftHost implements RaftHost {
 
   @Override
   public LogStatus getLogStatus() {
-    return new LogStatus(wal.getSizeBytes(), wal.getSyncCount(), wal.isDiskFull());
+    return new LogStatus(
+        wal.getSizeBytes(), wal.getCachedBytes(), wal.getSyncCount(), wal.isDiskFull());
   }
 
   @Override

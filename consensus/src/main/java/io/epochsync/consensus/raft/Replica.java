@@ -28,8 +28,6 @@ import org.slf4j.LoggerFactory;
  * entry that fails on every replica therefore stops the group and deletes nothing.
  */
 final class Replica implements RaftReplica, EntryApplier.Listener {
-  /** The size of a node's entries in memory above which synced ones are read from disk instead. */
-  static final long MAX_CACHED_BYTES = 128 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final int REBUILD_DELAY_FACTOR = 4;
@@ -381,9 +379,9 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   private void evictEntries() {
     long index = getAppliedIndex();
     long cachedBytes = context.wal().getCachedBytes();
-    if (cachedBytes > MAX_CACHED_BYTES) {
+    if (cachedBytes > context.config().entryCacheBytes()) {
       index = log.getLastIndex();
-    } else if (cachedBytes < MAX_CACHED_BYTES / 2) {
+    } else if (cachedBytes < context.config().entryCacheBytes() / 2) {
       for (FollowerLink link : getLinks()) {
         index = Math.min(index, link.getEvictableIndex());
       }

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class WriteAheadLogTest {
   private static final ConsensusConfig CONFIG =
-      new ConsensusConfig(200, 1_000, 1_024, 4_096, 1_000, 3, 16, 0, 1_024);
+      new ConsensusConfig(200, 1_000, 1_024, 4_096, 1_000, 3, 16, 0, 1_024, 128 << 20);
   private static final List<Member> VOTERS =
       List.of(new Member(0, 0), new Member(1, 0), new Member(2, 0));
 

@@ -59,7 +59,8 @@ final class CompactionTest {
                 3,
                 16,
                 0,
-                HashChainStateMachine.SNAPSHOT_CHUNK_BYTES));
+                HashChainStateMachine.SNAPSHOT_CHUNK_BYTES,
+                128 << 20));
     TestNode receiver = throttled.getNode(2);
     receiver.machine.cutPower();
     writeLogLimits(throttled, 5);

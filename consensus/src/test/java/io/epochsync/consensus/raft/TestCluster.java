@@ -30,7 +30,7 @@ final class TestCluster {
 
   /** Limits that a few hundred entries reach, so that tests cause compactions and snapshots. */
   static final ConsensusConfig SMALL_CONFIG =
-      new ConsensusConfig(200, 1_000, 4_096, 16_384, 100_000, 3, 16, 2_048, 1 << 20);
+      new ConsensusConfig(200, 1_000, 4_096, 16_384, 100_000, 3, 16, 2_048, 1 << 20, 128 << 20);
 
   final Scheduler scheduler;
   final SimulatedNetwork network;

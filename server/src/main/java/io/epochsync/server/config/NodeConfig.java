@@ -52,7 +52,7 @@ public record NodeConfig(
   }
 
   /** Returns the settings of the {@code cluster} module. */
-  public ClusterNodeConfig toClusterConfig() {
+  public ClusterNodeConfig toClusterConfig(MemoryPool memory) {
     ControlConfig control =
         new ControlConfig(
             ControlConfig.DEFAULT.heartbeatMillis(),
@@ -61,8 +61,9 @@ public record NodeConfig(
             cluster.loadWindowSeconds() * 1000L,
             ControlConfig.DEFAULT.handoverTimeoutMillis());
     ConsensusConfig consensus =
-        ConsensusConfig.DEFAULT.withSnapshotBytesPerSecond(
-            (long) cluster.transferMegabytesPerSecond() << 20);
+        ConsensusConfig.DEFAULT.withResourceLimits(
+            (long) cluster.transferMegabytesPerSecond() << 20,
+            memory.getGrantedBytes(MemoryGrant.LOG) / 2);
     return new ClusterNodeConfig(
         nodeId,
         peer.getReachableAddress().toString(),

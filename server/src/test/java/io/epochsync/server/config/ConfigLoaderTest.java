@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.MemoryGrant;
+import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.server.TestConfig;
 import java.io.IOException;
@@ -24,8 +25,10 @@ class ConfigLoaderTest {
     assertThat(config.cors().allowedOrigins()).isEmpty();
     assertThat(config.limits().getQuotas()).isEqualTo(DataPlaneConfig.Quotas.DEFAULT);
 
-    assertThat(config.toClusterConfig().control()).isEqualTo(ControlConfig.DEFAULT);
-    assertThat(config.toClusterConfig().consensus().snapshotBytesPerSecond()).isEqualTo(7 << 20);
+    MemoryPool memory = config.limits().createMemoryPool(400 << 20);
+    assertThat(config.toClusterConfig(memory).control()).isEqualTo(ControlConfig.DEFAULT);
+    assertThat(config.toClusterConfig(memory).consensus().snapshotBytesPerSecond())
+        .isEqualTo(7 << 20);
   }
 
   @Test

@@ -62,7 +62,8 @@ public record ClusterShape(
             /* retentionFactor= */ 3,
             /* snapshotInterval= */ 16,
             /* minFreeDiskBytes= */ 2_048,
-            /* snapshotBytesPerSecond= */ 256 << 10));
+            /* snapshotBytesPerSecond= */ 256 << 10,
+            /* entryCacheBytes= */ createMemoryPool().getGrantedBytes(MemoryGrant.LOG) / 2));
   }
 
   DataPlaneConfig createDataPlaneConfig() {

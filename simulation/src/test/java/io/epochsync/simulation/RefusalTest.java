@@ -1,0 +1,101 @@
+package io.epochsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.MutationResult.Reason;
+import io.epochsync.protocol.MutationResult.Status;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.SimulatedNode;
+import io.epochsync.simulation.workload.DirectReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a cluster refuses when it lacks a resource, or when a device has used a quota. */
+final class RefusalTest {
+  private final Scenario scenario = new Scenario(1);
+  private int keyCount;
+
+  @BeforeEach
+  void importPatients() {
+    scenario.importPatient("p1", "north");
+    scenario.importPatient("p2", "north");
+  }
+
+  @Test
+  void shortageOfAMinorityRefusesNothing() {
+    setShortage("lacks disk", scenario.leader);
+
+    assertThat(pushMutations(List.of(createWrite("p1"))))
+        .extracting(MutationResult::status)
+        .containsExactly(Status.APPLIED);
+  }
+
+  @Test
+  void shortageOfAMajorityRefusesOnlyNewData() {
+    setShortage("lacks disk", scenario.leader, scenario.otherNode);
+
+    assertThatThrownBy(() -> pushMutations(List.of(createWrite("p1"))))
+        .hasMessageContainingAll(
+            "partition 0 accepts no new data", "node " + scenario.leader.getId() + " lacks disk");
+    DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+    assertThat(scenario.pullEvents(reader, scenario.leader))
+        .anyMatch(event -> event.contains("p1"));
+    scenario.awaitResult(scenario.administrator.assignPatient("p2", List.of("south")));
+    scenario.awaitResult(scenario.administrator.purgePatient("p2", List.of()));
+    scenario.awaitResult(scenario.administrator.revokeDevice(Scenario.NURSE));
+
+    setShortage(null, scenario.otherNode);
+    assertThat(pushMutations(List.of(createWrite("p1"))))
+        .extracting(MutationResult::reason)
+        .containsExactly(Reason.DEVICE_REVOKED);
+  }
+
+  @Test
+  void creationPastTheQuotaGetsRetryWithTheLaterWritesOfItsPatient() {
+    int limit = SimulatedNode.QUOTAS.createdPatientCount();
+    List<Mutation> creations = new ArrayList<>();
+    for (int index = 0; index < limit; index++) {
+      creations.add(createMutation("new" + index, Operation.create("chart"), true));
+    }
+    assertThat(pushMutations(creations))
+        .extracting(MutationResult::status)
+        .containsOnly(Status.APPLIED);
+
+    Mutation excess = createMutation("excess", Operation.create("chart"), true);
+    assertThat(pushMutations(List.of(excess, createWrite("excess"), createWrite("p1"))))
+        .extracting(MutationResult::reason)
+        .containsExactly(Reason.CREATED_PATIENT_QUOTA, Reason.CREATED_PATIENT_QUOTA, null);
+  }
+
+  private void setShortage(String description, SimulatedNode... nodes) {
+    List.of(nodes).forEach(node -> node.setShortage(description));
+    scenario.scheduler.runFor(3_000);
+  }
+
+  private List<MutationResult> pushMutations(List<Mutation> mutations) {
+    return scenario.awaitResult(
+        scenario.cluster.pushMutations(scenario.otherNode, Scenario.NURSE, mutations));
+  }
+
+  private Mutation createWrite(String patient) {
+    return createMutation(patient, Operation.create("visit" + keyCount), false);
+  }
+
+  private Mutation createMutation(String patient, Operation operation, boolean createsPatient) {
+if (createsPatient) { scenario.cluster.getCheckers().writes().recordImport(patient, Operations.EMPTY); }
+    return new Mutation(
+        "key" + keyCount++,
+        patient,
+        Operations.of(operation),
+        Mutation.NO_BASE_VERSION,
+        "north",
+        true,
+        createsPatient);
+  }
+}
