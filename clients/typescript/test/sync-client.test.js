@@ -233,8 +233,7 @@ it('keeps a write past a quota and delays no other patient', async (context) => 
   await client.sync();
   await client.write({
     ...createEdit('new', 'chart', {}),
-    team: FIRST_PAGE.team,
-    createPatient: true,
+    newPatientTeam: FIRST_PAGE.team,
   });
   await assert.rejects(client.sync(), { name: 'QuotaError', reason: 'created_patient_quota' });
   const errorNames = [];

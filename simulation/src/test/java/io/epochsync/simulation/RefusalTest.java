@@ -88,7 +88,9 @@ final class RefusalTest {
   }
 
   private Mutation createMutation(String patient, Operation operation, boolean createsPatient) {
-if (createsPatient) { scenario.cluster.getCheckers().writes().recordImport(patient, Operations.EMPTY); }
+    if (createsPatient) {
+      scenario.cluster.getCheckers().writes().recordImport(patient, Operations.EMPTY);
+    }
     return new Mutation(
         "key" + keyCount++,
         patient,

@@ -1,7 +1,6 @@
 package io.epochsync.core.testing;
 
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import io.epochsync.protocol.Field;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -51,7 +50,8 @@ public final class MarkerScanner {
       try {
         names.addAll(findMarkers(Zstd.decompressFrame(bytes, frameStart)));
         start = frameStart + (int) Zstd.findFrameCompressedSize(bytes, frameStart);
-      } catch (ZstdException tornFrame) {
+      } catch (RuntimeException tornFrame) {
+        // For a torn header, Zstd throws a plain RuntimeException.
         start = frameStart + 1;
       }
     }

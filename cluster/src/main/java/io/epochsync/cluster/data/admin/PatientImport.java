@@ -120,10 +120,11 @@ final class PatientImport {
         new AccessOperation.CreatePatient(
             patient.source.teams().stream().map(team -> requireNonNull(teams.get(team))).toList(),
             patient.image);
+    Target target = Target.ofPatient(patient.source.patient());
     CompletableFuture<ImportOutcome> result =
         context
-            .directories
-            .runCall(part, Target.ofPatient(patient.source.patient()), creation)
+            .importedPatients
+            .submit(1, () -> context.directories.runCall(part, target, creation))
             .thenCompose(
                 created ->
                     switch (created.outcome().status()) {

@@ -1,5 +1,9 @@
 package io.epochsync.cluster.data.admin;
 
+import java.util.function.Supplier;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Limits;
+import io.epochsync.cluster.MemoryGrant;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.ApiCalls;
@@ -85,11 +89,7 @@ final class PatientRead implements GatedTransmission.Sender {
               PageScope scope = PageScope.ofPatient(team, patient);
               Assignment assignment = copy.getAssignment();
               ContentSnapshot snapshot = copy.createSnapshot();
-              return replica
-                  .store
-                  .runJob(
-                      EventLoop.Priority.READ,
-                      store -> extractResponse(assignment, snapshot, store))
+              return admitRead(copy, () -> replica.store.runJob(EventLoop.Priority.READ, store -> extractResponse(assignment, snapshot, store)))
                   .thenCompose(extraction -> extraction)
                   .thenApply(
                       extracted ->
@@ -100,7 +100,16 @@ final class PatientRead implements GatedTransmission.Sender {
             });
   }
 
-  /** Returns a completed future, because an exception on a worker would stop the node. */
+  /** The response holds the whole patient, so large ones are read in turn, or are refused. */
+private <T> CompletableFuture<T> admitRead(PatientCopy copy, Supplier<CompletableFuture<T>> read) {
+long byteCount = Math.min(copy.getRecordBytesBound(), Limits.MAX_PATIENT_BYTES) + copy.getHeldBytes();
+long grantedBytes = context.getGrantedBytes(MemoryGrant.PAGES);
+if (byteCount <= Limits.DEFAULT_PAGE_BYTES) { return read.get(); }
+if (byteCount <= grantedBytes) { return context.largeExports.submit(byteCount, read); }
+return CompletableFuture.failedFuture(new ApiException(ErrorCode.OVERLOADED, "patient " + patient + " has up to " + byteCount + " bytes, and the heap of this node permits reading " + grantedBytes + " at once"));
+}
+
+/** Returns a completed future, because an exception on a worker would stop the node. */
   private CompletableFuture<Optional<GatedResponse>> extractResponse(
       Assignment assignment, ContentSnapshot snapshot, Store store) {
     try {
