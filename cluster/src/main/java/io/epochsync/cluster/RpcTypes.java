@@ -51,5 +51,8 @@ public final class RpcTypes {
   /** Returns the digests of the receiver's replicas at the log indexes in the request. */
   public static final int READ_DIGESTS = 128;
 
+  /** Tells the receiver that the sender lacks memory or disk. */
+  public static final int ANNOUNCE_SHORTAGE = 136;
+
   private RpcTypes() {}
 }

@@ -29,7 +29,7 @@ public final class ShortageGuard {
   ShortageGuard(DataContext context) {
     this.context = context;
     context.rpc.registerHandler(
-        RpcTypes.READ_DIGESTS + 8,
+        RpcTypes.ANNOUNCE_SHORTAGE,
         (node, bytes) -> {
           String description = "node " + node + " " + new String(bytes, StandardCharsets.UTF_8);
           announcementsByNode.put(
@@ -71,7 +71,7 @@ public final class ShortageGuard {
   private void announceShortage(String description) {
     byte[] request = description.getBytes(StandardCharsets.UTF_8);
     for (int node : context.view.getNodes()) {
-      var _ = context.rpc.call(node, RpcTypes.READ_DIGESTS + 8, request, INTERVAL_MILLIS);
+      var _ = context.rpc.call(node, RpcTypes.ANNOUNCE_SHORTAGE, request, INTERVAL_MILLIS);
     }
   }
 }

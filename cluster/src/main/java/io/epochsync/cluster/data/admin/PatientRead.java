@@ -1,11 +1,8 @@
 package io.epochsync.cluster.data.admin;
 
-import java.util.function.Supplier;
-import io.epochsync.protocol.ErrorCode;
-import io.epochsync.protocol.Limits;
-import io.epochsync.cluster.MemoryGrant;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
@@ -24,9 +21,12 @@ import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Limits;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
  * An administrator's read of record data, from a replica of the patient's home through its gate.
@@ -89,7 +89,12 @@ final class PatientRead implements GatedTransmission.Sender {
               PageScope scope = PageScope.ofPatient(team, patient);
               Assignment assignment = copy.getAssignment();
               ContentSnapshot snapshot = copy.createSnapshot();
-              return admitRead(copy, () -> replica.store.runJob(EventLoop.Priority.READ, store -> extractResponse(assignment, snapshot, store)))
+              return admitRead(
+                      copy,
+                      () ->
+                          replica.store.runJob(
+                              EventLoop.Priority.READ,
+                              store -> extractResponse(assignment, snapshot, store)))
                   .thenCompose(extraction -> extraction)
                   .thenApply(
                       extracted ->
@@ -101,15 +106,30 @@ final class PatientRead implements GatedTransmission.Sender {
   }
 
   /** The response holds the whole patient, so large ones are read in turn, or are refused. */
-private <T> CompletableFuture<T> admitRead(PatientCopy copy, Supplier<CompletableFuture<T>> read) {
-long byteCount = Math.min(copy.getRecordBytesBound(), Limits.MAX_PATIENT_BYTES) + copy.getHeldBytes();
-long grantedBytes = context.getGrantedBytes(MemoryGrant.PAGES);
-if (byteCount <= Limits.DEFAULT_PAGE_BYTES) { return read.get(); }
-if (byteCount <= grantedBytes) { return context.largeExports.submit(byteCount, read); }
-return CompletableFuture.failedFuture(new ApiException(ErrorCode.OVERLOADED, "patient " + patient + " has up to " + byteCount + " bytes, and the heap of this node permits reading " + grantedBytes + " at once"));
-}
+  private <T> CompletableFuture<T> admitRead(
+      PatientCopy copy, Supplier<CompletableFuture<T>> read) {
+    long byteCount =
+        Math.min(copy.getRecordBytesBound(), Limits.MAX_PATIENT_BYTES) + copy.getHeldBytes();
+    long grantedBytes = context.getGrantedBytes(MemoryGrant.PAGES);
+    if (byteCount <= Limits.DEFAULT_PAGE_BYTES) {
+      return read.get();
+    }
+    if (byteCount <= grantedBytes) {
+      return context.largeExports.submit(byteCount, read);
+    }
+    return CompletableFuture.failedFuture(
+        new ApiException(
+            ErrorCode.OVERLOADED,
+            "patient "
+                + patient
+                + " has up to "
+                + byteCount
+                + " bytes, and the heap of this node permits reading "
+                + grantedBytes
+                + " at once"));
+  }
 
-/** Returns a completed future, because an exception on a worker would stop the node. */
+  /** Returns a completed future, because an exception on a worker would stop the node. */
   private CompletableFuture<Optional<GatedResponse>> extractResponse(
       Assignment assignment, ContentSnapshot snapshot, Store store) {
     try {
