@@ -13,6 +13,7 @@ import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +74,24 @@ final class RefusalTest {
         .containsExactly(Reason.CREATED_PATIENT_QUOTA, Reason.CREATED_PATIENT_QUOTA, null);
   }
 
+  @Test
+  void holdPastTheQuotaGetsRetryWithTheLaterWritesOfItsPatient() {
+    Operation invalidUpdate = Operation.update("missing");
+    List<Mutation> updates =
+        Stream.generate(() -> createMutation("p1", invalidUpdate, false))
+            .limit(SimulatedNode.QUOTAS.heldWriteCount())
+            .toList();
+    assertThat(pushMutations(updates)).extracting(MutationResult::status).containsOnly(Status.HELD);
+
+    Mutation excess = createMutation("p1", invalidUpdate, false);
+    assertThat(
+            pushMutations(
+                List.of(updates.getFirst(), excess, createWrite("p1"), createWrite("p2"))))
+        .extracting(MutationResult::reason)
+        .containsExactly(
+            Reason.RECORD_NOT_FOUND, Reason.HELD_WRITE_QUOTA, Reason.HELD_WRITE_QUOTA, null);
+  }
+
   private void setShortage(String description, SimulatedNode... nodes) {
     List.of(nodes).forEach(node -> node.setShortage(description));
     scenario.scheduler.runFor(3_000);
@@ -90,6 +109,7 @@ final class RefusalTest {
   private Mutation createMutation(String patient, Operation operation, boolean createsPatient) {
     if (createsPatient) {
       scenario.cluster.getCheckers().writes().recordImport(patient, Operations.EMPTY);
+      scenario.cluster.getCheckers().access().startAssignment(patient, List.of("north"));
     }
     return new Mutation(
         "key" + keyCount++,

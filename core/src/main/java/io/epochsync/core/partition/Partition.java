@@ -191,14 +191,15 @@ public final class Partition {
    * Returns null if {@code prefetch} has got loads, after which the caller tries again. A long load
    * thus delays one command, and not every entry behind it.
    */
-  public @Nullable Command prepareCommand(Command command, long timeMillis, Prefetch prefetch) {
+  public @Nullable Command prepareCommand(
+      Command command, long timeMillis, HoldQuota quota, Prefetch prefetch) {
     new CommandPrefetcher(this, prefetch, FeatureLevel.LATEST).prefetchCommand(command);
     Command redacted = store.attempt(prefetch, () -> CommandRedaction.redactCommand(this, command));
     if (prefetch.hasLoads()) {
       return null;
     }
     return redacted instanceof Command.Push push
-        ? decider.decidePush(push, timeMillis, prefetch)
+        ? decider.decidePush(push, timeMillis, quota, prefetch)
         : redacted;
   }
 

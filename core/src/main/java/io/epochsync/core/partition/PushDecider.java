@@ -12,6 +12,7 @@ import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -30,6 +31,8 @@ final class PushDecider {
   private static final long MAX_PREFETCH_BYTES = 32 << 20;
 
   private static final Decision SKIP = new Decision.Skip();
+  private static final MutationResult QUOTA_RESULT =
+      MutationResult.refused(MutationResult.Reason.HELD_WRITE_QUOTA);
 
   private final Partition partition;
   private final WriteRules rules;
@@ -47,13 +50,14 @@ final class PushDecider {
    * Returns {@code push} with its decisions, which must be proposed before any later ones. Returns
    * null, and decides nothing, if {@code prefetch} has got loads. The copies must be in memory.
    */
-  Command.@Nullable DecidedPush decidePush(Command.Push push, long timeMillis, Prefetch prefetch) {
+  Command.@Nullable DecidedPush decidePush(
+      Command.Push push, long timeMillis, HoldQuota quota, Prefetch prefetch) {
     Batch batch = new Batch(push, FeatureLevel.CHECKED_WRITES, timeMillis);
     batch.decideSeparately(prefetch);
     if (prefetch.hasLoads()) {
       return null;
     }
-    batch.chainDecisions();
+    batch.chainDecisions(quota);
     return new Command.DecidedPush(
         push, List.of(batch.decisions), partition.getAppliedIndex(), timeMillis);
   }
@@ -133,7 +137,7 @@ final class PushDecider {
     }
 
     /** Advances the views, and decides again what follows another write to the same patient. */
-    void chainDecisions() {
+    void chainDecisions(HoldQuota quota) {
       Set<PatientCopy> skippedCopies = new HashSet<>();
       for (Candidate candidate : candidates) {
         PatientCopy copy = candidate.copy;
@@ -145,8 +149,14 @@ final class PushDecider {
             && decision.entryCount() != copy.getView().getEntryCount()) {
           decision = attemptDecision(candidate, new Prefetch());
         }
-        decisions[candidate.index] = decision;
-        if (decision instanceof Decision.Skip) {
+        boolean exceedsQuota =
+            decision instanceof Decision.Hold
+                && !quota.tryAcquire(
+                    Objects.requireNonNull(writer).author(),
+                    candidate.mutation.operations().getByteCount());
+        decisions[candidate.index] =
+            exceedsQuota ? new Decision.Respond(decision.entryCount(), QUOTA_RESULT) : decision;
+        if (exceedsQuota || decision instanceof Decision.Skip) {
           skippedCopies.add(copy);
           continue;
         }

@@ -82,10 +82,10 @@ public final class TestReplica implements BuildCache, PartitionListener {
   /** Returns what this replica would propose for {@code command}. */
   public Command prepareCommand(Command command, long timeMillis) {
     Prefetch prefetch = new Prefetch();
-    Command prepared = partition.prepareCommand(command, timeMillis, prefetch);
+    Command prepared = partition.prepareCommand(command, timeMillis, (_, _) -> true, prefetch);
     while (prepared == null) {
       prefetch.takeLoads().forEach(load -> load.job().apply(store).install());
-      prepared = partition.prepareCommand(command, timeMillis, prefetch);
+      prepared = partition.prepareCommand(command, timeMillis, (_, _) -> true, prefetch);
     }
     prefetch.releaseItems();
     return prepared;

@@ -13,6 +13,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.model.Author;
 import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.protocol.ApiException;
 import java.util.ArrayDeque;
@@ -32,6 +33,9 @@ public final class CommandQueue {
 
   /** The typical size of the IDs and the key that accompany record data. */
   private static final int IDENTIFIER_BYTES = 50;
+
+  /** A larger held write counts several times toward the quota of its device. */
+  private static final int HELD_WRITE_UNIT_BYTES = 4 << 10;
 
   private final DataContext context;
   private final PartitionReplica replica;
@@ -128,9 +132,17 @@ public final class CommandQueue {
         bulkWeight > 0 ? EventLoop.Priority.READ : EventLoop.Priority.URGENT,
         prefetch ->
             closure == null
-                ? replica.getState().prepareCommand(command, context.loop.getWallMillis(), prefetch)
+                ? replica
+                    .getState()
+                    .prepareCommand(
+                        command, context.loop.getWallMillis(), this::acquireHold, prefetch)
                 : command,
         prepared -> enqueuePrepared(prepared, deadline, bulkWeight));
+  }
+
+  private boolean acquireHold(Author author, int byteCount) {
+    return context.heldWriteQuota.tryAcquire(
+        author, Math.ceilDiv(byteCount, HELD_WRITE_UNIT_BYTES));
   }
 
   private CompletableFuture<CommandResult> enqueuePrepared(

@@ -227,15 +227,23 @@ final class PushJob {
   }
 
   private void receiveOutcomes(PatientQueue queue, Iterator<WriteOutcome> outcomes) {
+    boolean exceedsQuota = false;
     for (int count = 0; count < queue.sentCount; count++) {
       switch (outcomes.next()) {
-        case WriteOutcome.Decided decided -> decideHead(queue, decided.result());
+        case WriteOutcome.Decided decided -> {
+          decideHead(queue, decided.result());
+          exceedsQuota |= decided.result().reason() == MutationResult.Reason.HELD_WRITE_QUOTA;
+        }
         case WriteOutcome.Forward forward ->
             queue.route =
                 new WriteRoute.ToTeam(forward.home(), new Authority.ViaMirror(forward.mirror()));
         case WriteOutcome.Reroute _, WriteOutcome.NotHeld _, WriteOutcome.Conflicting _ ->
             queue.route = null;
       }
+    }
+    // The leader has skipped the patient's later mutations.
+    if (exceedsQuota) {
+      refuseRemaining(queue, MutationResult.Reason.HELD_WRITE_QUOTA);
     }
   }
 
