@@ -40,7 +40,9 @@ final class PushChecker {
   }
 
   void checkResult() {
-if (result.reason() == Reason.HELD_WRITE_QUOTA) { return; }
+    if (result.reason() == Reason.HELD_WRITE_QUOTA) {
+      return;
+    }
     if (result.reason() == Reason.PURGED) {
       require(
           writes.mayBeFullyPurged(mutation.key()),
