@@ -74,6 +74,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
+      - alert: EpochsyncMemoryLow
+        expr: >-
+          sum by (instance) (epochsync_memory_used_bytes{grant!="blocks"})
+          / sum by (instance) (epochsync_memory_granted_bytes) > 0.8
+          or sum by (instance) (min_over_time(jvm_memory_used_bytes{job="epochsync",id="G1 Old Gen"}[10m])
+          / jvm_memory_max_bytes) > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is close to a memory shortage. Raise its heap or add nodes."
+      - alert: EpochsyncShortage
+        expr: epochsync_shortage > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $labels.resource }}. Partitions with a majority on such nodes refuse new data."
       - alert: EpochsyncFileDescriptorsLow
         expr: process_files_open_files{job="epochsync"} / process_files_max_files > 0.8
         for: 5m
