@@ -6,16 +6,21 @@ import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Persistent;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The recent administrator calls of one partition, by which a repeat gets the original result. It
- * is replicated state. Owned by the state thread.
+ * is replicated state. Idempotency keys are in memory. Operations, of which one request can have
+ * thousands, are in the paged entries of their targets. Owned by the state thread.
  *
  * <p>Retention is measured on the ledger's own clock. That clock adds up the intervals between log
  * entries and limits each, so that a jump of a leader's clock removes no call early.
@@ -23,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class CallLedger extends Persistent {
   /** Above this count, the call whose retention ends first is removed. */
   static final int MAX_CALL_COUNT = 50_000;
+
+  /** The same for the operations of one target. All calls of a batch fit. */
+  static final int MAX_TARGET_OPERATIONS = 5_000;
 
   static final long MAX_CLOCK_STEP_MILLIS = 10_000;
 
@@ -39,21 +47,21 @@ public final class CallLedger extends Persistent {
   private long clockMillis;
   private long lastEntryMillis;
 
-  /**
-   * An idempotency key or an access operation.
-   *
-   * @param fingerprint the hash of the first request with the key, or 0 for an operation
-   * @param value the result that was recorded with the key, if any
-   * @param result the result of the operation, once it has finished
-   */
-  public record Call(
-      long id,
-      long retainedUntilMillis,
-      long fingerprint,
-      @Nullable Long value,
-      @Nullable AccessResult result) {}
+  /** The clock stands still from this time on, at which every operation has expired. */
+  private long operationsExpiryMillis;
 
-  private record Head(long clockMillis, long lastEntryMillis) {}
+  /**
+   * An idempotency key.
+   *
+   * @param fingerprint the hash of the first request with the key
+   * @param value the result that was recorded with the key, if any
+   */
+  public record Call(long id, long retainedUntilMillis, long fingerprint, @Nullable Long value) {}
+
+  /** An access operation, and its result once it has finished. */
+  record Operation(long id, long retainedUntilMillis, @Nullable AccessResult result) {}
+
+  private record Head(long clockMillis, long lastEntryMillis, long operationsExpiryMillis) {}
 
   CallLedger(ChangeTracker changes) {
     this.changes = changes;
@@ -68,7 +76,7 @@ public final class CallLedger extends Persistent {
    * are kept. With another fingerprint, nothing changes.
    */
   public Call recordCall(long id, long fingerprint, @Nullable Long value, long retentionMillis) {
-    Call known = callsById.getOrDefault(id, new Call(id, 0, fingerprint, null, null));
+    Call known = callsById.getOrDefault(id, new Call(id, 0, fingerprint, null));
     if (known.fingerprint != fingerprint) {
       return known;
     }
@@ -80,15 +88,14 @@ public final class CallLedger extends Persistent {
             id,
             Math.max(known.retainedUntilMillis, clockMillis + retentionMillis),
             fingerprint,
-            known.value == null ? value : known.value,
-            known.result);
+            known.value == null ? value : known.value);
     saveCall(call);
     return call;
   }
 
   /** Takes the time of the next log entry, and removes calls whose retention has ended. */
   public void advanceClock(long entryMillis) {
-    if (!callsById.isEmpty()) {
+    if (!callsById.isEmpty() || clockMillis < operationsExpiryMillis) {
       clockMillis += Math.clamp(entryMillis - lastEntryMillis, 0, MAX_CLOCK_STEP_MILLIS);
       changes.markDirty(this);
     }
@@ -102,8 +109,39 @@ public final class CallLedger extends Persistent {
     }
   }
 
-  void recordResult(Call call, AccessResult result) {
-    saveCall(new Call(call.id, call.retainedUntilMillis, call.fingerprint, call.value, result));
+  @Nullable Operation findOperation(DirectoryEntry entry, long id) {
+    for (Operation operation : entry.operations) {
+      if (operation.id == id && isRetained(operation)) {
+        return operation;
+      }
+    }
+    return null;
+  }
+
+  /** Adds an operation or extends its retention, and returns it. */
+  Operation recordOperation(DirectoryEntry entry, long id, long retentionMillis) {
+    Operation known =
+        Objects.requireNonNullElse(findOperation(entry, id), new Operation(id, 0, null));
+    Operation operation =
+        new Operation(
+            id, Math.max(known.retainedUntilMillis, clockMillis + retentionMillis), known.result);
+    saveOperation(entry, operation);
+    return operation;
+  }
+
+  /** Does nothing unless operation {@code id} is retained. */
+  void recordResult(DirectoryEntry entry, long id, AccessResult result) {
+    Operation known = findOperation(entry, id);
+    if (known != null) {
+      saveOperation(entry, new Operation(id, known.retainedUntilMillis, result));
+    }
+  }
+
+  /** No rule sees an expired operation, so each replica can drop them at any time. */
+  void dropExpiredOperations(DirectoryEntry entry) {
+    if (!entry.operations.isEmpty()) {
+      entry.operations = List.copyOf(entry.operations.stream().filter(this::isRetained).toList());
+    }
   }
 
   void load(Store store) {
@@ -114,13 +152,34 @@ public final class CallLedger extends Persistent {
         head -> {
           clockMillis = head.clockMillis;
           lastEntryMillis = head.lastEntryMillis;
+          operationsExpiryMillis = head.operationsExpiryMillis;
         });
   }
 
   @Override
   protected void captureRows(Checkpoint checkpoint) {
     checkpoint.putRow(
-        Table.CALL_HEAD.getPrefix(), HEAD_CODEC, new Head(clockMillis, lastEntryMillis));
+        Table.CALL_HEAD.getPrefix(),
+        HEAD_CODEC,
+        new Head(clockMillis, lastEntryMillis, operationsExpiryMillis));
+  }
+
+  private boolean isRetained(Operation operation) {
+    return operation.retainedUntilMillis >= clockMillis;
+  }
+
+  private void saveOperation(DirectoryEntry entry, Operation operation) {
+    List<Operation> operations = new ArrayList<>(entry.operations);
+    operations.removeIf(other -> other.id == operation.id || !isRetained(other));
+    if (operations.size() == MAX_TARGET_OPERATIONS) {
+      operations.remove(
+          Collections.min(operations, Comparator.comparingLong(Operation::retainedUntilMillis)));
+    }
+    operations.add(operation);
+    entry.operations = List.copyOf(operations);
+    entry.markDirty();
+    operationsExpiryMillis = Math.max(operationsExpiryMillis, operation.retainedUntilMillis + 1);
+    changes.markDirty(this);
   }
 
   private void saveCall(Call call) {

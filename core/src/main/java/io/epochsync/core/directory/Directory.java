@@ -117,8 +117,21 @@ public final class Directory {
     }
   }
 
+  /** As {@link PagedMap#readAheadPages}, for each of the two directories. */
+  public void readAheadPages(int maxCount) {
+    patients.readAheadPages(maxCount);
+    users.readAheadPages(maxCount);
+  }
+
   public PurgeLedger getPurgeLedger() {
     return purges;
+  }
+
+  /** Returns the result of a call that has finished and is still retained, or null. */
+  public @Nullable AccessResult findResult(Target target, long requestId) {
+    DirectoryEntry entry = findEntry(target);
+    CallLedger.Operation operation = entry == null ? null : calls.findOperation(entry, requestId);
+    return operation == null ? null : operation.result();
   }
 
   public CallLedger getCallLedger() {
@@ -135,11 +148,7 @@ public final class Directory {
 
   /** Queues {@code request}, unless it is queued already, and starts it if it is the first. */
   public void submit(Target target, AccessRequest request, long timeMillis) {
-    DirectoryEntry entry = findEntry(target);
-    if (entry == null) {
-      entry = new DirectoryEntry(target);
-      getEntries(target.kind()).add(entry);
-    }
+    DirectoryEntry entry = getOrCreateEntry(target);
     if (entry.queue.stream().noneMatch(queued -> queued.id() == request.id())) {
       entry.queue = Lists.append(entry.queue, request);
       advance(entry, timeMillis);
@@ -151,7 +160,8 @@ public final class Directory {
    */
   public void submitCall(
       Target target, AccessRequest request, long retentionMillis, long timeMillis) {
-    AccessResult result = calls.recordCall(request.id(), 0, null, retentionMillis).result();
+    AccessResult result =
+        calls.recordOperation(getOrCreateEntry(target), request.id(), retentionMillis).result();
     if (result == null) {
       submit(target, request, timeMillis);
     } else {
@@ -218,7 +228,7 @@ public final class Directory {
   private Progress startHead(DirectoryEntry entry, long timeMillis) {
     AccessRequest request = entry.queue.getFirst();
     boolean isRepeat = entry.recentRequestIds.contains(request.id());
-    if (isRepeat && calls.findCall(request.id()) != null) {
+    if (isRepeat && calls.findOperation(entry, request.id()) != null) {
       return Progress.finish(AccessOutcome.of(AccessOutcome.Status.RESULT_EXPIRED, 0));
     }
     // A repeated creation changes nothing, so imports need no memory for it.
@@ -244,10 +254,7 @@ public final class Directory {
         auditLog.append(AuditEvent.ofRequest(entry.target, request, timeMillis));
       }
     }
-    CallLedger.Call call = calls.findCall(request.id());
-    if (call != null) {
-      calls.recordResult(call, result);
-    }
+    calls.recordResult(entry, request.id(), result);
     entry.queue = List.copyOf(entry.queue.subList(1, entry.queue.size()));
     entry.progress = null;
     entry.findings = null;
@@ -298,6 +305,15 @@ public final class Directory {
     return fence;
   }
 
+  private DirectoryEntry getOrCreateEntry(Target target) {
+    DirectoryEntry entry = findEntry(target);
+    if (entry == null) {
+      entry = new DirectoryEntry(target);
+      getEntries(target.kind()).add(entry);
+    }
+    return entry;
+  }
+
   private @Nullable DirectoryEntry findEntry(Target target) {
     return getEntries(target.kind()).find(target.id());
   }
@@ -319,6 +335,7 @@ public final class Directory {
 
   private DirectoryEntry createEntry(DirectoryEntry.Row row) {
     DirectoryEntry entry = new DirectoryEntry(row);
+    calls.dropExpiredOperations(entry);
     internAssignment(entry);
     return entry;
   }

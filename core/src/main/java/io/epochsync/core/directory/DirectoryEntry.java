@@ -22,6 +22,9 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
   /** What the home has reported for the running purge of records. */
   @Nullable PurgeFindings findings;
 
+  /** The recent operations of administrators, which {@link CallLedger} maintains. */
+  List<CallLedger.Operation> operations = List.of();
+
   record Row(
       Target target,
       @Nullable PatientEntry patient,
@@ -29,7 +32,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
       List<AccessRequest> queue,
       @Nullable Progress progress,
       List<Long> recentRequestIds,
-      @Nullable PurgeFindings findings) {}
+      @Nullable PurgeFindings findings,
+      @Nullable List<CallLedger.Operation> operations) {}
 
   DirectoryEntry(Target target) {
     this.target = target;
@@ -42,6 +46,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
     queue = List.copyOf(row.queue);
     progress = row.progress;
     findings = row.findings;
+    operations = row.operations == null ? List.of() : List.copyOf(row.operations);
     recentRequestIds = List.copyOf(row.recentRequestIds);
   }
 
@@ -60,7 +65,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
 
   @Override
   protected Row captureRow(Checkpoint checkpoint) {
-    return new Row(target, patient, user, queue, progress, recentRequestIds, findings);
+    return new Row(target, patient, user, queue, progress, recentRequestIds, findings, operations);
   }
 
   @Override
@@ -69,7 +74,11 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
         user.teams().size()
             + user.formerTeams().size()
             + (patient == null ? 0 : patient.formerTeams().size());
-    return 180 + target.id().length() + 24L * recentRequestIds.size() + 100L * teamCount;
+    return 180
+        + target.id().length()
+        + 24L * recentRequestIds.size()
+        + 100L * teamCount
+        + 200L * operations.size();
   }
 
   static Table getTable(Target.Kind kind) {

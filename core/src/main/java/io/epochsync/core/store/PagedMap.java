@@ -152,6 +152,14 @@ public final class PagedMap<R, V extends PagedValue<R>> {
         .flatMap(entry -> entry.getValue().getValues().reversed().stream());
   }
 
+  /** Adds up to {@code maxCount} pages that are not in memory to the running attempt. */
+  public void readAheadPages(int maxCount) {
+    pages.values().stream()
+        .filter(page -> !page.isLoaded())
+        .limit(maxCount)
+        .forEach(page -> store.readAhead(page.createLoad()));
+  }
+
   byte[] createKey(Table kind, String firstKey) {
     return kind.startKey().writeEnum(table).writeString(owner).writeString(firstKey).toByteArray();
   }

@@ -75,6 +75,18 @@ final class AdminCallTest {
   }
 
   @Test
+  void operationsOfATargetAreBounded() {
+    CallLedger ledger = new CallLedger(new ChangeTracker());
+    DirectoryEntry entry = new DirectoryEntry(USER);
+    for (int id = 0; id <= CallLedger.MAX_TARGET_OPERATIONS; id++) {
+      ledger.recordOperation(entry, id, id == 0 ? 10 : 5);
+    }
+    assertThat(ledger.findOperation(entry, 0)).isNotNull();
+    assertThat(ledger.findOperation(entry, 1)).isNull();
+    assertThat(ledger.findOperation(entry, 2)).isNotNull();
+  }
+
+  @Test
   void revokeBeatsGrantAtAnEqualSourceVersion() {
     runCall(USER, new AccessOperation.SetMembership(NORTH, true, 5L));
     AccessResult outdated = runCall(USER, new AccessOperation.SetMembership(NORTH, false, 4L));
@@ -168,7 +180,7 @@ final class AdminCallTest {
             new Command.Submit(target, new AccessRequest(id, "admin", operation)),
             RETENTION_MILLIS));
     cluster.deliverAll();
-    return getDirectory(target).getCallLedger().findCall(id).result();
+    return getDirectory(target).findResult(target, id);
   }
 
   private void applyAtInitialLevel(Target target, AccessOperation operation) {

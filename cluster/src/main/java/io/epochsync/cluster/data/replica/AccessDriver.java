@@ -12,7 +12,6 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
-import io.epochsync.core.directory.CallLedger;
 import io.epochsync.core.directory.Directory;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,14 +77,14 @@ public final class AccessDriver {
     return runOperation(submit, request.command, request.deadline)
         .thenApply(
             _ -> {
-              CallLedger.Call call = directory.getCallLedger().findCall(submit.request().id());
-              if (call == null || call.result() == null) {
+              AccessResult result = directory.findResult(submit.target(), submit.request().id());
+              if (result == null) {
                 throw new UnavailableException(
                     "the access change of "
                         + submit.target().id()
                         + " outlasted the retention of its result");
               }
-              return call.result();
+              return result;
             });
   }
 
