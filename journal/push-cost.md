@@ -1,0 +1,74 @@
+# The CPU time of a queued write
+
+## Problem
+
+The target is twice as many queued writes per server CPU-second as 0.1.0, with TLS and 3 replicas.
+**It is missed: the rate is 0.71 times that of 0.1.0.**
+
+This is one run each of the loads in [docs/peers.md](../docs/peers.md), with no violation. The two runs overlapped on the same six
+cores of a busy machine, with unpinned servers whose JVMs were told of two processors.
+
+| Microseconds per write, on all nodes | 0.1.0 | After the changes below |
+| --- | --- | --- |
+| State thread | 11.8 | 14.6 |
+| Checkpoints | 3.8 | 8.2 |
+| RocksDB compactions | at most 0.2 | 2.8 |
+| HTTP and JSON | 3.9 | 4.3 |
+| Collector pauses and refinement | 3.7 | 2.3 |
+| Write-ahead log | 1.3 | 1.3 |
+| C2 compiler | 0.5 | 1.6 |
+| **All threads** | 25.8 | 36.5 |
+| Queued writes per CPU-second | 38,700 | 27,400 |
+| Single writes per CPU-second | 8,790 | 7,420 |
+
+Two thirds of the difference is storage. A node now checkpoints and flushes sooner to bound its restart, and it re-encodes,
+compresses and folds journals to save disk.
+
+## Kept
+
+These runs had only the waves and ten rounds of queued writes. Each is one run, rounds differ by up to 30%, and other changes
+landed between them, so the table compares threads or profile shares.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The young generation's minimum is the JVM's default of 5% instead of 1%. At 1%, a collection promoted about 24 of 64 MB. | Collector 9.9 µs | 2.4 to 2.7 µs, with the third row; 2.8 µs at 4% without it |
+| The replay bound counts a byte a quarter as much, so it allows about 500,000 queued writes. The restart time after such a burst was not measured. | Checkpoints and compactions 20.6 µs | 9.7 µs |
+| Pending entries are in shared slots, not in a deque for each view | `followEntry` and `addPendingEntry` 2.6% | About 1% |
+| Encoders reuse a scratch array, and a follower does not decode a conflict's names | About 12% of allocation | Not measured |
+| Every lookup of a push's copies loads their members in separate loops | | No visible gain; the cache misses moved |
+| A push prefetches its roster pages in one batch, and the held listing only for a held write | | Not measured; it matters when pages are unloaded |
+| The parser reuses repeated strings | Parser threads 2.0 to 2.4 µs | 2.0 µs, within the noise |
+
+[heap.md](heap.md) chose 1% for shorter pauses, so both values ran `shift-change.yaml` once, at scale 0.02 with 4 GiB and one core per
+server. A larger heap has longer pauses, and no storm ran with one.
+
+| Minimum young generation | 1% | 5% |
+| --- | --- | --- |
+| Catch-up p99 | 2.58 s | 1.29 s |
+| Live write p99 | 121 ms | 86 ms |
+| Server CPU in the storm | 13.7 s | 11.7 s |
+| Young pauses of the whole run: sum, median, longest | 48 s, 12 ms, 90 ms | 20 s, 27 ms, 98 ms |
+
+## Rejected
+
+| Attempt | Result |
+| --- | --- |
+| `RecordCodec` from composed method handles | Under 1% of the samples, for one more class |
+| `ByteWriter.writeString` copies characters in a loop | Slower than `getBytes` |
+| A `VarHandle` in `ByteWriter` | Android's API lacks it |
+| The JVM's default inlining limits | The state thread was unchanged, and C2 took 5.9 instead of 3.7 µs |
+| A tenuring threshold of 15, and a young generation from 10% | Collector 2.1 µs, with pauses of 30 to 70 ms |
+
+## Left
+
+The profile is flat. The largest items, as a share of all samples, are:
+
+| Work | Share |
+| --- | --- |
+| Decoding and applying entries on three replicas; 3.7 of it follows views, mostly the successor's | 19.5% |
+| Deciding pushes on the leader; 1.5 of it keeps loaded images current | 9.7% |
+| Encoding journal rows, folding, and encoding feed blocks, on each replica | 5.8%, 4.0% and 4.1% |
+
+Twice 0.1.0's rate allows 13 µs, and the threads other than the state thread take 22. Batching the commands of shared patients
+across pushes, and reusing the leader's decoded entry, were not tried. They cannot close that gap, which needs fewer checkpoint
+rows for each write. The miss has not been shown to be a hardware limit.
