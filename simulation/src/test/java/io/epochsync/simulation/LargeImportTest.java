@@ -2,11 +2,17 @@ package io.epochsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.client.Edit;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.cluster.ClusterShape;
+import io.epochsync.simulation.cluster.SimulatedSocket;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +22,33 @@ final class LargeImportTest {
       new ClusterShape(3, 1, 3, 1 << 20, 4L << 20, Long.MAX_VALUE, 300_000);
 
   private static final int PATIENT_COUNT = 12_000;
+
+  @Test
+  void readOfAPatientThatExceedsTheHeapIsRefused() {
+    Scenario scenario = new Scenario(SMALL_HEAP);
+    Operation chart = Operation.create("chart", Edit.createTextField("note", "a".repeat(2 << 20)));
+    scenario.awaitResult(
+        scenario.administrator.importPatient("p1", List.of("north"), Operations.of(chart)));
+    CompletableFuture<ApiException> outcome = new CompletableFuture<>();
+
+    scenario.cluster.startRead(
+        scenario.leader,
+        "p1",
+        null,
+        new SimulatedSocket.Receiver() {
+          @Override
+          public void onResponse(GatedResponse response) {
+            outcome.complete(null);
+          }
+
+          @Override
+          public void onRefusal(ApiException refusal) {
+            outcome.complete(refusal);
+          }
+        });
+
+    assertThat(scenario.awaitResult(outcome)).hasMessageContaining("the heap of this node permits");
+  }
 
   @Test
   void importDoesNotOverloadItsOwnNode() {
