@@ -61,6 +61,38 @@ Reading a patient is a prefix scan, which read one block of every level-0 file. 
 A throwaway program scanned random patients of 64 groups after 15 flushes, with the files in memory. A scan took 128 to 218 µs without
 filters (five runs) and 40 to 48 µs with them (two runs). The cost of building them was within the noise.
 
+## Disk, compaction and reads of the reference workload
+
+The batches of `shift-change.yaml` at scale 0.0156 were recorded with an early version of the compact patient rows.
+
+| Rows | Written, MiB | Live, MiB |
+| --- | --- | --- |
+| Patient images and journals | 930 | 368 and 227 |
+| Sealed feed blocks | 113 | 110 |
+| Outboxes, feed tails and roster pages | 240 | 5 |
+
+Three copies of them were replayed through `RocksStoreProvider`, with reads between the batches. A scan read 14.6 rows.
+The figures are from one run each, on a machine with other load.
+
+| Settings | Compaction, CPU s | Written, GiB | Disk, MiB | Scan, µs | Get, µs |
+| --- | --- | --- | --- | --- | --- |
+| Those of 0.1.0 | 20.5 | 12.2 | 2,501 | 70 | 10.3 |
+| The same, without any feed block | 17.6 | 9.9 | 2,238 | 71 | 10.0 |
+| 4 level-0 files, base level 256 MiB, 8 KiB blocks, cached indexes | 32.5 | 16.8 | 2,370 | 63 | 10.2 |
+| The third row, with partitioned indexes and filters | 32.3 | 16.7 | 2,370 | 72 | 11.7 |
+| The fourth row, with zstd in the last level | 58.3 | 16.1 | 2,195 | 82 | 10.5 |
+
+- Feed blocks stay in RocksDB. The second row is the most that append-only files could gain: 13% of the CPU of flushes
+  and compactions, which were 8% of the recording server's CPU.
+- Smaller upper levels save 5% of the disk, and zstd 7%, for 58% and 80% more compaction. Neither is used. Higher zstd
+  levels for images and blocks save at most 5%.
+- The number of level-0 files decides the cost of a scan: 37 µs with none, and 116 to 166 µs with six to eight that hold
+  the patient's rows. Memory-mapped reads took 31 µs instead of 41, but would turn a disk error into SIGBUS.
+- Indexes and filters took 6 MB per GB outside the block cache. They are now in it, so RocksDB uses at most 128 MiB
+  and three memtables. A miss reads the index of one file, whose size is bounded.
+- Inserting and evicting data blocks was about a fifth of a scan, and RocksDB has one option for all kinds of block. One read
+  in 16 therefore fills the cache.
+
 ## Bugs
 
 | Bug | Found by | Fix |

@@ -15,7 +15,7 @@ data must also leave the log's files.
 | Apply only what is on the local disk | Apply at commit | The state is then never ahead of the log after a power loss. A leader with a slow disk is slow, so it hands over if one write takes 2 s. |
 | One batch in flight | Overlapping syncs | An invalid batch with nothing valid after it is a torn write, and anything else is damage. |
 | Keep 20 B per applied entry, and read payloads back from the files | Keep entries in the heap | 90 s at 25,000 entries/s is 45 MB and not 700 MB. |
-| Delete the oldest file, and flush only state that depends on it | Snapshot each group by entry count | One flush per 1 GiB of log. |
+| Delete the oldest file, and flush only state that depends on it | Snapshot each group by entry count | At most one forced flush per 256 MiB of log. [The replay bound](restart.md) flushes sooner. |
 | Cut the log at damage | Skip the damaged record | The record's group is unknown. A cut log is an old disk, which the [restart guard](restart-guard.md) handles. |
 
 A group without a quorum would pin the oldest file with its uncommitted entries. After 5 s they are copied forward.
