@@ -55,3 +55,12 @@ Pages shrink below 64 KiB only if a response breaks off. Otherwise an offline ta
 
 A Java thread cannot be stopped, so a supplier that never returns costs a thread for each call. Requests share one call, which
 bounds that to one thread every 10 s. A limit on the total was rejected: the client could never recover once it was reached.
+
+## Admissions of lost patients
+
+If the response to an admission was lost, the patient could be delivered and removed while that write was still queued. The
+write then showed the patient again, at version 0 with its original values. An edit of that view inherited a later write's
+base version, so it could replace values that the view lacked. The simulation found this as a failure of I13.
+
+A stored flag now ends an admission's effect on visibility at the first page that delivers or removes the patient. The write
+is still pushed with `createPatient`, which a restored server may need. An edit of a visible admission has base version 0.

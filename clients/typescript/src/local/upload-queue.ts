@@ -16,6 +16,8 @@ export interface QueuedMutation extends Mutation {
   readonly isTextErased?: boolean;
   /** @internal Whether a later write has a field in common with it. Unknown in a row of release 0.1.0. */
   readonly isSuperseded?: boolean;
+  /** @internal Whether it creates a patient that a page has already delivered or removed. */
+  readonly isCreationObsolete?: boolean;
 }
 
 type StoredOperation = Omit<Operation, 'set'> & { readonly set: [string, string][] };

@@ -34,8 +34,8 @@ export class WriteTracker {
   /** Queues `mutation`, with the version and the team of the copy that its author saw. */
   enqueue(mutation: Mutation, visibleTeams: readonly TeamReplica[]): void {
     const { patient } = mutation;
-    const newest =
-      this.replica.findNewestCopy(patient, visibleTeams) ?? this.replica.findNewestCopy(patient);
+    const visible = this.replica.findNewestCopy(patient, visibleTeams);
+    const newest = visible ?? this.replica.findNewestCopy(patient);
     const earlierMutations = this.queue.listForPatient(patient);
     const creation = newest ? undefined : earlierMutations.findLast((other) => other.createPatient);
     const overlapping = earlierMutations.filter(({ operations }) =>
@@ -44,14 +44,18 @@ export class WriteTracker {
     overlapping
       .filter(({ isSuperseded }) => !isSuperseded)
       .forEach((other) => this.putMutation({ ...other, isSuperseded: true }));
+    // The view of a new patient has no server data, whatever a hidden or lost copy had.
+    const isNewPatient =
+      !visible &&
+      (mutation.createPatient || this.findCreation(patient, visibleTeams) !== undefined);
+    const seenVersion = isNewPatient
+      ? 0
+      : (newest?.copy.header.version ?? earlierMutations.at(-1)?.baseVersion ?? 0);
     // A queued write hides what other writers have done to its fields since its own base version.
     const baseVersion = overlapping.reduce(
       (version, { result, baseVersion = version }) =>
         result ? version : Math.min(version, baseVersion),
-      mutation.baseVersion ??
-        newest?.copy.header.version ??
-        earlierMutations.at(-1)?.baseVersion ??
-        0,
+      mutation.baseVersion ?? seenVersion,
     );
     const queued = {
       ...mutation,
@@ -60,17 +64,19 @@ export class WriteTracker {
       team: mutation.team ?? newest?.team ?? creation?.team,
       // The notes of a new patient must reach the server even if the first write is rejected.
       createPatient: mutation.createPatient || (creation !== undefined && !isOnServer(creation)),
+      isCreationObsolete: !mutation.createPatient && creation?.isCreationObsolete === true,
     };
     this.reconcileMutation(this.putMutation(queued), false);
   }
 
-  /** Returns a mutation that creates `patient` in one of `teams` and was not refused. */
+  /** Returns a mutation that creates the undelivered `patient` in one of `teams`, unless refused. */
   findCreation(patient: string, teams: readonly TeamReplica[]): QueuedMutation | undefined {
     return this.queue
       .listForPatient(patient)
       .find(
         (mutation) =>
           mutation.createPatient &&
+          !mutation.isCreationObsolete &&
           !isRefused(mutation) &&
           teams.some(({ id }) => id === mutation.team),
       );
@@ -80,11 +86,11 @@ export class WriteTracker {
   listForStatusCheck(): QueuedMutation[] {
     return this.queue
       .listUnapplied()
-      .filter(({ patient, team = '', createPatient, result, operations }) =>
+      .filter(({ patient, team = '', createPatient, isCreationObsolete, result, operations }) =>
         result
           ? result.status === 'held' || operations.length > 0
           : !this.replica.findNewestCopy(patient) &&
-            !(createPatient && this.replica.teams.has(team)),
+            !(createPatient && !isCreationObsolete && this.replica.teams.has(team)),
       );
   }
 
@@ -166,12 +172,15 @@ export class WriteTracker {
     wasRemoved: boolean,
     answer?: WriteStatus,
   ): void {
-    const mutation = this.excludePurgedData(stored, answer);
+    let mutation = this.excludePurgedData(stored, answer);
     const { patient, result, operations } = mutation;
+    const copy = this.replica.findNewestCopy(patient)?.copy;
+    if (mutation.createPatient && !mutation.isCreationObsolete && (copy || wasRemoved)) {
+      mutation = this.putMutation({ ...mutation, isCreationObsolete: true });
+    }
     if (!result) {
       return;
     }
-    const copy = this.replica.findNewestCopy(patient)?.copy;
     const isLost = !copy && (wasRemoved || !this.isCopyExpected(mutation));
     if (result.status === 'applied') {
       if (isLost || (copy && !isShownOver(mutation, copy.header.version))) {

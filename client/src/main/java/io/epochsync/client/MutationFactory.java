@@ -51,6 +51,8 @@ final class MutationFactory {
     }
     if (edit.baseVersion() != Mutation.NO_BASE_VERSION) {
       baseVersion = edit.baseVersion();
+    } else if (isEditOfNewPatient(edit)) {
+      baseVersion = 0;
     }
     Mutation mutation =
         new Mutation(
@@ -63,6 +65,12 @@ final class MutationFactory {
             createsPatient || edit.newPatientTeam() != null);
     requireSizeWithinLimit(mutation);
     return mutation;
+  }
+
+  /** Returns whether the author of {@code edit} sees a new patient, without any server data. */
+  private boolean isEditOfNewPatient(Edit edit) {
+    return patientReader.findNewestCopy(edit.patient()) == null
+        && (edit.newPatientTeam() != null || patientReader.isCreationVisible(edit.patient()));
   }
 
   /** Falls back to a hidden copy, because an edit can be saved after its team has expired. */

@@ -65,6 +65,13 @@ final class PatientReader {
     return newest;
   }
 
+  /** Returns whether the patient is visible without a copy, because a local write creates it. */
+  boolean isCreationVisible(String patient) {
+    return context.store.getWrites().listWrites(patient).stream()
+        .map(this::getNewPatientTeam)
+        .anyMatch(team -> team != null && isVisible(team, patient));
+  }
+
   @Nullable PatientView readPatient(String patient) {
     List<LocalWrite> writes = context.store.getWrites().listWrites(patient);
     Set<String> teams = new TreeSet<>();
@@ -153,7 +160,7 @@ final class PatientReader {
   /** Returns the team of a patient that exists, so far, only as {@code write}. */
   private @Nullable String getNewPatientTeam(LocalWrite write) {
     boolean isInEffect = write.isQueued() || write.hasStatus(MutationResult.Status.APPLIED);
-    return write.mutation().createPatient()
+    return write.createsUndeliveredPatient()
             && isInEffect
             && context.store.getCopies(write.mutation().patient()).isEmpty()
         ? write.mutation().team()

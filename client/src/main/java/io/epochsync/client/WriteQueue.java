@@ -71,9 +71,20 @@ final class WriteQueue {
   /** Stores {@code edit} durably. The result is already rejected if all its records are purged. */
   LocalWrite enqueue(Edit edit) {
     Mutation mutation = mutationFactory.createMutation(edit);
+    boolean inheritsObsoleteCreation =
+        mutation.createPatient()
+            && edit.newPatientTeam() == null
+            && store.getWrites().listWrites(edit.patient()).stream()
+                .anyMatch(LocalWrite::isCreationObsolete);
     LocalWrite write =
         patientReader.excludePurgedData(
-            new LocalWrite(++lastSequence, mutation, null, Collections.emptyList(), false));
+            new LocalWrite(
+                ++lastSequence,
+                mutation,
+                null,
+                Collections.emptyList(),
+                false,
+                inheritsObsoleteCreation));
     store.runUpdate(
         () -> {
           markSupersededWrites(edit);
@@ -145,8 +156,9 @@ final class WriteQueue {
         deleteAppliedWrite(write);
         store.getWrites().requestErasure();
       } else {
-        replaceWrite(write, write);
-        hasUncheckedLoss |= !hasCopy(write) && needsStatusCheck(write);
+        LocalWrite updated = write.markCreationObsolete();
+        replaceWrite(write, updated);
+        hasUncheckedLoss |= !hasCopy(updated) && needsStatusCheck(updated);
       }
     }
   }
@@ -226,7 +238,7 @@ final class WriteQueue {
   private boolean needsStatusCheck(LocalWrite write) {
     if (write.isQueued()) {
       return !hasCopy(write)
-          && !(write.mutation().createPatient()
+          && !(write.createsUndeliveredPatient()
               && store.listTeams().contains(write.mutation().team()));
     }
     return write.hasStatus(Status.HELD)

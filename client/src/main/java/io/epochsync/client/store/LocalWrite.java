@@ -25,17 +25,25 @@ import org.jspecify.annotations.Nullable;
  * @param result null while the write is queued; never has the status {@code RETRY}
  * @param purgedRecords the records whose operations a purge removed from {@code mutation}
  * @param isSuperseded whether a later write of this device may have changed the same data
+ * @param isCreationObsolete whether {@code mutation} creates a patient that a page has already
+ *     delivered or removed, so that this write no longer makes the patient visible
  */
 public record LocalWrite(
     long sequence,
     Mutation mutation,
     @Nullable MutationResult result,
     List<String> purgedRecords,
-    boolean isSuperseded) {
+    boolean isSuperseded,
+    boolean isCreationObsolete) {
   private static final int FORMAT_VERSION = 2;
 
   public boolean isQueued() {
     return result == null;
+  }
+
+  /** Returns whether this write creates a patient that no page has delivered or removed yet. */
+  public boolean createsUndeliveredPatient() {
+    return mutation.createPatient() && !isCreationObsolete;
   }
 
   public boolean hasStatus(Status status) {
@@ -60,16 +68,28 @@ public record LocalWrite(
   }
 
   public LocalWrite withResult(@Nullable MutationResult newResult) {
-    return new LocalWrite(sequence, mutation, newResult, purgedRecords, isSuperseded);
+    return new LocalWrite(
+        sequence, mutation, newResult, purgedRecords, isSuperseded, isCreationObsolete);
   }
 
   public LocalWrite markSuperseded() {
-    return new LocalWrite(sequence, mutation, result, purgedRecords, true);
+    return new LocalWrite(sequence, mutation, result, purgedRecords, true, isCreationObsolete);
+  }
+
+  /** Returns this write unchanged if it does not create its patient. */
+  public LocalWrite markCreationObsolete() {
+    return new LocalWrite(
+        sequence, mutation, result, purgedRecords, isSuperseded, mutation.createPatient());
   }
 
   public LocalWrite withoutOperations() {
     return new LocalWrite(
-        sequence, replaceOperations(Operations.EMPTY), result, purgedRecords, isSuperseded);
+        sequence,
+        replaceOperations(Operations.EMPTY),
+        result,
+        purgedRecords,
+        isSuperseded,
+        isCreationObsolete);
   }
 
   /**
@@ -91,7 +111,8 @@ public record LocalWrite(
             replaceOperations(remainder),
             result,
             Collections.unmodifiableList(allExcluded),
-            isSuperseded);
+            isSuperseded,
+            isCreationObsolete);
     return remainder.isEmpty() ? write.purgeAllOperations() : write;
   }
 
@@ -138,7 +159,11 @@ public record LocalWrite(
       }
       writer.writeVarint(result.version()).writeOptionalString(result.detail());
     }
-    return writer.writeStrings(purgedRecords).writeBoolean(isSuperseded).toByteArray();
+    return writer
+        .writeStrings(purgedRecords)
+        .writeBoolean(isSuperseded)
+        .writeBoolean(isCreationObsolete)
+        .toByteArray();
   }
 
   /**
@@ -169,7 +194,8 @@ public record LocalWrite(
         mutation,
         result,
         isVersion1 ? Collections.emptyList() : reader.readStrings(),
-        isVersion1 || reader.readBoolean());
+        isVersion1 || reader.readBoolean(),
+        !isVersion1 && reader.readBoolean());
   }
 
   private static MutationResult readResult(ByteReader reader) {
