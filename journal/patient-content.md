@@ -54,10 +54,12 @@ the same outbox bytes. The simulation's patients are too small for pages; with p
 | One row per key (not built) | A handoff or a deletion of 3 million keys would be a batch of 3 million rows. |
 | Compressing only rows from 2 KiB on | 15.2 instead of 13.6 kB per patient, because typical rows are smaller. |
 | zstd level 3 or 5 for images | 2% or 3% smaller. A separate frame for the values saves 5%. |
+| Evicting any image above the cache budget | Each push loaded the long journal again: 3 million keys were not written after 380 s, and now take 122 s. |
 
 ## Limits
 
 - Held writes and the keys that were ever held stay in the image row, so each load of such a patient decodes all of them.
+  Its journal is folded only at twice their size, because each fold copies them.
 - An administrator's read holds the whole patient in memory, and a handoff holds its compressed rows.
 - The image row lists every page: one entry for each 128 to 256 keys or 256 KiB of records.
 - The fold after a record purge reads every key page.

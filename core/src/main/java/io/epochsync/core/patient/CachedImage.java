@@ -79,9 +79,12 @@ final class CachedImage extends Cache.Item {
 
   @Override
   protected void shrink(boolean wasRecentlyUsed) {
-    if (wasRecentlyUsed) {
-      loadedPages.removeIf(ContentPage::unload);
-      loadedPageBytes = loadedPages.stream().mapToLong(ContentPage::estimateBytes).sum();
+    loadedPages.removeIf(ContentPage::unload);
+    loadedPageBytes = loadedPages.stream().mapToLong(ContentPage::estimateBytes).sum();
+    // A long buffer is charged for its decoded form, which each write would otherwise load again.
+    boolean isChargedToBuffer =
+        image != null && copy.content.hasLongBuffer() && loadedPageBytes < image.estimateBytes();
+    if (wasRecentlyUsed || isChargedToBuffer) {
       chargeImage();
     } else {
       dropImage();

@@ -29,7 +29,7 @@ public final class ContentExport {
     mustFold =
         (isForMirror && hasLedger)
             || !home.getPurgedRecords().isEmpty()
-            || home.content.hasLongJournal();
+            || home.content.hasLongBuffer();
   }
 
   /** Returns about the uncompressed size of the content of {@code home}. */

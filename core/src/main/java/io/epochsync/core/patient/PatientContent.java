@@ -84,8 +84,14 @@ public final class PatientContent {
         + bufferedBytes;
   }
 
-  /** Returns whether the next checkpoint folds the journal because of its size. */
-  boolean hasLongJournal() {
+  /** Returns whether {@link #append} has charged unstored entries for their decoded form. */
+  boolean hasLongBuffer() {
+    return Math.max(bufferedBytes, flushingChunk == null ? 0 : flushingChunk.byteCount())
+        > MAX_JOURNAL_BYTES;
+  }
+
+  /** Returns whether the journal is long in relation to the records. */
+  private boolean hasLongJournal() {
     return storedJournalBytes + bufferedBytes
         > Math.clamp(recordBytesBound / 2, MIN_BYTES_TO_FOLD, MAX_JOURNAL_BYTES);
   }
@@ -143,9 +149,10 @@ public final class PatientContent {
   }
 
   /** Adds the buffered content to {@code checkpoint} and returns the matching header. */
-  Header captureRows(Checkpoint checkpoint, long keyHorizonMillis, PatientStorage storage) {
+  Header captureRows(
+      Checkpoint checkpoint, long keyHorizonMillis, long heldBytes, PatientStorage storage) {
     if (bufferedBytes > 0 || unstoredImage != null) {
-      captureChanges(checkpoint, keyHorizonMillis, storage);
+      captureChanges(checkpoint, keyHorizonMillis, heldBytes, storage);
     }
     if (stagedRows != null) {
       checkpoint.addCompletion(() -> stagedRows = null);
@@ -167,7 +174,7 @@ public final class PatientContent {
   }
 
   private void captureChanges(
-      Checkpoint checkpoint, long keyHorizonMillis, PatientStorage storage) {
+      Checkpoint checkpoint, long keyHorizonMillis, long heldBytes, PatientStorage storage) {
     ContentSnapshot snapshot = createSnapshot(storage);
     flushingChunk = bufferedBytes == 0 ? null : snapshot.chunks().getLast();
     bufferedBytes = 0;
@@ -177,11 +184,12 @@ public final class PatientContent {
     }
     // The threshold depends on the ID so that patients with equal histories do not fold together.
     boolean hasManyRows = storedRowCount > MIN_ROWS_TO_MERGE + id % MIN_ROWS_TO_MERGE;
+    // A fold copies every held write, so the journal must outweigh them.
     if (hasPurgedData
-        || hasLongJournal()
+        || (hasLongJournal() && storedJournalBytes > heldBytes * 2)
         || (unstoredImage != null && LegacyImage.isUncompressed(unstoredImage))) {
       captureFold(checkpoint, snapshot, keyHorizonMillis);
-    } else if (hasManyRows) {
+    } else if (hasManyRows && !hasLongJournal()) {
       storedRowCount = 1;
       checkpoint.addStep(snapshot::mergeJournal);
     } else {

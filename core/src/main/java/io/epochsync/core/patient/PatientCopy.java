@@ -350,7 +350,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   protected Row captureRow(Checkpoint checkpoint) {
     return new Row(
         admission,
-        content.captureRows(checkpoint, keyHorizonMillis, storage),
+        content.captureRows(checkpoint, keyHorizonMillis, heldBytes, storage),
         role,
         assignment,
         version,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.patient.IdempotencyKeys;
+import io.epochsync.core.store.Cache;
 import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
@@ -116,6 +117,20 @@ final class LargePatientTest extends PatientFixture {
 
     assertThat(cluster.writeRecords(home, "p1", Operation.delete("r9000")))
         .isEqualTo(createApplied(WRITE_COUNT + 3));
+  }
+
+  @Test
+  void imageOfALongBufferStaysCachedUntilItsCheckpoint() {
+    TestReplica leader = cluster.getLeader(home);
+    Cache images = leader.getPartition().store.caches.images();
+    cluster.writeRecords(home, "p1", createLongNote("chart"));
+    cluster.writeRecords(home, "p1", createLongNote("chart"));
+
+    leader.trimCaches();
+    assertThat(images.getItemCount()).isEqualTo(1);
+    leader.writeCheckpoint();
+    leader.trimCaches();
+    assertThat(images.getItemCount()).isZero();
   }
 
   private Command createPush(List<Mutation> pushed) {
