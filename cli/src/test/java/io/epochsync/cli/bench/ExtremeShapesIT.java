@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(600)
 final class ExtremeShapesIT {
   private static final List<String> SLOW_SHAPES =
-      List.of("patient_bytes", "held_count", "held_bytes");
+      List.of("patient_teams", "patient_bytes", "held_count", "held_bytes", "purges");
 
   @Test
   void smallConfigurationGetsTheDocumentedAnswers() {
