@@ -18,8 +18,10 @@ public interface RaftHost {
    *
    * @param cachedBytes the size of the entries in memory
    * @param isDiskFull whether the node refuses new entries for lack of space
+   * @param isReplaying whether a replica has committed entries to apply from the log's files
    */
-  record LogStatus(long sizeBytes, long cachedBytes, long syncCount, boolean isDiskFull) {}
+  record LogStatus(
+      long sizeBytes, long cachedBytes, long syncCount, boolean isDiskFull, boolean isReplaying) {}
 
   PeerRpc getRpc();
 

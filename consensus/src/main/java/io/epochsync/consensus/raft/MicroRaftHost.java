@@ -104,7 +104,18 @@ public final class MicroRaftHost implements RaftHost {
   @Override
   public LogStatus getLogStatus() {
     return new LogStatus(
-        wal.getSizeBytes(), wal.getCachedBytes(), wal.getSyncCount(), wal.isDiskFull());
+        wal.getSizeBytes(),
+        wal.getCachedBytes(),
+        wal.getSyncCount(),
+        wal.isDiskFull(),
+        replicas.values().stream().anyMatch(MicroRaftHost::isReplaying));
+  }
+
+  private static boolean isReplaying(Replica replica) {
+    GroupLog log = replica.getLog();
+    return !replica.isStopped()
+        && replica.getAppliedIndex() < log.getCommitIndex()
+        && !log.isCached(replica.getAppliedIndex() + 1);
   }
 
   @Override

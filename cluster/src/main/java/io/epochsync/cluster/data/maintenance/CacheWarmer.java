@@ -150,7 +150,7 @@ public final class CacheWarmer {
       context.loop.executeBulk(this::visitNextTeam);
     } else if (getStepLimit(target) == 0) {
       context.loop.executeBulk(this::visitNextTeam);
-    } else if (context.isUnderBulkLoad()) {
+    } else if (context.isUnderBulkLoad() || context.host.getLogStatus().isReplaying()) {
       context.loop.schedule(BUSY_DELAY_MILLIS, () -> runStep(target, accessEpoch));
     } else {
       List<SharedBuild<byte[]>> builds =

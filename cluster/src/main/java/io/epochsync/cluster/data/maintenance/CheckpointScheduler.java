@@ -106,7 +106,7 @@ public final class CheckpointScheduler {
   }
 
   private void boundReplay() {
-    if (isSyncing || context.isUnderBulkLoad()) {
+    if (isSyncing || context.isUnderBulkLoad() || context.host.getLogStatus().isReplaying()) {
       return;
     }
     long maxCost = Math.min(MAX_REPLAY_COST, context.config.checkpointBytes());

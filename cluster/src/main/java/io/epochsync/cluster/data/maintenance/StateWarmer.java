@@ -1,5 +1,7 @@
 package io.epochsync.cluster.data.maintenance;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -25,12 +27,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills the state caches while they have free space, in the order of {@link Role}. Nothing waits
- * for it, because every operation loads what it misses. Owned by the event loop.
+ * Fills the state caches while they have free space: first with the directories, which route
+ * pushes, and then in the order of {@link Role}. Nothing waits for it, because every operation
+ * loads what it misses. Owned by the event loop.
  */
 public final class StateWarmer {
   private static final long PASS_INTERVAL_MILLIS = 1_000;
   private static final int COPIES_PER_STEP = 128;
+  private static final int PAGES_PER_STEP = 16;
 
   /** Above this part of its budget, a cache has no spare memory. */
   private static final double MAX_SPARE_FRACTION = 0.95;
@@ -41,6 +45,7 @@ public final class StateWarmer {
   private final DataContext context;
   private final Set<Integer> partitionsWithViews = new HashSet<>();
   private final Deque<Target> remainingTeams = new ArrayDeque<>();
+  private final Set<Partition> statesWithDirectory = new HashSet<>();
 
   /** The last admission that was visited. A replica's teams start again when its role changes. */
   private Map<Target, Long> visitedEpochs = new HashMap<>();
@@ -61,7 +66,57 @@ public final class StateWarmer {
   }
 
   public void schedule() {
-    context.loop.schedule(PASS_INTERVAL_MILLIS, this::startPass);
+    context.loop.schedule(PASS_INTERVAL_MILLIS, this::warmNextDirectory);
+  }
+
+  private void warmNextDirectory() {
+    statesWithDirectory.retainAll(
+        context.replicas.values().stream().map(PartitionReplica::getState).collect(toSet()));
+    PartitionReplica replica =
+        context.replicas.values().stream()
+            .filter(other -> other.isServing() && !statesWithDirectory.contains(other.getState()))
+            .findFirst()
+            .orElse(null);
+    if (replica == null || !canLoadPages()) {
+      startPass();
+      return;
+    }
+    Partition state = replica.getState();
+    Futures.onComplete(
+        context.loop,
+        replica.loader.runOperation(
+            EventLoop.Priority.BULK_READ,
+            prefetch -> requestDirectoryPages(state, prefetch),
+            CompletableFuture::completedFuture),
+        hasNextStep -> {
+          if (!hasNextStep) {
+            statesWithDirectory.add(state);
+          }
+          context.loop.executeBulk(this::warmNextDirectory);
+        },
+        _ -> startPass());
+  }
+
+  /**
+   * Requests one step's pages unless {@code prefetch} has done so. Returns whether another step
+   * should follow, which it must not if its pages could evict those of this one.
+   */
+  private boolean requestDirectoryPages(Partition state, Prefetch prefetch) {
+    if (prefetch.getRequestedBytes() == 0) {
+      state.store.attempt(
+          prefetch,
+          () -> {
+            state.getDirectory().readAheadPages(PAGES_PER_STEP);
+            return true;
+          });
+    }
+    return prefetch.getRequestedBytes() > 0 && context.caches.pages().isBelow(MAX_SPARE_FRACTION);
+  }
+
+  private boolean canLoadPages() {
+    return !context.hasWaitingCatchUps()
+        && !context.host.getLogStatus().isReplaying()
+        && context.caches.pages().isBelow(MAX_SPARE_FRACTION);
   }
 
   private void startPass() {
@@ -98,9 +153,7 @@ public final class StateWarmer {
 
   private void runStep() {
     Target target = remainingTeams.poll();
-    if (target == null
-        || context.hasWaitingCatchUps()
-        || !context.caches.pages().isBelow(MAX_SPARE_FRACTION)) {
+    if (target == null || !canLoadPages()) {
       schedule();
     } else if (!target.replica.isServing(target.state) || getRole(target.replica) != target.role) {
       context.loop.executeBulk(this::runStep);
