@@ -18,6 +18,12 @@ public record Mutation(
     boolean createPatient) {
   public static final long NO_BASE_VERSION = -1;
 
+  /**
+   * The base version that the server gives an admission whose author has never received the
+   * patient. It differs from version 0, which can have imported records.
+   */
+  public static final long UNSEEN_PATIENT = Long.MAX_VALUE;
+
   public static Mutation of(String key, String patient, Operations operations) {
     return new Mutation(key, patient, operations, NO_BASE_VERSION, null, false, false);
   }

@@ -55,8 +55,22 @@ public sealed interface Command {
       OnConflict onConflict,
       @Nullable Long reviewedVersion,
       boolean isCopy,
-      String actor)
+      String actor,
+      @Nullable Long callId,
+      long retentionMillis)
       implements Command {
+    /** Without a {@code callId}, a refusal is not stored for later attempts of the call. */
+    public ReleaseHeld(
+        String team,
+        String patient,
+        List<String> keys,
+        OnConflict onConflict,
+        @Nullable Long reviewedVersion,
+        boolean isCopy,
+        String actor) {
+      this(team, patient, keys, onConflict, reviewedVersion, isCopy, actor, null, 0);
+    }
+
     /** The order of the constants is part of the storage format. */
     public enum OnConflict {
       REFUSE,

@@ -100,6 +100,9 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
     Team team = partition.findTeam(teamName);
     PatientCopy copy = findCopy(teamName, patient);
     partition.getHeldListing().prefetchPatient(patient, prefetch);
+    if (copy != null && copy.getAssignment().home().isUnassigned()) {
+      prefetchTarget(Target.ofPatient(patient));
+    }
     if (team != null) {
       partition.store.attempt(prefetch, () -> team.hasAdmission(team.getAccessEpoch() + 1));
       partition.store.attempt(

@@ -4,8 +4,14 @@ import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.Command.ReleaseHeld.OnConflict;
 import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.AccessRequest;
+import io.epochsync.core.directory.CallLedger;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.HomeLedger.HeldMutation;
 import io.epochsync.core.patient.JournalEntry;
@@ -103,7 +109,12 @@ final class HeldDecision {
         releasable.add(held);
       }
     }
-    if (!isRefused) {
+    // A conflict can disappear before a delayed attempt of a refused call arrives.
+    CallLedger calls = partition.getDirectory().getCallLedger();
+    Long callId = command.callId();
+    if (callId != null && (isRefused || calls.findCall(callId) != null)) {
+      calls.recordCall(callId, 0, null, command.retentionMillis());
+    } else if (!isRefused) {
       applyReleases(planReleases(releasable, command.onConflict()), command.isCopy(), outcomes);
     }
     return command.keys().stream().map(key -> Objects.requireNonNull(outcomes.get(key))).toList();
@@ -120,9 +131,9 @@ final class HeldDecision {
   }
 
   private List<Conflict> findUnreviewedConflicts(HeldMutation held, Command.ReleaseHeld command) {
-    long seenVersion =
+    Long seenVersion =
         command.onConflict() == OnConflict.REFUSE
-            ? 0
+            ? null
             : Objects.requireNonNullElse(command.reviewedVersion(), copy.getVersion());
     return HeldReview.findConflicts(image, held, seenVersion, hashes);
   }
@@ -138,7 +149,7 @@ final class HeldDecision {
       Set<Conflict> kept =
           new HashSet<>(
               onConflict == OnConflict.KEEP
-                  ? HeldReview.findConflicts(image, held, 0, hashes)
+                  ? HeldReview.findConflicts(image, held, null, hashes)
                   : List.of());
       List<Operation> operations = new ArrayList<>();
       for (Operation operation : held.operations().decode()) {
@@ -178,6 +189,25 @@ final class HeldDecision {
               exceededLimit == null
                   ? applyRelease(release, isCopy)
                   : MutationResult.refused(Reason.TOO_LARGE, exceededLimit)));
+    }
+    if (exceededLimit == null && copy.getAssignment().home().isUnassigned()) {
+      startAdmission();
+    }
+  }
+
+  /** The home of a patient without a team is in the partition of its directory entry. */
+  private void startAdmission() {
+    PatientEntry entry = partition.getDirectory().findPatient(copy.getPatient());
+    TeamRef admissionTeam = Objects.requireNonNull(entry).findAdmissionTeam();
+    if (admissionTeam != null) {
+      long requestId = hashes.hashPair(hashes.hashText(copy.getPatient()), copy.getVersion());
+      AccessOperation admission = AccessOperation.CreatePatient.createEmpty(admissionTeam);
+      partition
+          .getDirectory()
+          .submit(
+              Target.ofPatient(copy.getPatient()),
+              new AccessRequest(requestId, actor, admission),
+              timeMillis);
     }
   }
 

@@ -4,6 +4,7 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.HomeLedger;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.OperationScanner;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an administrator needs to decide on a held write.
@@ -47,9 +49,9 @@ public record HeldReview(
       }
     }
     return new HeldReview(
-        held.baseVersion(),
+        getBaseVersion(held),
         image.getVersion(),
-        findConflicts(image, held, 0, hashes),
+        findConflicts(image, held, null, hashes),
         Operations.encode(current));
   }
 
@@ -57,9 +59,14 @@ public record HeldReview(
    * Returns the conflicts of {@code held} with changes after both its base and {@code seenVersion}.
    */
   static List<MutationResult.Conflict> findConflicts(
-      PatientImage image, HomeLedger.HeldMutation held, long seenVersion, Hashes hashes) {
-    long baseVersion = Math.max(seenVersion, held.baseVersion());
-    return new ConflictFinder(image, hashes, baseVersion, ConflictFinder.NO_AUTHOR)
+      PatientImage image, HomeLedger.HeldMutation held, @Nullable Long seenVersion, Hashes hashes) {
+    long baseVersion = Math.max(seenVersion == null ? 0 : seenVersion, getBaseVersion(held));
+    boolean hasSeenImport = seenVersion != null || held.baseVersion() != Mutation.UNSEEN_PATIENT;
+    return new ConflictFinder(image, hashes, baseVersion, hasSeenImport, ConflictFinder.NO_AUTHOR)
         .findReleaseConflicts(held.operations());
+  }
+
+  private static long getBaseVersion(HomeLedger.HeldMutation held) {
+    return held.baseVersion() == Mutation.UNSEEN_PATIENT ? 0 : held.baseVersion();
   }
 }

@@ -130,7 +130,7 @@ record HomeWriter(
         operations,
         new HeldWrite(mutation.key(), author, reason, heldAtMillis, operations.getByteCount()),
         getJournalMillis(),
-        statedVersion > version ? 0 : statedVersion);
+        statedVersion > version && statedVersion != Mutation.UNSEEN_PATIENT ? 0 : statedVersion);
   }
 
   private long getJournalMillis() {

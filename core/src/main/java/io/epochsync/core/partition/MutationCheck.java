@@ -101,8 +101,11 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, 
     long statedVersion = mutation.baseVersion();
     // A version above the patient's is from a history that a restore has lost.
     long baseVersion = statedVersion > view.getVersion() ? 0 : statedVersion;
+    boolean hasSeenImport =
+        statedVersion != Mutation.UNSEEN_PATIENT || !view.getIndex().hasRecords();
     boolean mayConflict =
-        baseVersion != Mutation.NO_BASE_VERSION && baseVersion < view.getVersion();
+        !hasSeenImport
+            || (baseVersion != Mutation.NO_BASE_VERSION && baseVersion < view.getVersion());
     PatientIndex index = view.getIndex();
     MutationCheck check =
         checkIndex(
@@ -112,13 +115,14 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, 
             ownHash,
             _ -> false);
     if (check.isExact
+        && hasSeenImport
         && index.hasAllRecords()
         && (!mayConflict || index.hasStampsAfter(baseVersion))) {
       return check;
     }
     PatientImage image = view.getImage();
     PatientIndex statuses = PatientIndex.ofRecords(image, mutation.operations(), false, hashes);
-    ConflictFinder finder = new ConflictFinder(image, hashes, baseVersion, ownHash);
+    ConflictFinder finder = new ConflictFinder(image, hashes, baseVersion, hasSeenImport, ownHash);
     Set<Long> unseenDeletions = finder.findUnseenDeletions(mutation.operations());
     LongPredicate mayRecreate = recordHash -> !unseenDeletions.contains(recordHash);
     return new MutationCheck(

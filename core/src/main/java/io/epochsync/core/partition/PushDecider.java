@@ -154,9 +154,12 @@ final class PushDecider {
                 && !quota.tryAcquire(
                     Objects.requireNonNull(writer).author(),
                     candidate.mutation.operations().getByteCount());
-        decisions[candidate.index] =
+        decision =
             exceedsQuota ? new Decision.Respond(decision.entryCount(), QUOTA_RESULT) : decision;
-        if (exceedsQuota || decision instanceof Decision.Skip) {
+        decisions[candidate.index] = decision;
+        if (decision instanceof Decision.Skip
+            || (decision instanceof Decision.Respond respond
+                && respond.result().status() == MutationResult.Status.RETRY)) {
           skippedCopies.add(copy);
           continue;
         }

@@ -128,17 +128,11 @@ final class WriteRules {
   }
 
   private static Decision holdOperations(WriteView view, Operations operations, Reason reason) {
-    if (view.getHeldCount() >= Limits.MAX_HELD_WRITES_PER_PATIENT) {
-      return refuseMutation(
-          view,
-          Reason.TOO_LARGE,
-          "the patient has " + Limits.MAX_HELD_WRITES_PER_PATIENT + " held writes, the limit");
-    }
-    return view.getHeldBytes() + operations.getByteCount() > Limits.MAX_PATIENT_BYTES
-        ? refuseMutation(
-            view,
-            Reason.TOO_LARGE,
-            "the patient's held writes would exceed " + Limits.MAX_PATIENT_BYTES + " bytes")
+    boolean exceedsLimit =
+        view.getHeldCount() >= Limits.MAX_HELD_WRITES_PER_PATIENT
+            || view.getHeldBytes() + operations.getByteCount() > Limits.MAX_PATIENT_BYTES;
+    return exceedsLimit
+        ? refuseMutation(view, Reason.HELD_WRITE_QUOTA, null)
         : new Decision.Hold(view.getEntryCount(), reason);
   }
 

@@ -15,9 +15,11 @@ import java.util.Set;
  * Finds what operations would replace although their author has not seen it: a field with another
  * value, or a record that they delete, which changed after {@code baseVersion}.
  *
+ * @param hasSeenImport false if the records of version 0 count as changes too
  * @param ownHash the author whose changes count as seen, or {@link #NO_AUTHOR}
  */
-public record ConflictFinder(PatientImage image, Hashes hashes, long baseVersion, long ownHash) {
+public record ConflictFinder(
+    PatientImage image, Hashes hashes, long baseVersion, boolean hasSeenImport, long ownHash) {
   /** Makes the changes of every author conflict. */
   public static final long NO_AUTHOR = 0;
 
@@ -64,16 +66,20 @@ public record ConflictFinder(PatientImage image, Hashes hashes, long baseVersion
       boolean isLive = content != null;
       boolean changesExistence =
           scanner.getKind() == Operation.Kind.DELETE ? isLive : isRelease && !isLive;
+      boolean isUnseenImport = !hasSeenImport && isLive && history.getDefaultStamp().version() == 0;
       conflictingOperations.set(
-          operationIndex, changesExistence && history.getRecordVersion(ownHash) > baseVersion);
+          operationIndex,
+          changesExistence && (isUnseenImport || history.getRecordVersion(ownHash) > baseVersion));
       boolean wasRecreated = isRelease && history.getDeletionVersion() > baseVersion;
       for (; scanner.nextField(); fieldCount++) {
         if (content != null && !content.hasValue(scanner)) {
+          boolean isSet = content.getFieldBytes(scanner) > 0;
           Stamp stamp =
               history.getFieldStamp(
-                  HashedOperations.hashField(hashes, recordHash, operations, scanner),
-                  content.getFieldBytes(scanner) > 0);
-          if (wasRecreated || stamp.getForeignVersion(ownHash) > baseVersion) {
+                  HashedOperations.hashField(hashes, recordHash, operations, scanner), isSet);
+          if (wasRecreated
+              || (isUnseenImport && isSet && stamp.version() == 0)
+              || stamp.getForeignVersion(ownHash) > baseVersion) {
             bits.set(fieldCount);
           }
         }

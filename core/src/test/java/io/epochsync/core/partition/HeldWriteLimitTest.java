@@ -32,8 +32,20 @@ final class HeldWriteLimitTest {
     assertThat(pushFromRevokedDevice(0, limit).reason()).isEqualTo(Reason.DEVICE_REVOKED);
 
     MutationResult excess = pushFromRevokedDevice(limit, 1);
-    assertThat(excess.reason()).isEqualTo(Reason.TOO_LARGE);
-    assertThat(excess.detail()).contains(limit + " held writes");
+    assertThat(excess.reason()).isEqualTo(Reason.HELD_WRITE_QUOTA);
+    List<Mutation> mutations =
+        List.of(
+            Mutation.of("update", "p1", Operations.of(Operation.update("missing"))),
+            Mutation.of("later", "p1", Operations.of(Operation.create("visit"))));
+    Command push =
+        cluster
+            .getLeader(NORTH)
+            .prepareCommand(
+                new Command.Push(NORTH.name(), NURSE, new Authority.AsAdministrator(), mutations),
+                cluster.getTimeMillis());
+    assertThat(((CommandResult.Written) cluster.commitCommand(NORTH.partition(), push)).outcomes())
+        .as("a write behind one that must be repeated")
+        .containsExactly(new WriteOutcome.Decided(excess), new WriteOutcome.Reroute());
     assertThat(pushFromRevokedDevice(0, 1).reason()).as("a retry").isEqualTo(Reason.DEVICE_REVOKED);
     assertThat(cluster.writeRecords(NORTH, "p1", Operation.create("chart")).version())
         .as("a member's write")

@@ -35,6 +35,22 @@ final class ReleaseTest extends PatientFixture {
   }
 
   @Test
+  void refusedCallStaysRefusedAfterItsConflictDisappears() {
+    holdOperations("a", updateChart("dose", 100));
+    writeOperations("b", updateChart("dose", 10));
+    Command release =
+        new Command.ReleaseHeld(
+            home.name(), "p1", List.of("a"), OnConflict.REFUSE, null, false, "admin", 7L, 60_000);
+    cluster.commitCommand(home.partition(), release);
+    writeOperations("c", updateChart("dose", 100));
+    applyInterruption();
+
+    var repeat = (CommandResult.Written) cluster.commitCommand(home.partition(), release);
+    assertThat(repeat.outcomes()).containsExactly(new WriteOutcome.Conflicting(3, List.of()));
+    assertThat(releaseWrites(OnConflict.REFUSE, null, "a")).containsExactly(createReleased(4));
+  }
+
+  @Test
   void keepAppliesOnlyWhatHasNotChanged() {
     holdOperations("a", updateChart("dose", 100), updateChart("bed", 4), Operation.create("order"));
     writeOperations("b", updateChart("dose", 10), Operation.delete("order"));

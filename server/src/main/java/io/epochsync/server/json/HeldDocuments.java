@@ -87,7 +87,8 @@ public final class HeldDocuments {
 
   private static String formatDetail(ReleaseResult.Conflicting refusal) {
     if (refusal.conflicts().isEmpty()) {
-      return "version is above the patient's version, " + refusal.version();
+      return "an earlier attempt of this call was refused, or version is above the patient's version, "
+          + refusal.version();
     }
     KeyConflict first = refusal.conflicts().getFirst();
     return "held write %s conflicts with a later change to record %s; review it, then keep the current values or overwrite them at version %s"

@@ -136,7 +136,7 @@ public final class PushParser {
             key,
             patient,
             input.hasFault() ? Operations.EMPTY : Operations.encode(operations),
-            baseVersion,
+            createPatient && baseVersion == 0 ? Mutation.UNSEEN_PATIENT : baseVersion,
             team,
             holdOnConflict,
             createPatient));

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class OfflineAdmissionTest {
   private static final String CREATE = "'createPatient':true,";
+  private static final String UNSEEN = CREATE + "'baseVersion':0,";
   private static final String CHART = "{'op':'create','record':'chart','set':{'note':'allergy'}}";
   private static final String VISIT = "{'op':'create','record':'visit','set':{'note':'seen'}}";
 
@@ -89,6 +90,40 @@ class OfflineAdmissionTest {
         .isEqualTo("access_revoked");
     patient.callAsAdmin("POST", "/held/chart/release", "");
     assertThat(patient.callAsAdmin("GET", "", "").get("teams").toString()).isEqualTo(teams);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"keep, imported", "overwrite, allergy"})
+  void admissionConflictsWithImportedValues(String onConflict, String expectedNote)
+      throws Exception {
+    TestPatient patient = new TestPatient(node);
+    patient.importChart();
+
+    assertThat(patient.push("nurse", "chart", UNSEEN, CHART).path("reason").asText())
+        .isEqualTo("conflict");
+    assertThat(
+            patient
+                .push("nurse", "delete", UNSEEN, "{'op':'delete','record':'chart'}")
+                .path("reason")
+                .asText())
+        .isEqualTo("conflict");
+    assertThat(patient.callAsAdmin("GET", "/held/chart", "").get("baseVersion").asLong()).isZero();
+    assertThat(patient.sendAsAdmin("POST", "/held/chart/release", "").statusCode()).isEqualTo(409);
+
+    patient.callAsAdmin(
+        "POST", "/held/chart/release", "{'version':0,'onConflict':'" + onConflict + "'}");
+    assertThat(patient.readNotes()).containsExactly(expectedNote);
+  }
+
+  @Test
+  void admissionOfAnImportedPatientMayAddAndAmendRecords() throws Exception {
+    TestPatient patient = new TestPatient(node);
+    patient.importChart();
+
+    patient.push("nurse", "visit", UNSEEN, VISIT);
+    patient.push("nurse", "amendment", UNSEEN, VISIT.replace("seen", "amended"));
+
+    assertThat(patient.readNotes()).containsExactly("imported", "amended");
   }
 
   @Test

@@ -117,7 +117,7 @@ final class PushChecker {
     countEventIf(write.hasOldKey(writes.getEntryMillis()), "applied writes with old keys");
     countEventIf(
         mutation.holdOnConflict()
-            && !findConflicts(revision -> revision.version() > mutation.baseVersion()).isEmpty(),
+            && !findConflicts(revision -> revision.version() > write.getSeenVersion()).isEmpty(),
         "writes over a device's own later write");
     for (Operation operation : operations) {
       RecordModel record = getRecord(operation);
@@ -171,7 +171,7 @@ final class PushChecker {
     return operations.stream()
         .map(
             operation ->
-                getRecord(operation).findFault(operation, mutation.baseVersion(), this::isUnseen))
+                getRecord(operation).findFault(operation, write.getSeenVersion(), this::isUnseen))
         .filter(Objects::nonNull)
         .toList();
   }
@@ -187,7 +187,7 @@ final class PushChecker {
   }
 
   private boolean isUnseen(RecordModel.Revision revision) {
-    return revision.version() > mutation.baseVersion() && write.isOtherWriter(revision.author());
+    return revision.version() > write.getSeenVersion() && write.isOtherWriter(revision.author());
   }
 
   private boolean isPurgeStarted(Operation operation) {

@@ -65,7 +65,8 @@ record RecordModel(List<Revision> revisions) {
       Operation operation, Predicate<Revision> isUnseen, boolean isRelease) {
     List<Conflict> conflicts = new ArrayList<>();
     boolean isDelete = operation.kind() == Operation.Kind.DELETE;
-    if ((isLive() ? isDelete : isRelease && !isDelete) && revisions.stream().anyMatch(isUnseen)) {
+    if ((isLive() ? isDelete : isRelease && !isDelete)
+        && revisions.stream().anyMatch(excludeImportAfter(Revision::isDelete, isUnseen))) {
       conflicts.add(new Conflict(operation.record(), null));
     }
     boolean wasRecreated = isRelease && isLive() && streamEffectiveDeletes().anyMatch(isUnseen);
@@ -95,7 +96,17 @@ record RecordModel(List<Revision> revisions) {
   }
 
   private boolean hasWrite(String name, Predicate<Revision> filter) {
-    return streamWrites(name, filter).findAny().isPresent();
+    Predicate<Revision> writesField = revision -> listFields(revision.operation).containsKey(name);
+    return streamWrites(name, excludeImportAfter(writesField, filter)).findAny().isPresent();
+  }
+
+  /** The import counts only until a later revision replaces what it wrote. */
+  private Predicate<Revision> excludeImportAfter(
+      Predicate<Revision> isReplacement, Predicate<Revision> filter) {
+    Predicate<Revision> followsImport = revision -> revision.version > 0;
+    return revisions.stream().anyMatch(followsImport.and(isReplacement))
+        ? followsImport.and(filter)
+        : filter;
   }
 
   private Field getField(String name) {

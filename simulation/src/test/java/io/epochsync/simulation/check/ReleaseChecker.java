@@ -70,7 +70,8 @@ final class ReleaseChecker {
     boolean hasCause = false;
     for (Map.Entry<WriteTrace, WriteOutcome> entry : outcomes.entrySet()) {
       WriteTrace write = entry.getKey();
-      hasCause |= !isReleasable(write);
+      boolean isRepeat = !write.refusedCallIds.add(release.callId());
+      hasCause |= isRepeat || !isReleasable(write);
       if (entry.getValue() instanceof WriteOutcome.Conflicting refusal
           && !refusal.conflicts().isEmpty()) {
         hasCause = true;
@@ -88,6 +89,9 @@ final class ReleaseChecker {
   /** Returns the operations that the release must apply for {@code write}. */
   private List<Operation> checkApplication(WriteTrace write) {
     require(write.isHeld() && matchesCall(write), "I4: a release applies a write that it must not");
+    require(
+        !write.refusedCallIds.contains(release.callId()),
+        "I14: a release applies after its refusal");
     require(
         excludePurged(findBlockingConflicts(write)).findAny().isEmpty(),
         "I13: a release replaces a value that its administrator has not seen");

@@ -6,7 +6,9 @@ import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /** What was sent, committed and answered for one idempotency key. */
@@ -33,6 +35,7 @@ final class WriteTrace {
   }
 
   final Author author;
+  final Set<Long> refusedCallIds = new HashSet<>();
   final long firstPushTime;
   final long keyMillis;
   final List<Outcome> outcomes = new ArrayList<>();
@@ -79,9 +82,12 @@ final class WriteTrace {
 
   /** Returns the version after which a change conflicts with a release of this held write. */
   long getReleaseBaseVersion() {
-    return mutation.baseVersion() == Mutation.NO_BASE_VERSION
-        ? heldAtVersion
-        : mutation.baseVersion();
+    return mutation.baseVersion() == Mutation.NO_BASE_VERSION ? heldAtVersion : getSeenVersion();
+  }
+
+  /** Returns the last version that the author has seen, which is -1 before the import. */
+  long getSeenVersion() {
+    return mutation.baseVersion() == Mutation.UNSEEN_PATIENT ? -1 : mutation.baseVersion();
   }
 
   boolean hasOldKey(long nowMillis) {

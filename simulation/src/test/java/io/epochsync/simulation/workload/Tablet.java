@@ -231,7 +231,9 @@ public final class Tablet implements SyncListener {
           .require(
               committed.holdOnConflict() != edit.overwritesOnConflict()
                   && committed.baseVersion() >= 0
-                  && (pending.seenVersion < 0 || committed.baseVersion() <= pending.seenVersion),
+                  && (pending.seenVersion < 0
+                      || committed.baseVersion() == Mutation.UNSEEN_PATIENT
+                      || committed.baseVersion() <= pending.seenVersion),
               "I13: a client did not send the version that its application saw",
               author,
               committed,

@@ -63,16 +63,18 @@ public final class HeldWrites implements HeldWriteService {
 
   private final DataContext context;
 
+  /** {@code home} is the expected home of {@code patient}. */
   record Query(
       @Nullable String team,
       @Nullable String patient,
+      @Nullable String home,
       String afterPatient,
       long afterMillis,
       String afterKey,
       int limit) {}
 
   /** The writes up to the position of {@code end}, or all if that is null. */
-  record Answer(List<HeldSummary> writes, @Nullable HeldSummary end) {}
+  record Answer(List<HeldSummary> writes, @Nullable HeldSummary end, boolean isMoving) {}
 
   public HeldWrites(DataContext context) {
     this.context = context;
@@ -108,26 +110,20 @@ public final class HeldWrites implements HeldWriteService {
   @Override
   public CompletableFuture<ReleaseResult> releaseHeldWrites(
       AdminCall call, String patient, Release release) {
-    Function<String, Command> createCommand =
-        home ->
-            new Command.ReleaseHeld(
-                home,
-                patient,
-                release.keys(),
-                release.onConflict(),
-                release.reviewedVersion(),
-                release.isCopy(),
-                call.actor());
     return ApiCalls.runOnLoop(
         context.loop,
         () ->
-            executeAtHome(call, patient, createCommand)
-                .thenApply(outcomes -> toReleaseResult(patient, release, outcomes))
+            readAdmissionTeam(patient)
                 .thenCompose(
-                    result ->
-                        result instanceof ReleaseResult.Released
-                            ? admitPatient(call, patient).thenApply(_ -> result)
-                            : completedFuture(result)));
+                    team ->
+                        commitRelease(call, patient, release)
+                            .thenApply(outcomes -> toReleaseResult(patient, release, outcomes))
+                            .thenCompose(
+                                result ->
+                                    result instanceof ReleaseResult.Released && team.isPresent()
+                                        ? awaitAdmission(call, patient, team.get())
+                                            .thenApply(_ -> result)
+                                        : completedFuture(result))));
   }
 
   @Override
@@ -146,6 +142,27 @@ public final class HeldWrites implements HeldWriteService {
                             outcomes.getFirst(), Reason.DISCARDED, patient, key, "discarded")));
   }
 
+  private CompletableFuture<List<WriteOutcome>> commitRelease(
+      AdminCall call, String patient, Release release) {
+    long callId =
+        context.hashes.hashPair(call.createId(context.hashes, context.loop), call.fingerprint());
+    long retentionMillis = call.getRetentionMillis(context.loop.getWallMillis());
+    return executeAtHome(
+        call,
+        patient,
+        home ->
+            new Command.ReleaseHeld(
+                home,
+                patient,
+                release.keys(),
+                release.onConflict(),
+                release.reviewedVersion(),
+                release.isCopy(),
+                call.actor(),
+                callId,
+                retentionMillis));
+  }
+
   private CompletableFuture<List<WriteOutcome>> executeAtHome(
       AdminCall call, String patient, Function<String, Command> createCommand) {
     return context.directories.callHome(
@@ -162,18 +179,10 @@ public final class HeldWrites implements HeldWriteService {
                                     !(outcomes.getFirst() instanceof WriteOutcome.Reroute))));
   }
 
-  /** It follows the release, so that a refusal admits nobody. A repeated release completes it. */
-  private CompletableFuture<?> admitPatient(AdminCall call, String patient) {
-    return readAdmissionTeam(patient)
-        .thenCompose(
-            found ->
-                Futures.callAll(
-                    found.stream().toList(),
-                    team ->
-                        context.directories.runCall(
-                            call,
-                            Target.ofPatient(patient),
-                            AccessOperation.CreatePatient.createEmpty(team))));
+  /** The release has started the assignment, and this operation is queued behind it. */
+  private CompletableFuture<?> awaitAdmission(AdminCall call, String patient, TeamRef team) {
+    return context.directories.runCall(
+        call, Target.ofPatient(patient), AccessOperation.CreatePatient.createEmpty(team));
   }
 
   private CompletableFuture<Optional<TeamRef>> readAdmissionTeam(String patient) {
@@ -247,17 +256,19 @@ public final class HeldWrites implements HeldWriteService {
         MergedListing.parsePosition(POSITION, after == null ? START_POSITION : after);
     // All writes of a patient or a team can be in one partition, so each may fill the page.
     MergedListing listing = new MergedListing(limit, 1);
-    Query query =
-        new Query(
-            team,
-            patient,
-            position.group(1),
-            Long.parseLong(position.group(2)),
-            position.group(3),
-            listing.getPartitionLimit());
-    return context
-        .router
-        .callAllLeaders(LIST, query)
+    Function<@Nullable String, Query> createQuery =
+        home ->
+            new Query(
+                team,
+                patient,
+                home,
+                position.group(1),
+                Long.parseLong(position.group(2)),
+                position.group(3),
+                listing.getPartitionLimit());
+    return (patient == null
+            ? context.router.callAllLeaders(LIST, createQuery.apply(null))
+            : listAtHome(patient, createQuery))
         .thenApply(
             answers -> {
               AdminService.Listing<HeldSummary> page =
@@ -275,7 +286,33 @@ public final class HeldWrites implements HeldWriteService {
             });
   }
 
+  /** Awaits the end of a handoff, during which no partition lists the patient. */
+  private CompletableFuture<List<Answer>> listAtHome(
+      String patient, Function<@Nullable String, Query> createQuery) {
+    return context
+        .directories
+        .callHome(
+            patient,
+            home ->
+                context
+                    .router
+                    .callLeader(home.partition(), LIST, createQuery.apply(home.name()))
+                    .thenApply(
+                        answer -> Optional.of(List.of(answer)).filter(_ -> !answer.isMoving)))
+        .exceptionallyCompose(
+            failure ->
+                ApiCalls.toApiException(failure).getCode() == ErrorCode.NOT_FOUND
+                    ? completedFuture(List.of())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
   private static Answer listInPartition(Partition state, Query query) {
+    if (query.home != null && query.patient != null) {
+      PatientCopy home = state.findCopy(query.home, query.patient);
+      if (home == null || home.getRole() == PatientCopy.Role.MIRROR) {
+        return new Answer(List.of(), null, true);
+      }
+    }
     // Only the time and the key take part in the order.
     HeldWrite afterWrite =
         new HeldWrite(query.afterKey, new Author("", ""), Reason.CONFLICT, query.afterMillis, 0);
@@ -304,16 +341,17 @@ public final class HeldWrites implements HeldWriteService {
                 ? copy.getHeldWrites().tailSet(afterWrite, false)
                 : copy.getHeldWrites()) {
           if (writes.size() == query.limit) {
-            return new Answer(writes, writes.getLast());
+            return new Answer(writes, writes.getLast(), false);
           }
           writes.add(summarizeWrite(patient, write, admissionTeam));
         }
       }
       if (++visitedCount == MAX_VISITED_PATIENTS) {
-        return new Answer(writes, summarizeWrite(patient, copy.getHeldWrites().last(), null));
+        return new Answer(
+            writes, summarizeWrite(patient, copy.getHeldWrites().last(), null), false);
       }
     }
-    return new Answer(writes, null);
+    return new Answer(writes, null, false);
   }
 
   private static HeldSummary summarizeWrite(
