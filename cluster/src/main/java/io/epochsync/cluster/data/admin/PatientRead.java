@@ -2,7 +2,6 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
@@ -32,6 +31,9 @@ import java.util.function.Supplier;
  * An administrator's read of record data, from a replica of the patient's home through its gate.
  */
 final class PatientRead implements GatedTransmission.Sender {
+  /** A read holds about three copies of the patient, which must fit a third of the pool. */
+  private static final int POOL_TO_PATIENT_RATIO = 9;
+
   private final DataContext context;
   private final String patient;
   private final ResponseChannel channel;
@@ -110,11 +112,11 @@ final class PatientRead implements GatedTransmission.Sender {
       PatientCopy copy, Supplier<CompletableFuture<T>> read) {
     long byteCount =
         Math.min(copy.getRecordBytesBound(), Limits.MAX_PATIENT_BYTES) + copy.getHeldBytes();
-    long grantedBytes = context.getGrantedBytes(MemoryGrant.PAGES);
+    long maxBytes = context.config.memory().getTotalBytes() / POOL_TO_PATIENT_RATIO;
     if (byteCount <= Limits.DEFAULT_PAGE_BYTES) {
       return read.get();
     }
-    if (byteCount <= grantedBytes) {
+    if (byteCount <= maxBytes) {
       return context.largeExports.submit(byteCount, read);
     }
     return CompletableFuture.failedFuture(
@@ -125,7 +127,7 @@ final class PatientRead implements GatedTransmission.Sender {
                 + " has up to "
                 + byteCount
                 + " bytes, and the heap of this node permits reading "
-                + grantedBytes
+                + maxBytes
                 + " at once"));
   }
 

@@ -147,6 +147,8 @@ public final class StateWarmer {
       }
     }
     due.sort(Comparator.comparing(Target::role));
+    // The teams that an interrupted pass has left are due again.
+    remainingTeams.clear();
     remainingTeams.addAll(due);
     runStep();
   }
