@@ -12,9 +12,6 @@ import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
-import io.epochsync.core.command.WriteOutcome;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +31,7 @@ public final class PartitionLeader {
           RpcTypes.EXECUTE_COMMAND_BEFORE,
           ExpiringCommand.class,
           CommandResult.class,
-          (target, request) -> target.getLeadership().executeBefore(request));
+          (target, request) -> target.getLeadership().execute(request.command, request.deadline));
 
   /** A command that must not enter the log after {@code deadline}. */
   public record ExpiringCommand(Command command, CommandDeadline deadline) {}
@@ -46,12 +43,9 @@ public final class PartitionLeader {
   final AccessDriver access;
   public final @Nullable SweepCoordinator sweeps;
 
-  private final DataContext context;
   private final PartitionReplica replica;
-  private final Map<ExpiringCommand, CommandResult> refusalsByRequest = new HashMap<>();
 
   PartitionLeader(DataContext context, PartitionReplica replica) {
-    this.context = context;
     this.replica = replica;
     commands = new CommandQueue(context, replica);
     shipper = new OutboxShipper(context, replica.partition, commands);
@@ -75,30 +69,6 @@ public final class PartitionLeader {
     if (sweeps != null) {
       sweeps.close();
     }
-  }
-
-  /**
-   * A second delivery of a refused release gets the same result, even if the conflict has ended.
-   */
-  private CompletableFuture<CommandResult> executeBefore(ExpiringCommand request) {
-    if (!(request.command instanceof Command.ReleaseHeld)) {
-      return execute(request.command, request.deadline);
-    }
-    CommandResult refusal = refusalsByRequest.get(request);
-    if (refusal != null) {
-      return completedFuture(refusal);
-    }
-    return execute(request.command, request.deadline)
-        .thenApply(
-            result -> {
-              if (((CommandResult.Written) result)
-                  .outcomes().stream().anyMatch(WriteOutcome.Conflicting.class::isInstance)) {
-                refusalsByRequest.put(request, result);
-                context.loop.schedule(
-                    context.config.requestTimeoutMillis(), () -> refusalsByRequest.remove(request));
-              }
-              return result;
-            });
   }
 
   /** A mirror only checks the author's membership, for which a current state is enough. */
