@@ -130,7 +130,8 @@ then read from the server and fixed in the model, which is therefore not indepen
 cannot be simulated. All wall clocks jump together while the monotonic clocks continue. A skip of more than 7 days during a
 sync hides the teams that were already pulled, as the client intends. That failed I3 in 20 of 200 seeds, so a patient may
 now be absent after exactly such a sync. I8 had a similar false alarm: an admission that is queued during a sync shows a
-patient that the server has meanwhile assigned elsewhere. The check accepts that only if the view has nothing but queued text.
+patient that the server has meanwhile assigned elsewhere. The check accepts that only if the view has nothing but queued text,
+and the tablet has not shown a copy before. Two exemptions from I13 for such views hid a client bug, and were removed.
 
 | Bug | Found by | Fix |
 | --- | --- | --- |

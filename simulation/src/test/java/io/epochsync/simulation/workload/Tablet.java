@@ -48,7 +48,7 @@ public final class Tablet implements SyncListener {
   private final Map<String, PendingEdit> editsByKey = new LinkedHashMap<>();
   private final Set<String> seenPatients = new TreeSet<>();
   private final Set<String> seenTeams = new TreeSet<>();
-
+  private final Set<String> deliveredPatients = new TreeSet<>();
   private final List<Event> notices = new ArrayList<>();
   private final double holdProbability;
   private SyncClient client;
@@ -118,7 +118,7 @@ public final class Tablet implements SyncListener {
 
   /** Returns the key of the write. It creates the patient if {@code newPatientTeam} is not null. */
   String writeEdit(String patient, List<Operation> operations, String newPatientTeam) {
-    long seenVersion = client.getPatient(patient).map(PatientView::version).orElse(-1L);
+    long seenVersion = readVersion(patient);
     Edit edit =
         new Edit(
             patient,
@@ -126,11 +126,7 @@ public final class Tablet implements SyncListener {
             !choices.drawBoolean(holdProbability),
             Mutation.NO_BASE_VERSION,
             newPatientTeam);
-
-    if (seenVersion == 0 && showsOnlyQueuedAdmission(patient)) {
-      // This view has no copy, so the edit can be based on one that the tablet has lost.
-      seenVersion = -1;
-    } else if (seenVersion > 0 && choices.drawBoolean(0.1)) {
+    if (seenVersion > 0 && choices.drawBoolean(0.1)) {
       edit = edit.withBaseVersion(--seenVersion);
     }
     String key = client.write(edit);
@@ -278,13 +274,13 @@ public final class Tablet implements SyncListener {
   }
 
   private void checkPatient(String patient, long startTime, boolean mayHideTeams) {
-    long version = client.getPatient(patient).map(PatientView::version).orElse(-1L);
+    long version = readVersion(patient);
     checkers
         .violations()
         .require(
             version < 0
                 || checkers.access().hasPossibleAccess(author, patient, startTime)
-                || showsOnlyQueuedAdmission(patient),
+                || (!deliveredPatients.contains(patient) && showsOnlyQueuedAdmission(patient)),
             "I8: a tablet shows a removed patient after a sync",
             author,
             patient,
@@ -300,6 +296,15 @@ public final class Tablet implements SyncListener {
             patient,
             version,
             startTime);
+  }
+
+  /** Returns the visible version or -1, and records whether the view has server data. */
+  private long readVersion(String patient) {
+    long version = client.getPatient(patient).map(PatientView::version).orElse(-1L);
+    if (version > 0) {
+      deliveredPatients.add(patient);
+    }
+    return version;
   }
 
   /** An admission that is queued during a sync shows its own text, whatever access it will meet. */
