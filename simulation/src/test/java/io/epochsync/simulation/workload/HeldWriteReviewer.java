@@ -20,7 +20,6 @@ final class HeldWriteReviewer {
   private final Choices choices;
   private final WriteChecker writes;
   private final Set<String> busyKeys = new HashSet<>();
-  private final Set<String> refusedKeys = new HashSet<>();
 
   HeldWriteReviewer(SimulatedCluster cluster, Administrator administrator, Choices choices) {
     this.cluster = cluster;
@@ -58,8 +57,7 @@ final class HeldWriteReviewer {
                 .getCheckers()
                 .violations()
                 .require(
-                    keys.stream().anyMatch(writes::mayBeFullyPurged)
-                        || (isDiscard && isAppliedByLateAttempt(selected.key())),
+                    keys.stream().anyMatch(writes::mayBeFullyPurged),
                     "I6: a decision on held writes is refused without a purge",
                     keys,
                     failure));
@@ -96,15 +94,8 @@ final class HeldWriteReviewer {
                 writes.checkResponse(keys.get(index), result, requestTime);
               }
             }
-          } else {
-            refusedKeys.addAll(keys);
           }
         });
-  }
-
-  /** The server stores no refusal, so a late attempt of a refused release is evaluated again. */
-  private boolean isAppliedByLateAttempt(String key) {
-    return refusedKeys.contains(key) && writes.getReason(key) == null;
   }
 
   private boolean isKeyExpired(Mutation write) {
