@@ -56,8 +56,7 @@ public sealed interface Command {
       @Nullable Long reviewedVersion,
       boolean isCopy,
       String actor,
-      @Nullable Long callId,
-      long retentionMillis)
+      @Nullable Long callId)
       implements Command {
     /** Without a {@code callId}, a refusal is not stored for later attempts of the call. */
     public ReleaseHeld(
@@ -68,7 +67,7 @@ public sealed interface Command {
         @Nullable Long reviewedVersion,
         boolean isCopy,
         String actor) {
-      this(team, patient, keys, onConflict, reviewedVersion, isCopy, actor, null, 0);
+      this(team, patient, keys, onConflict, reviewedVersion, isCopy, actor, null);
     }
 
     /** The order of the constants is part of the storage format. */

@@ -6,7 +6,6 @@ import io.epochsync.core.command.Command.ReleaseHeld.OnConflict;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessRequest;
-import io.epochsync.core.directory.CallLedger;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
@@ -110,10 +109,16 @@ final class HeldDecision {
       }
     }
     // A conflict can disappear before a delayed attempt of a refused call arrives.
-    CallLedger calls = partition.getDirectory().getCallLedger();
     Long callId = command.callId();
-    if (callId != null && (isRefused || calls.findCall(callId) != null)) {
-      calls.recordCall(callId, 0, null, command.retentionMillis());
+    if (callId != null
+        && (isRefused
+            || releasable.stream().anyMatch(held -> held.refusedCallIds().contains(callId)))) {
+      releasable.stream()
+          .filter(held -> !held.refusedCallIds().contains(callId))
+          .forEach(
+              held ->
+                  copy.appendEntry(
+                      JournalEntry.ofRefusal(held.write().key(), copy.getVersion(), callId)));
     } else if (!isRefused) {
       applyReleases(planReleases(releasable, command.onConflict()), command.isCopy(), outcomes);
     }

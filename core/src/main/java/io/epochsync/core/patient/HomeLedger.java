@@ -1,6 +1,7 @@
 package io.epochsync.core.patient;
 
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
@@ -37,8 +38,19 @@ public final class HomeLedger {
    *
    * @param baseVersion the version after which changes conflict with its release. Feature level 1
    *     did not store it, so it is 0 for a write that was held then.
+   * @param refusedCallIds the latest calls whose release of it was refused
    */
-  public record HeldMutation(HeldWrite write, Operations operations, long baseVersion) {}
+  public record HeldMutation(
+      HeldWrite write, Operations operations, long baseVersion, List<Long> refusedCallIds) {
+    private static final int MAX_REFUSED_CALLS = 64;
+
+    HeldMutation addRefusal(long callId) {
+      List<Long> kept =
+          refusedCallIds.subList(
+              refusedCallIds.size() < MAX_REFUSED_CALLS ? 0 : 1, refusedCallIds.size());
+      return new HeldMutation(write, operations, baseVersion, Lists.append(kept, callId));
+    }
+  }
 
   public @Nullable HeldMutation findHeldMutation(String key) {
     erasePurgedRecords();
@@ -114,7 +126,10 @@ public final class HomeLedger {
         getKeyTable().addOutcome(KeyOutcome.of(entry, hashes));
         addHeldMutation(
             new HeldMutation(
-                Objects.requireNonNull(entry.held()), entry.operations(), entry.baseVersion()));
+                Objects.requireNonNull(entry.held()),
+                entry.operations(),
+                entry.baseVersion(),
+                List.of()));
       }
       case RELEASED -> resolveHeldWrite(entry, null);
       case DISCARDED -> resolveHeldWrite(entry, MutationResult.Reason.DISCARDED);
@@ -122,6 +137,9 @@ public final class HomeLedger {
         unerasedRecords.add(entry.key());
         unerasedRecordHashes.add(hashes.hashText(entry.key()));
       }
+      case RELEASE_REFUSED ->
+          heldMutations.computeIfPresent(
+              entry.key(), (_, held) -> held.addRefusal(entry.authorHash()));
       case MIRRORED -> {}
     }
   }
@@ -137,7 +155,10 @@ public final class HomeLedger {
       heldMutations.replaceAll(
           (_, held) ->
               new HeldMutation(
-                  held.write, held.operations.excludeRecords(unerasedRecords), held.baseVersion));
+                  held.write,
+                  held.operations.excludeRecords(unerasedRecords),
+                  held.baseVersion,
+                  held.refusedCallIds));
       heldMutations.values().removeIf(held -> held.operations.isEmpty());
       unerasedRecords.clear();
       unerasedRecordHashes.clear();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key the idempotency key, or the record ID for {@code RECORD_PURGED}
  * @param version the patient version after the entry
+ * @param authorHash for {@code RELEASE_REFUSED}, the ID of the refused call
  * @param conflicts see {@link ConflictBits}
  * @param timeMillis the commit time of a write. It is 0 in other entries and at feature level 1.
  * @param baseVersion for {@code HELD}, the version after which changes conflict with a release
@@ -42,12 +43,19 @@ public record JournalEntry(
     HELD,
     RELEASED,
     DISCARDED,
-    RECORD_PURGED
+    RECORD_PURGED,
+    RELEASE_REFUSED
   }
 
   /** Returns an entry without an author, conflicts or a held write. */
   public static JournalEntry of(Kind kind, String key, long version, Operations operations) {
     return new JournalEntry(kind, key, version, 0, NO_CONFLICTS, operations, null, 0, 0);
+  }
+
+  /** Returns the entry that records the refusal of {@code callId} in the held write {@code key}. */
+  public static JournalEntry ofRefusal(String key, long version, long callId) {
+    return new JournalEntry(
+        Kind.RELEASE_REFUSED, key, version, callId, NO_CONFLICTS, Operations.EMPTY, null, 0, 0);
   }
 
   JournalEntry withOperations(Operations replacement) {

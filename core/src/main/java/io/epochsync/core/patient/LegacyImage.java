@@ -125,7 +125,7 @@ public record LegacyImage(long version, Operations records, Ledger ledger) {
       ledger.heldMutations.forEach(
           held ->
               homeLedger.addHeldMutation(
-                  new HomeLedger.HeldMutation(held.write, held.operations, 0)));
+                  new HomeLedger.HeldMutation(held.write, held.operations, 0, List.of())));
     }
   }
 

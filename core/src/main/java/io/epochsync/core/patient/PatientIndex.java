@@ -264,7 +264,7 @@ public final class PatientIndex {
       case HELD -> addKey(hashes.keyHash(), hashes.keyMillis());
       case RELEASED -> applyOperations(entry, hashes.operations());
       case RECORD_PURGED -> setStatus(hashes.keyHash(), RecordStatus.PURGED);
-      case MIRRORED, DISCARDED -> {}
+      case MIRRORED, DISCARDED, RELEASE_REFUSED -> {}
     }
     entryCount++;
     limitSize(entry.version());

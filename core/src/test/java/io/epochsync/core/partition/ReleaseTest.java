@@ -40,7 +40,7 @@ final class ReleaseTest extends PatientFixture {
     writeOperations("b", updateChart("dose", 10));
     Command release =
         new Command.ReleaseHeld(
-            home.name(), "p1", List.of("a"), OnConflict.REFUSE, null, false, "admin", 7L, 60_000);
+            home.name(), "p1", List.of("a"), OnConflict.REFUSE, null, false, "admin", 7L);
     cluster.commitCommand(home.partition(), release);
     writeOperations("c", updateChart("dose", 100));
     applyInterruption();

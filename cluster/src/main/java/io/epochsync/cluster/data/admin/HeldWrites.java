@@ -146,7 +146,6 @@ public final class HeldWrites implements HeldWriteService {
       AdminCall call, String patient, Release release) {
     long callId =
         context.hashes.hashPair(call.createId(context.hashes, context.loop), call.fingerprint());
-    long retentionMillis = call.getRetentionMillis(context.loop.getWallMillis());
     return executeAtHome(
         call,
         patient,
@@ -159,8 +158,7 @@ public final class HeldWrites implements HeldWriteService {
                 release.reviewedVersion(),
                 release.isCopy(),
                 call.actor(),
-                callId,
-                retentionMillis));
+                callId));
   }
 
   private CompletableFuture<List<WriteOutcome>> executeAtHome(
