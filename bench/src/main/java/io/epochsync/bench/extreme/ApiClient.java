@@ -151,7 +151,10 @@ public final class ApiClient {
   private static boolean hasUndecidedPart(JsonNode body) {
     return body.path("results")
             .valueStream()
-            .anyMatch(result -> result.path("status").asText().equals("retry"))
+            .anyMatch(
+                result ->
+                    result.path("status").asText().equals("retry")
+                        && !result.path("reason").asText().endsWith("_quota"))
         || body.path("responses")
             .valueStream()
             .anyMatch(response -> response.path("status").asInt() == 503);

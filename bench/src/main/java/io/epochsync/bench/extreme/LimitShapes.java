@@ -166,7 +166,7 @@ final class LimitShapes {
     for (int push = 0; push < 100; push++) {
       pushFromNewDevice(shape, 1_000, 8, "access_revoked");
     }
-    pushFromNewDevice(shape, 1, 8, "too_large");
+    pushFromNewDevice(shape, 1, 8, "held_write_quota");
     List<String> keys =
         shape.api.listItems("held?patient=" + shape.patient, "held").stream()
             .map(write -> write.path("key").asText())
@@ -188,7 +188,7 @@ final class LimitShapes {
     for (int push = 0; push < 64; push++) {
       pushFromNewDevice(shape, 1, MEBIBYTE - MARGIN_BYTES, "access_revoked");
     }
-    pushFromNewDevice(shape, 1, 64 * MARGIN_BYTES, "too_large");
+    pushFromNewDevice(shape, 1, 64 * MARGIN_BYTES, "held_write_quota");
     setMembership(shape, "PUT");
     shape.exercisePatient(0);
   }
