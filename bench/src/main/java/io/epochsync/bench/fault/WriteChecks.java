@@ -136,7 +136,9 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
           : !isPurged(trace.write, reply.start());
     }
     return switch (reason) {
-      case UNAVAILABLE, CREATED_PATIENT_QUOTA, HELD_WRITE_QUOTA -> true;
+      case UNAVAILABLE -> true;
+      // The load of one device stays far below the quotas.
+      case CREATED_PATIENT_QUOTA, HELD_WRITE_QUOTA -> false;
       // Every write has an operation on the chart, which only the patient's purge removes.
       case PURGED -> access.mayBePurged(trace.write.patient(), "", reply.end());
       case RECORD_PURGED -> mayBePurged(trace.write, reply.end());

@@ -18,6 +18,7 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Checked releases of held writes. */
@@ -38,14 +39,15 @@ final class ReleaseTest extends PatientFixture {
   void refusedCallStaysRefusedAfterItsConflictDisappears() {
     holdOperations("a", updateChart("dose", 100));
     writeOperations("b", updateChart("dose", 10));
-    Command release =
-        new Command.ReleaseHeld(
-            home.name(), "p1", List.of("a"), OnConflict.REFUSE, null, false, "admin", 7L);
-    cluster.commitCommand(home.partition(), release);
+    Supplier<Command> release =
+        () ->
+            new Command.ReleaseHeld(
+                home.name(), "p1", List.of("a"), OnConflict.REFUSE, null, false, "admin", 7L);
+    cluster.commitCommand(home.partition(), release.get());
     writeOperations("c", updateChart("dose", 100));
     applyInterruption();
 
-    var repeat = (CommandResult.Written) cluster.commitCommand(home.partition(), release);
+    var repeat = (CommandResult.Written) cluster.commitCommand(home.partition(), release.get());
     assertThat(repeat.outcomes()).containsExactly(new WriteOutcome.Conflicting(3, List.of()));
     assertThat(releaseWrites(OnConflict.REFUSE, null, "a")).containsExactly(createReleased(4));
   }
