@@ -5,8 +5,7 @@ import io.epochsync.protocol.OperationScanner;
 import java.util.List;
 
 /**
- * Sums the bytes of mutations and the work that they cause on the state thread. A unit of work is
- * chosen so that an ordinary mutation has about as many units as bytes. Not thread-safe.
+ * Sums the bytes of mutations and the work that they cause on the state thread. Not thread-safe.
  */
 public final class WriteCost {
   private static final int MUTATION_WORK = 256;
@@ -15,6 +14,9 @@ public final class WriteCost {
 
   /** The typical size of the IDs and the key that accompany operations. */
   private static final int IDENTIFIER_BYTES = 50;
+
+  /** An ordinary mutation, of one short field, has up to this many units of work for each byte. */
+  private static final int WORK_PER_BYTE = 3;
 
   private static final int MAX_LIVE_WORK = 3 << 10;
   private static final int MAX_LIVE_BYTES = 64 << 10;
@@ -48,6 +50,11 @@ public final class WriteCost {
   /** Returns whether the mutations wait for admission, so that live writes overtake them. */
   public boolean isBulk() {
     return work > MAX_LIVE_WORK || byteCount > MAX_LIVE_BYTES;
+  }
+
+  /** Returns the bytes, or if more, the bytes of ordinary mutations that cause as much work. */
+  public long getEquivalentBytes() {
+    return Math.max(work / WORK_PER_BYTE, byteCount);
   }
 
   /** Returns the larger of work and bytes, so that a limit on the weight bounds both. */

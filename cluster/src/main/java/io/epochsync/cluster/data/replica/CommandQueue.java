@@ -88,14 +88,15 @@ public final class CommandQueue {
   }
 
   /**
-   * Returns the weight of a bulk command, as in {@link WriteCost#getWeight}, and 0 for any other.
+   * Returns the weight of a bulk command, as in {@link WriteCost#getEquivalentBytes}, and 0 for any
+   * other.
    */
   public static long estimateBulkWeight(Command command) {
     return switch (command) {
       case Command.Push push -> {
         WriteCost cost = WriteCost.of(push.mutations());
         yield cost.isBulk() || push.authority() instanceof Authority.AsImporter
-            ? cost.getWeight()
+            ? cost.getEquivalentBytes()
             : 0;
       }
       case Command.SubmitCall call -> estimateBulkWeight(call.submit());
