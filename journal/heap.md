@@ -53,6 +53,11 @@ take up to a fifth of the node's CPU. None of these was kept:
 | 200 pauses, a goal of 30 ms and a fixed young generation | At most 44 ms in the storm, but full collections while loading |
 | A young generation from 32 MiB, and `HeapReserve` from 64% | A cycle took 12 instead of 22 s, but one still met the storm: 8.0 s and 72 ms. |
 
+## The 48 pauses are gone
+
+At 48 mixed pauses per cycle, G1 freed the old generation too slowly, probably because evicted pages now die there all the time:
+the reference workload had 13 to 15 full collections in a 3 GiB heap. With the default of 8 (`90e4685`), it had none.
+
 ## Left
 
 Mixed pauses still reach 100 ms, and a storm that meets them has a live write p99 near the limit.

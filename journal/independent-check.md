@@ -11,3 +11,5 @@ all files for the markers of erased purges.
 | A patient's held writes were not listed during its handoff | The model, 18 times in 8 minutes | The listing of one patient asks its home. | The full listing would have to wait for every handoff, so it can still omit one. |
 | A refused release applied later | The simulation | The held write stores the refusal. | A map in the leader's memory missed attempts with another deadline or leader. The partition's call ledger lost the refusal when the patient moved. |
 | A crash left a released admission in no team | Review | The release's log entry starts the assignment. | Assigning first would admit the patient of a refused release. |
+
+After the fixes, 84 faults on `6b96b04` and 40 on `0bffc95` gave no violation.

@@ -59,6 +59,13 @@ server. A larger heap has longer pauses, and no storm ran with one.
 | The JVM's default inlining limits | The state thread was unchanged, and C2 took 5.9 instead of 3.7 µs |
 | A tenuring threshold of 15, and a young generation from 10% | Collector 2.1 µs, with pauses of 30 to 70 ms |
 
+## The write window
+
+Admission by cost made the write window count a command's weight instead of its bytes, so fewer pushes were in flight.
+Three alternated storms at scale 0.125 on an idle machine had a p99 of 9.0, 9.3 and 9.9 s at `65929ce`, against 8.3, 6.2 and 6.5 s
+for 0.1.0. The push step's p99 was 7.9 to 8.9 s against 5.0 to 6.2 s, and the pull step's 1.2 to 1.7 s against 4.8 to 6.0 s.
+`4b73094` charges bytes again. In single runs on a busy machine, queued writes went from 44,100 to 54,200 a second.
+
 ## Left
 
 The profile is flat. The largest items, as a share of all samples, are:
