@@ -142,3 +142,22 @@ Each row is one full run, and the changes in a row were not measured separately.
 
 A push of 108 writes causes about 16 further commands: forwards, mirror deliveries and held writes. Each costs as much as a live write, about
 35 µs per node, and together they outweigh the push. Batching them across pushes was estimated at 3% of the CPU, and not built.
+
+## Release 0.1.0 against `baseline`
+
+Three servers have 2 cores and 8 GiB each, on an otherwise idle virtual machine with 32 AMD EPYC cores. The table lists three runs of each
+commit, alternated. Both use TLS; the heap is 4 GiB in `baseline` and 6.5 GiB in `4e2fd2d`. The third run of `baseline` stalled and was
+stopped 160 s into its storm, unchecked. The other five had zero violations.
+
+| | Required | Goal | `4e2fd2d` | Median | `baseline` |
+| --- | --- | --- | --- | --- | --- |
+| Catch-up p99, s | 10 | 5 | 7.2, 7.5, 6.7 | **7.2** | 23.8, 21.5 |
+| Catch-up p50, s | | | 4.4, 4.5, 4.1 | 4.4 | 14.7, 13.1 |
+| Catch-up maximum, s | | | 12.9, 16.8, 14.9 | 14.9 | 32.8, 31.2 |
+| Live write p99, ms | 100 | 25 | 63, 52, 52 | 52 | 2,050, 1,390 |
+| Revoke p99, ms | 1,000 | 300 | 111, 113, 81 | 111 | 2,329, 1,878 |
+| Purge p99, ms | 1,000 | 300 | 113, 89, 112 | 112 | 2,437, 1,805 |
+| Reassignment p99, ms | | | 181, 159, 145 | 159 | 3,731, 3,412 |
+| Queued writes/s | | | 79,700, 76,500, 82,200 | 79,700 | 26,800, 26,300 |
+| Server CPU until the last tablet is current, s | | | 74, 96, 87 | 87 | 178, 168 |
+| Time that the virtual cores waited for the host in the whole run, s | | | 2, 124, 2 | | 15, 2 |
