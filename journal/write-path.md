@@ -60,3 +60,16 @@ A lookup that misses unwinds to the caller, which loads and repeats it, so the p
 - Successors keep indexes in spare memory, for 3.7% of the CPU of a queued write. The run with a killed server had them; none ran without.
 - `IndexArena` is gone, because an evicted page must free its indexes. Its gain had never been measured alone.
 - [push-cost.md](push-cost.md) shows that deciding once did not make a write cheaper: deciding was a small part of its cost.
+
+## The steady state
+
+`steady-state.yaml` at scale 0.125 loads 153 million writes. These runs used machines with 8 cores. None gave a storm to compare.
+
+| Heap | Outcome |
+| --- | --- |
+| 3 GiB | 67 to 81 full collections by 57 million writes. Stopped. |
+| 6.5 GiB, `96a7d21` | No full collection by 87 million writes, and 11 to 49 by 132 million. Then one node had used its 24 GB of disk, and writes stopped. |
+| 12 GiB | Loaded in 1,039 s, with 19 to 20 GB of disk on each node |
+
+The last full collections of the second run left 3.1 to 3.6 GiB live. The live data therefore fits, and G1 reclaims the old generation
+more slowly than the load fills it. The next attempt should keep cached pages outside the heap, or reuse their arrays.
