@@ -66,6 +66,27 @@ Three alternated storms at scale 0.125 on an idle machine had a p99 of 9.0, 9.3 
 for 0.1.0. The push step's p99 was 7.9 to 8.9 s against 5.0 to 6.2 s, and the pull step's 1.2 to 1.7 s against 4.8 to 6.0 s.
 `4b73094` charges bytes again. In single runs on a busy machine, queued writes went from 44,100 to 54,200 a second.
 
+## The storm against release 0.1.0
+
+The table is at scale 0.125. Three servers have 2 cores and 8 GiB each, and the generator has 5 cores. Each of two rounds ran both commits at the same time, on separate
+cores of a virtual machine with 32 AMD EPYC cores that also ran other tests. All four runs had zero violations.
+
+| | Required | Goal | `4b73094` | Release 0.1.0 |
+| --- | --- | --- | --- | --- |
+| Catch-up p99, s | 10 | 5 | **9.6, 9.4** | 9.5, 9.4 |
+| Catch-up p50, s | | | 5.4, 4.5 | 5.6, 4.6 |
+| Catch-up maximum, s | | | 20.8, 19.1 | 23.6, 25.8 |
+| Live write p99, ms | 100 | 25 | 80, 75 | 82, 70 |
+| Revoke p99, ms | 1,000 | 300 | 119, 169 | 141, 222 |
+| Purge p99, ms | 1,000 | 300 | 137, 220 | 128, 140 |
+| Reassignment p99, ms | | | 345, 240 | 237, 292 |
+| Queued writes/s | | | 54,200, 54,200 | 55,100, 54,700 |
+| Server CPU until the last tablet is current, s | | | 119, 108 | 122, 130 |
+
+**On an idle machine, `4b73094` is slower than release 0.1.0.** In three alternated runs at scale 0.05, its p99 was 4.1, 2.6 and 3.1 s against
+2.9, 2.4 and 1.7 s, which is 1.3 times the median, and its servers used 1.4 times the CPU time. At scale 0.125, release 0.1.0 takes
+6.2 to 8.3 s there, and `4b73094` has not been measured.
+
 ## Left
 
 The profile is flat. The largest items, as a share of all samples, are:
