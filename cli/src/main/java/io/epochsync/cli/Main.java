@@ -26,7 +26,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     showDefaultValues = true,
-    version = "epochsync 0.1.0")
+    version = "epochsync 0.3.0")
 public final class Main {
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
