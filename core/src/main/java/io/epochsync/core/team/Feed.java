@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * assigned here, when a committed entry is applied. Owned by the state thread.
  */
 public final class Feed extends Persistent {
-  private static final int MAX_BLOCK_CHANGES = 2048;
-  private static final int MAX_BLOCK_BYTES = 384 << 10;
-
   /** Readers of the tail share a chunk once it has this many changes. */
   private static final int MIN_CHUNK_CHANGES = 128;
 
@@ -42,6 +39,7 @@ public final class Feed extends Persistent {
   private final Set<FeedBlock> blocksToWrite = new LinkedHashSet<>();
   private final NavigableSet<Long> chunkEndOffsets = new TreeSet<>();
   private FeedBlock tail;
+  private UnstoredChanges tailChanges;
   private long horizon;
 
   /**
@@ -59,7 +57,7 @@ public final class Feed extends Persistent {
     this.accessLog = accessLog;
     this.changes = changes;
     this.cache = cache;
-    tail = FeedBlock.open(team, 0, 0, accessLog);
+    openTail(0, 0);
   }
 
   static void loadFeeds(Store store, Function<String, Feed> feeds) {
@@ -76,10 +74,10 @@ public final class Feed extends Persistent {
         row -> {
           Feed feed = feeds.apply(row.team);
           feed.horizon = row.horizon;
-          feed.tail = FeedBlock.open(row.team, row.startOffset, row.cleanEpoch, feed.accessLog);
+          feed.openTail(row.startOffset, row.cleanEpoch);
           new ChangeRows(row.startOffset, row.rows, 0, row.rows.length)
               .decode()
-              .forEach(feed.tail::append);
+              .forEach(feed::extendTail);
         });
   }
 
@@ -203,9 +201,9 @@ public final class Feed extends Persistent {
   }
 
   void append(Event.Change change) {
-    changes.addBufferedBytes(tail.append(change));
+    changes.addBufferedBytes(extendTail(change));
     changes.markDirty(this);
-    if (tail.getChangeCount() == MAX_BLOCK_CHANGES || tail.getRawBytes() >= MAX_BLOCK_BYTES) {
+    if (tail.isFull()) {
       sealTail();
     }
   }
@@ -214,7 +212,7 @@ public final class Feed extends Persistent {
   protected void captureRows(Checkpoint checkpoint) {
     blocksToWrite.forEach(block -> block.captureRows(checkpoint, cache));
     blocksToWrite.clear();
-    ChangeRows rows = tail.getRows(tail.getStartOffset(), tail.getEndOffset());
+    ChangeRows rows = tailChanges.captureRows(tail.getStartOffset(), tail.getEndOffset()).get();
     long currentHorizon = horizon;
     long cleanEpoch = tail.getCleanEpoch();
     checkpoint.addStep(
@@ -230,11 +228,22 @@ public final class Feed extends Persistent {
                         Arrays.copyOf(rows.bytes(), rows.end())))));
   }
 
+  private void openTail(long startOffset, long cleanEpoch) {
+    tailChanges = new UnstoredChanges(startOffset);
+    tail = FeedBlock.open(team, startOffset, cleanEpoch, accessLog, tailChanges);
+  }
+
+  private int extendTail(Event.Change change) {
+    int rowBytes = tailChanges.appendChange(change);
+    tail.countChange(rowBytes, change.committedAtMillis());
+    return rowBytes;
+  }
+
   private void sealTail() {
     if (tail.getChangeCount() > 0) {
       sealedBlocks.put(tail.getStartOffset(), tail);
       blocksToWrite.add(tail);
-      tail = FeedBlock.open(team, tail.getEndOffset(), accessLog.getLastEpoch(), accessLog);
+      openTail(tail.getEndOffset(), accessLog.getLastEpoch());
       chunkEndOffsets.clear();
     }
   }

@@ -4,11 +4,9 @@ import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
-import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ChangeBlock;
 import io.epochsync.protocol.ChangeRows;
 import io.epochsync.protocol.Event;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -22,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class FeedBlock implements SharedBuild<byte[]> {
   static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
+
+  private static final int MAX_CHANGE_COUNT = 2048;
+  private static final int MAX_RAW_BYTES = 384 << 10;
 
   private final String team;
   private final AccessLog accessLog;
@@ -39,8 +40,8 @@ final class FeedBlock implements SharedBuild<byte[]> {
   /** A truncated block can no longer be filtered, so a plan that still names it gets no data. */
   private boolean isDeleted;
 
-  private @Nullable ByteWriter rows;
-  private int[] rowStarts = new int[0];
+  /** Null once the block is stored. */
+  private @Nullable UnstoredChanges rows;
 
   /** The stored description of a block. */
   record Header(
@@ -62,9 +63,10 @@ final class FeedBlock implements SharedBuild<byte[]> {
     checkedEpoch = cleanEpoch;
   }
 
-  static FeedBlock open(String team, long startOffset, long cleanEpoch, AccessLog accessLog) {
+  static FeedBlock open(
+      String team, long startOffset, long cleanEpoch, AccessLog accessLog, UnstoredChanges rows) {
     FeedBlock block = new FeedBlock(new Header(team, startOffset, 0, 0, 0, cleanEpoch), accessLog);
-    block.rows = new ByteWriter(0);
+    block.rows = rows;
     return block;
   }
 
@@ -80,8 +82,9 @@ final class FeedBlock implements SharedBuild<byte[]> {
     return changeCount;
   }
 
-  int getRawBytes() {
-    return rawBytes;
+  /** Returns whether an open block must be sealed. */
+  boolean isFull() {
+    return changeCount >= MAX_CHANGE_COUNT || rawBytes >= MAX_RAW_BYTES;
   }
 
   long getNewestCommitMillis() {
@@ -97,34 +100,18 @@ final class FeedBlock implements SharedBuild<byte[]> {
     return getRequiredStamp() > cleanEpoch;
   }
 
-  /** Appends {@code change} to an open block and returns the number of bytes that it takes. */
-  int append(Event.Change change) {
-    ByteWriter writer = Objects.requireNonNull(rows);
-    if (changeCount == rowStarts.length) {
-      rowStarts = Arrays.copyOf(rowStarts, Math.max(16, changeCount * 2));
-    }
-    int start = writer.size();
-    rowStarts[changeCount++] = start;
-    ChangeRows.writeChange(change, writer);
-    rawBytes = writer.size();
-    newestCommitMillis = Math.max(newestCommitMillis, change.committedAtMillis());
-    return rawBytes - start;
+  /** Extends an open block by the change that was appended to its {@link UnstoredChanges}. */
+  void countChange(int rowBytes, long committedAtMillis) {
+    changeCount++;
+    rawBytes += rowBytes;
+    newestCommitMillis = Math.max(newestCommitMillis, committedAtMillis);
   }
 
   /** Returns the uncompressed size of a range: exact in memory, and the average once stored. */
   long estimateRawBytes(long fromOffset, long toOffset) {
     return rows == null
         ? rawBytes * (toOffset - fromOffset) / changeCount
-        : getRowStart(toOffset) - getRowStart(fromOffset);
-  }
-
-  /** Returns the rows of a range of a block that is not stored yet. */
-  ChangeRows getRows(long fromOffset, long toOffset) {
-    return new ChangeRows(
-        fromOffset,
-        Objects.requireNonNull(rows).getArray(),
-        getRowStart(fromOffset),
-        getRowStart(toOffset));
+        : rows.countBytes(fromOffset, toOffset);
   }
 
   /** Returns work for any thread that reads the visible changes of a range. */
@@ -135,8 +122,8 @@ final class FeedBlock implements SharedBuild<byte[]> {
     Supplier<VisibilityFilter> filter =
         accessLog.feedRemovals.captureFilter(cleanEpoch, fromOffset, toOffset);
     if (rows != null) {
-      ChangeRows range = getRows(fromOffset, toOffset);
-      return store -> ChangeBlock.filterChanges(range.decode(), filter.get());
+      Supplier<ChangeRows> range = rows.captureRows(fromOffset, toOffset);
+      return store -> ChangeBlock.filterChanges(range.get().decode(), filter.get());
     }
     return store -> {
       byte[] payload = store.get(createPayloadKey());
@@ -223,7 +210,6 @@ final class FeedBlock implements SharedBuild<byte[]> {
         () -> {
           cleanEpoch = job.stamp();
           rows = null;
-          rowStarts = new int[0];
           cache.offerValue(this, new Stamped<>(job.stamp(), payload[0]));
         });
   }
@@ -236,10 +222,6 @@ final class FeedBlock implements SharedBuild<byte[]> {
 
   private byte[] createPayloadKey() {
     return Table.BLOCK.createKey(team, startOffset);
-  }
-
-  private int getRowStart(long offset) {
-    return offset == getEndOffset() ? rawBytes : rowStarts[(int) (offset - startOffset)];
   }
 
   private record Slice(FeedBlock block, long fromOffset, long toOffset, boolean isShortLived)
@@ -257,10 +239,11 @@ final class FeedBlock implements SharedBuild<byte[]> {
     @Override
     public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
       if (block.rows != null && !block.isDeleted) {
-        ChangeRows range = block.getRows(fromOffset, toOffset);
+        Supplier<ChangeRows> range = block.rows.captureRows(fromOffset, toOffset);
         Supplier<VisibilityFilter> filter =
             block.accessLog.feedRemovals.captureFilter(block.cleanEpoch, fromOffset, toOffset);
-        return new Job<>(block.accessLog.getLastEpoch(), store -> range.encodeBlock(filter.get()));
+        return new Job<>(
+            block.accessLog.getLastEpoch(), store -> range.get().encodeBlock(filter.get()));
       }
       Function<Store, @Nullable List<Event.Change>> reader =
           block.createReader(fromOffset, toOffset);
