@@ -25,7 +25,9 @@ public enum ErrorCode implements WireName {
   /** The outcome is unknown. Repeat the same request after {@code Retry-After}. */
   UNAVAILABLE(503),
   /** The node has no capacity for the request. Repeat it after {@code Retry-After}. */
-  OVERLOADED(503);
+  OVERLOADED(503),
+  /** The release lacks held writes of its groups. Review them again. */
+  INCOMPLETE_GROUP(409);
 
   private final int httpStatus;
 

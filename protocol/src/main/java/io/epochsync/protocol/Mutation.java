@@ -1,5 +1,6 @@
 package io.epochsync.protocol;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param baseVersion the patient version that the author had seen, or {@link #NO_BASE_VERSION}
  * @param team a routing hint, and the team of a patient that {@code createPatient} creates
+ * @param history where {@code baseVersion} comes from
+ * @param after the own writes that the author saw on top of {@code baseVersion}, or null if the
+ *     author does not state them
  */
 public record Mutation(
     String key,
@@ -15,7 +19,9 @@ public record Mutation(
     long baseVersion,
     @Nullable String team,
     boolean holdOnConflict,
-    boolean createPatient) {
+    boolean createPatient,
+    @Nullable History history,
+    @Nullable List<Dependency> after) {
   public static final long NO_BASE_VERSION = -1;
 
   /**
@@ -23,6 +29,21 @@ public record Mutation(
    * patient. It differs from version 0, which can have imported records.
    */
   public static final long UNSEEN_PATIENT = Long.MAX_VALUE;
+
+  /** A team and its cursor at the time when a form was opened from that team's copy. */
+  public record History(String team, String cursor) {}
+
+  /** Creates a mutation that states neither {@code history} nor {@code after}. */
+  public Mutation(
+      String key,
+      String patient,
+      Operations operations,
+      long baseVersion,
+      @Nullable String team,
+      boolean holdOnConflict,
+      boolean createPatient) {
+    this(key, patient, operations, baseVersion, team, holdOnConflict, createPatient, null, null);
+  }
 
   public static Mutation of(String key, String patient, Operations operations) {
     return new Mutation(key, patient, operations, NO_BASE_VERSION, null, false, false);

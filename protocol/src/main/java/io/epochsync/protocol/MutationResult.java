@@ -45,7 +45,10 @@ public record MutationResult(
     UNAVAILABLE(Status.RETRY),
     RECORD_PURGED(Status.HELD),
     CREATED_PATIENT_QUOTA(Status.RETRY),
-    HELD_WRITE_QUOTA(Status.RETRY);
+    HELD_WRITE_QUOTA(Status.RETRY),
+    DEPENDS_ON_HELD(Status.HELD),
+    BASE_LOST(Status.HELD),
+    DEPENDENCY_LOST(Status.RETRY);
 
     private final Status status;
 

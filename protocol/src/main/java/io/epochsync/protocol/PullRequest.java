@@ -2,14 +2,35 @@ package io.epochsync.protocol;
 
 import org.jspecify.annotations.Nullable;
 
-/** The parameters of a pull. */
+/**
+ * The parameters of a pull.
+ *
+ * @param store the ID of the client's store
+ * @param isErasurePending whether a file of that store may still hold removed text
+ */
 public record PullRequest(
     String team,
     @Nullable String cursor,
     boolean fromHead,
     int maxBytes,
     int waitSeconds,
-    boolean follow) {
+    boolean follow,
+    @Nullable String store,
+    boolean isErasurePending) {
+  /** The header in which a client sends its name and version. */
+  public static final String CLIENT_HEADER = "Epochsync-Client";
+
+  /** Creates a pull that names no store. */
+  public PullRequest(
+      String team,
+      @Nullable String cursor,
+      boolean fromHead,
+      int maxBytes,
+      int waitSeconds,
+      boolean follow) {
+    this(team, cursor, fromHead, maxBytes, waitSeconds, follow, null, false);
+  }
+
   public static PullRequest of(String team, @Nullable String cursor) {
     return new PullRequest(team, cursor, false, Limits.DEFAULT_PAGE_BYTES, 0, false);
   }

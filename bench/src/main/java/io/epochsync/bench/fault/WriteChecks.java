@@ -150,6 +150,8 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
           trace.write.edits().stream()
               .anyMatch(edit -> !edit.isDelete() && !edit.record().equals(KeyedWrite.CHART));
       case KEY_EXPIRED, CONFLICT, KEY_REUSED, INVALID, TOO_LARGE -> false;
+      // No write states a base version or a dependency.
+      case DEPENDS_ON_HELD, BASE_LOST, DEPENDENCY_LOST -> false;
     };
   }
 

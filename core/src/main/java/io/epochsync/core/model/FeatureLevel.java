@@ -14,8 +14,11 @@ public final class FeatureLevel {
   /** Exact conflicts, key expiry per device, and mutations that outlive a record purge. */
   public static final int CHECKED_WRITES = 2;
 
-  /** The highest level that this release can apply. */
-  public static final int LATEST = CHECKED_WRITES;
+  /** The rules of release 0.3.0: stated dependencies, and releases of whole groups. */
+  public static final int DEPENDENT_WRITES = 3;
+
+  /** The highest level that this release can apply, and the only one that it writes. */
+  public static final int LATEST = DEPENDENT_WRITES;
 
   private FeatureLevel() {}
 

@@ -17,7 +17,7 @@ record Cors(List<String> allowedOrigins, Supplier<List<String>> nodeUrls) {
           "text/plain",
           """
       access-control-allow-methods: GET, POST, PUT, DELETE\r
-      access-control-allow-headers: authorization, content-type, accept, idempotency-key, request-expires\r
+      access-control-allow-headers: authorization, content-type, accept, idempotency-key, request-expires, epochsync-client\r
       access-control-max-age: 7200\r
       """,
           () -> new byte[0]);

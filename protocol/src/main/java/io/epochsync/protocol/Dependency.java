@@ -1,0 +1,18 @@
+package io.epochsync.protocol;
+
+import java.util.List;
+
+/**
+ * An entry of a mutation's {@code after}: an own write that its author saw.
+ *
+ * @param version the version that acknowledged the write, or {@link #UNACKNOWLEDGED}
+ * @param fields the mutation's fields whose value or absence on screen came from the write
+ * @param deletions the mutation's records whose last deletion on screen came from the write
+ */
+public record Dependency(
+    String key, long version, List<RecordField> fields, List<String> deletions) {
+  public static final long UNACKNOWLEDGED = 0;
+
+  /** Names one field of one record. */
+  public record RecordField(String record, String field) {}
+}
