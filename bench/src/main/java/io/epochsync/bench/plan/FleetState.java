@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The assignments, memberships and visit records at the current point of the plan. Every generator
- * process advances its own copy through the whole plan. One thread uses it at a time.
+ * process advances its own copy through the whole plan. One thread uses it at a time, except that
+ * backlog writes of different teams and patients can be drawn concurrently.
  */
 final class FleetState {
   /** The result of drawing from a team that has no patient. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -175,22 +176,45 @@ public final class Plan {
         count--) {
       drawCounts[state.drawTeam(backlogRandom)]++;
     }
-    for (int drawnTeam = 0; drawnTeam < authors.length; drawnTeam++) {
-      for (int count = drawCounts[drawnTeam]; count > 0; count--) {
-        int patient = drawBacklogPatient(drawnTeam, busyPatients);
-        if (patient != FleetState.NO_PATIENT) {
-          int team = state.getPatientTeams(patient)[0];
-          int version = state.incrementBacklogVersion(patient);
-          Write write = factory.drawBacklogWrite(patient, version, state.getVisits(patient));
-          history.addWrite(patient, slice, team);
-          if (shard.ownsKey(team)) {
-            batches.get(team).add(new PlannedWrite(write, authors[team], team, version - 1, 0));
-          }
-        }
-      }
-    }
+    IntConsumer addWrite = patient -> addBacklogWrite(patient, slice, authors, batches);
+    // A team's task changes only its own batch and the patients whose first team it is.
+    List<int[]> deferredPatients =
+        IntStream.range(0, authors.length)
+            .parallel()
+            .mapToObj(
+                team -> {
+                  IntStream.Builder deferred = IntStream.builder();
+                  for (int patient : drawPatients(slice, team, drawCounts[team], busyPatients)) {
+                    (state.getPatientTeams(patient)[0] == team ? addWrite : deferred)
+                        .accept(patient);
+                  }
+                  return deferred.build().toArray();
+                })
+            .toList();
+    deferredPatients.stream().flatMapToInt(IntStream::of).forEachOrdered(addWrite);
     batches.removeIf(List::isEmpty);
     return batches;
+  }
+
+  private int[] drawPatients(int slice, int team, int count, BitSet busyPatients) {
+    SplittableRandom random =
+        Seeds.createRandom(
+            workload.seed(), Seeds.Purpose.BACKLOG, (slice + 1L) << Integer.SIZE | team);
+    return IntStream.range(0, count)
+        .map(_ -> drawBacklogPatient(team, busyPatients, random))
+        .filter(patient -> patient != FleetState.NO_PATIENT)
+        .toArray();
+  }
+
+  private void addBacklogWrite(
+      int patient, int slice, int[] authors, List<List<PlannedWrite>> batches) {
+    int team = state.getPatientTeams(patient)[0];
+    int version = state.incrementBacklogVersion(patient);
+    Write write = factory.drawBacklogWrite(patient, version, state.getVisits(patient));
+    history.addWrite(patient, slice, team);
+    if (shard.ownsKey(team)) {
+      batches.get(team).add(new PlannedWrite(write, authors[team], team, version - 1, 0));
+    }
   }
 
   private int drawBacklogAuthor(int team, BitSet busyTablets) {
@@ -203,9 +227,9 @@ public final class Plan {
     return Names.ADMINISTRATOR;
   }
 
-  private int drawBacklogPatient(int team, BitSet busyPatients) {
+  private int drawBacklogPatient(int team, BitSet busyPatients, SplittableRandom random) {
     for (int count = 0; count < MAX_DRAW_COUNT; count++) {
-      int patient = state.drawPatient(team, backlogRandom);
+      int patient = state.drawPatient(team, random);
       if (patient == FleetState.NO_PATIENT || !busyPatients.get(patient)) {
         return patient;
       }
