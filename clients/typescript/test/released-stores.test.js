@@ -1,5 +1,6 @@
-// The client of release 0.1.0 (commit 94f8136) wrote stores-0.1.0/ through its public calls, from the
-// pages of its fixture write-to-purged-data and scripted push results. indexeddb.json is Chromium's content.
+// The clients of releases 0.1.0 (commit 94f8136) and 0.2.0 (commit f4a7168) wrote stores-RELEASE/ through their
+// public calls, from the pages of the fixture write-to-purged-data and scripted push results.
+// indexeddb.json is Chromium's content.
 import assert from 'node:assert/strict';
 import { copyFileSync, readFileSync } from 'node:fs';
 import { join } from 'node:path';
@@ -9,9 +10,10 @@ import { openBundlePage } from './support/browser.js';
 import { createTemporaryDirectory } from './support/files.js';
 import { inspectStore } from './support/released-store.js';
 
-const STORE_DIRECTORY_URL = new URL('stores-0.1.0/', import.meta.url);
+// Release 0.2.0 had already erased the text of the lost patient's held write.
+const LOST_TEXT_BY_RELEASE = { '0.1.0': '"lost text"', '0.2.0': 'erased' };
 
-function assertContent({ patients, writes, cursor, mutations, newKey }) {
+function assertContent(release, { patients, writes, cursor, mutations, newKey }) {
   assert.deepEqual(patients, {
     p1: { chart: { pulse: '60', dose: '1.00' }, acknowledged: { note: '"acknowledged text"' } },
     p3: { admission: { note: '"admission text"' } },
@@ -21,7 +23,7 @@ function assertContent({ patients, writes, cursor, mutations, newKey }) {
     [
       'held "held text"',
       'rejected "rejected text"',
-      'held "lost text"',
+      `held ${LOST_TEXT_BY_RELEASE[release]}`,
       'rejected "refused text"',
       'queued 1.00',
       'queued "admission text"',
@@ -59,21 +61,26 @@ function assertContent({ patients, writes, cursor, mutations, newKey }) {
   assert.equal(mutations[0].onConflict, 'hold');
 }
 
-it('opens a SQLite store of release 0.1.0', async () => {
-  const path = join(createTemporaryDirectory(), 'store.db');
-  copyFileSync(new URL('sqlite.db', STORE_DIRECTORY_URL), path);
-  assertContent(await inspectStore(await openSqliteStore(path)));
-});
+for (const release of Object.keys(LOST_TEXT_BY_RELEASE)) {
+  const directoryUrl = new URL(`stores-${release}/`, import.meta.url);
 
-it('opens an IndexedDB store of release 0.1.0', async (context) => {
-  const { page, close } = await openBundlePage();
-  context.after(close);
-  const dump = JSON.parse(readFileSync(new URL('indexeddb.json', STORE_DIRECTORY_URL), 'utf8'));
-  assertContent(
-    await page.evaluate(async (dump) => {
-      const { restoreIndexedDb, inspectStore, openIndexedDbStore } = globalThis.bundle;
-      await restoreIndexedDb('released', dump);
-      return inspectStore(await openIndexedDbStore('released'));
-    }, dump),
-  );
-});
+  it(`opens a SQLite store of release ${release}`, async () => {
+    const path = join(createTemporaryDirectory(), 'store.db');
+    copyFileSync(new URL('sqlite.db', directoryUrl), path);
+    assertContent(release, await inspectStore(await openSqliteStore(path)));
+  });
+
+  it(`opens an IndexedDB store of release ${release}`, async (context) => {
+    const { page, close } = await openBundlePage();
+    context.after(close);
+    const dump = JSON.parse(readFileSync(new URL('indexeddb.json', directoryUrl), 'utf8'));
+    assertContent(
+      release,
+      await page.evaluate(async (dump) => {
+        const { restoreIndexedDb, inspectStore, openIndexedDbStore } = globalThis.bundle;
+        await restoreIndexedDb('released', dump);
+        return inspectStore(await openIndexedDbStore('released'));
+      }, dump),
+    );
+  });
+}

@@ -54,9 +54,9 @@ export async function inspectStore(store) {
     await client.sync();
     return {
       patients,
-      writes: writes.map(({ key, result, operations: [{ set }] }) => ({
+      writes: writes.map(({ key, result, operations: [operation] }) => ({
         key,
-        summary: `${result?.status ?? 'queued'} ${[...set.values()].join()}`,
+        summary: `${result?.status ?? 'queued'} ${operation ? [...operation.set.values()].join() : 'erased'}`,
       })),
       newKey,
       cursor: requests.pull[0].cursor,

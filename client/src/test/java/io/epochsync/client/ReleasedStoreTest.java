@@ -20,12 +20,33 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens store-0.1.0.zip: the database and write-ahead log that {@code OfflineClient} of release
- * 0.1.0 (commit 94f8136) left at {@code Runtime.halt}, after it stored the data asserted here.
+ * Opens store-RELEASE.zip: the database and write-ahead log that the client of release 0.1.0
+ * (commit 94f8136) or 0.2.0 (commit f4a7168) left at {@code Runtime.halt}, after it stored the data
+ * asserted here. Release 0.2.0 had already erased the text of the lost patient's held write.
  */
+@ParameterizedClass
+@CsvSource({
+  "0.1.0, '\"lost patient\"', 01a31893-3e80-7629-a73b-fa533f07a4cb, 01a31893-3e80-7fb9-b844-86c2017a2c41",
+  "0.2.0, erased, 01a3185c-50cb-7d99-ac94-bb7f055378c0, 01a3185c-50cc-7afc-bb70-9bc586fee933"
+})
 final class ReleasedStoreTest {
+  @Parameter(0)
+  private String release;
+
+  @Parameter(1)
+  private String lostPatientText;
+
+  @Parameter(2)
+  private String noteKey;
+
+  @Parameter(3)
+  private String admissionKey;
+
   @TempDir private Path directory;
   private final ManualScheduler scheduler = new ManualScheduler();
   private final ManualTransport transport = new ManualTransport();
@@ -34,7 +55,7 @@ final class ReleasedStoreTest {
   @BeforeEach
   void upgradeAndReopenStore() throws IOException {
     try (ZipInputStream archive =
-        new ZipInputStream(getClass().getResourceAsStream("/store-0.1.0.zip"))) {
+        new ZipInputStream(getClass().getResourceAsStream("/store-" + release + ".zip"))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         Files.copy(archive, directory.resolve(entry.getName()));
       }
@@ -66,7 +87,7 @@ final class ReleasedStoreTest {
   void listsHeldRejectedAndQueuedWrites() {
     assertThat(client.listWrites().stream().map(ReleasedStoreTest::describeWrite))
         .containsExactly(
-            "p3 ACCESS_REVOKED \"lost patient\"",
+            "p3 ACCESS_REVOKED " + lostPatientText,
             "p1 CONFLICT 72",
             "p2 TOO_LARGE \"rejected\"",
             "p1 queued \"queued\"",
@@ -82,11 +103,7 @@ final class ReleasedStoreTest {
                 .map(ManualTransport.Exchange::getBody)
                 .collect(Collectors.joining()))
         .containsSubsequence(
-            "01a31893-3e80-7629-a73b-fa533f07a4cb",
-            "\"baseVersion\":4",
-            "queued",
-            "01a31893-3e80-7fb9-b844-86c2017a2c41",
-            "\"createPatient\":true")
+            noteKey, "\"baseVersion\":4", "queued", admissionKey, "\"createPatient\":true")
         .doesNotContain("acknowledged", "lost patient", "overwrite");
     assertThat(transport.getOpen("/south/pull").getBody()).contains("\"cursor\":\"s1\"");
     assertThat(transport.getOpen("/north/pull").getBody()).contains("\"cursor\":\"n2\"");
@@ -106,7 +123,8 @@ final class ReleasedStoreTest {
 
   private SyncClient openClient() {
     return SyncClient.open(
-        ClientConfig.of(List.of("seed"), () -> "token"),
+        ClientConfig.of(
+            List.of("seed"), () -> ScriptedClientTest.createToken("nurse-1", "tablet-1")),
         SqliteStorage.open(directory.resolve("tablet.db")),
         new ClientRuntime(transport, scheduler, new Random(1)));
   }
@@ -114,6 +132,8 @@ final class ReleasedStoreTest {
   private static String describeWrite(LocalWrite write) {
     return write.mutation().patient()
         + (write.isQueued() ? " queued " : " " + write.result().reason() + " ")
-        + write.mutation().operations().decode().get(0).set().get(0).getJsonText();
+        + (write.listRecords().isEmpty()
+            ? "erased"
+            : write.mutation().operations().decode().get(0).set().get(0).getJsonText());
   }
 }

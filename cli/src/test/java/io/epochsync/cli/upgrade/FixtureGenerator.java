@@ -4,6 +4,7 @@ import static io.epochsync.cli.upgrade.ApiCall.ADMINISTRATOR;
 import static io.epochsync.cli.upgrade.ApiCall.formatOperation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cli.LocalCluster;
 import io.epochsync.cli.LocalClusterOptions;
 import io.epochsync.cli.upgrade.ReleaseFixture.Exchange;
@@ -20,19 +21,23 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Writes the {@link ReleaseFixture} of release 0.1.0, whose jars must be on the class path:
+ * Writes the {@link ReleaseFixture} of release 0.2.0, whose jars must be on the class path:
  *
  * <pre>{@code
- * java -cp "RELEASE/lib/*:cli/target/test-classes" io.epochsync.cli.upgrade.FixtureGenerator 0.1.0.zip
+ * java -cp "RELEASE/lib/*:cli/target/test-classes" io.epochsync.cli.upgrade.FixtureGenerator 0.2.0.zip
  * }</pre>
  *
  * <p>A node writes checkpoints when it stops cleanly. Node 0 has none, node 1 has them from before
- * both rounds of rule-dependent changes, and node 2 from between the rounds.
+ * both rounds of rule-dependent changes, and node 2 from between the rounds. Each earlier release's
+ * archive was written by this class as the following release has it.
  */
 final class FixtureGenerator {
   private static final List<String> TEAMS = List.of("north", "south", "east");
   private static final String NURSE = "north-nurse/tablet";
   private static final String DOCTOR = "doctor/tablet";
+
+  private static final String LARGE_PATIENT = "large";
+  private static final String STALE_BASE = "'baseVersion':1,";
 
   /** Only the generator resolves it, so a test never connects to a stored peer address. */
   private static final String PEER_HOST = "fixture.invalid";
@@ -69,7 +74,8 @@ final class FixtureGenerator {
   }
 
   private ReleaseFixture runHistory() throws Exception {
-    for (String team : List.of("north", "south", "east", "source", "destination")) {
+    for (String team :
+        List.of("north", "south", "east", "source", "destination", "home", "mirror")) {
       callAdmin("PUT", "teams/" + team, "");
       callAdmin("PUT", "teams/" + team + "/members/" + team + "-nurse", "");
     }
@@ -82,8 +88,14 @@ final class FixtureGenerator {
       importPatient(round + "-shared", "'south','north'");
       importPatient(round + "-moved", "'north'");
     }
+    importPatient(LARGE_PATIENT, "'home','mirror'");
+    saveCursor("home-nurse/tablet", "home");
+    saveCursor("mirror-nurse/tablet", "mirror");
+    growLargePatient("a", 2500);
     restartAndRunRound(1, "a");
+    growLargePatient("b", 100);
     restartAndRunRound(2, "b");
+    growLargePatient("c", 100);
     saveCursors();
     List<Exchange> responses = runReads();
     killDuringReassignments();
@@ -102,33 +114,86 @@ final class FixtureGenerator {
     changeUsers(round);
   }
 
+  /** 2,500 mutations seal a feed block, and move the patient's records and keys into pages. */
+  private void growLargePatient(String round, int mutationCount) throws Exception {
+    String caller = "home-nurse/tablet";
+    pushDose("applied", caller, LARGE_PATIENT, round + "-first", "");
+    String mutations =
+        IntStream.range(0, mutationCount)
+            .mapToObj(
+                index ->
+                    "{'key':'%s-%d-%s','patient':'%s','operations':[%s]}"
+                        .formatted(
+                            round,
+                            index,
+                            "k".repeat(100),
+                            LARGE_PATIENT,
+                            formatOperation(
+                                "create", round + "-" + index, index + "0".repeat(300))))
+            .collect(Collectors.joining(",", "{'mutations':[", "]}"));
+    JsonNode response = new ApiCall(caller, "POST", "/v1/push", mutations).send(cluster, 0);
+    if (!Set.copyOf(response.findValuesAsText("status")).equals(Set.of("applied"))) {
+      throw new IllegalStateException("the push to " + LARGE_PATIENT + " got " + response);
+    }
+    String operation = formatOperation("update", round + "-7", "stale");
+    push("held", "mirror-nurse/tablet", LARGE_PATIENT, round + "-stale", STALE_BASE, operation);
+  }
+
   private void writeConflicts(String patient) throws Exception {
-    String hold = "'baseVersion':1,'onConflict':'hold',";
+    String overwrite = STALE_BASE + "'onConflict':'overwrite',";
     pushDose("applied", DOCTOR, patient, KEY_OF_2109, "");
-    pushDose("applied", NURSE, patient, "overwritten-conflict", "'baseVersion':1,");
-    pushDose("held", NURSE, patient, KEY_OF_2020, "");
+    pushDose("applied", NURSE, patient, "overwritten-conflict", overwrite);
+    pushDose("applied", NURSE, patient, KEY_OF_2020, "");
 
     String order = formatOperation("create", "order", "5 mg");
     push("applied", DOCTOR, patient, "order", "", order);
-    push("held", NURSE, patient, "equal-value", hold, order);
+    push("applied", NURSE, patient, "equal-value", STALE_BASE, order);
 
     push("applied", DOCTOR, patient, "allergy", "", formatOperation("create", "allergy", "0 mg"));
-    push("applied", NURSE, patient, "delete", hold, "{'op':'delete','record':'allergy'}");
-    push("held", NURSE, patient, "recreate", "", formatOperation("create", "allergy", "1 mg"));
+    String deletion = "{'op':'delete','record':'allergy'}";
+    push("held", NURSE, patient, "stale-delete", STALE_BASE, deletion);
+    push("applied", NURSE, patient, "delete", overwrite, deletion);
+    push(
+        "held",
+        DOCTOR,
+        patient,
+        "recreate",
+        STALE_BASE,
+        formatOperation("create", "allergy", "1 mg"));
 
-    for (String key : List.of("first-administrator", "second-administrator")) {
-      push("applied", ADMINISTRATOR, patient, key, hold, formatOperation("create", "plan", key));
-    }
+    push(
+        "applied",
+        ADMINISTRATOR,
+        patient,
+        "plan",
+        STALE_BASE,
+        formatOperation("create", "plan", "1 mg"));
+    push(
+        "held",
+        ADMINISTRATOR,
+        patient,
+        "stale-plan",
+        STALE_BASE,
+        formatOperation("create", "plan", "2 mg"));
   }
 
   private void writeHeldAndPurged(String patient) throws Exception {
-    String hold = "'baseVersion':1,'onConflict':'hold',";
-    for (String key : List.of("released", "discarded", "pending")) {
-      push("held", NURSE, patient, key, hold, formatOperation("update", "order", key));
+    for (String key : List.of("released", "released-in-part", "discarded", "pending")) {
+      push(
+          "held",
+          NURSE,
+          patient,
+          key,
+          STALE_BASE,
+          formatOperation("update", "order", key),
+          formatOperation("create", key, "7 mg"));
     }
     push("applied", NURSE, patient, "correction", "", formatOperation("update", "order", "10 mg"));
-    resolveHeldWrite(patient, "released", "release");
-    resolveHeldWrite(patient, "discarded", "discard");
+    JsonNode version = callAdmin("GET", "patients/" + patient, "").get("version");
+    resolveHeldWrite(
+        patient, "released", "release", "{'onConflict':'overwrite','version':" + version + "}");
+    resolveHeldWrite(patient, "released-in-part", "release", "{'onConflict':'keep'}");
+    resolveHeldWrite(patient, "discarded", "discard", "");
 
     String misfiled = formatOperation("create", "misfiled", "2 mg");
     push(
@@ -145,7 +210,7 @@ final class FixtureGenerator {
         "{'scope':'records','patient':'%s','records':['misfiled','mistyped'],'reference':'case-1'}"
             .formatted(patient));
     push(
-        "rejected",
+        "held",
         NURSE,
         patient,
         "names-purged",
@@ -181,7 +246,7 @@ final class FixtureGenerator {
     String admission = "'team':'north','createPatient':true,";
     String locum = round + "-locum";
     callAdmin("PUT", "teams/north/members/" + locum, "{'sourceVersion':7}");
-    callAdmin("DELETE", "teams/north/members/" + locum, "{'sourceVersion':7}");
+    callAdmin("DELETE", "teams/north/members/" + locum, "{'sourceVersion':6}");
     pushDose("applied", locum + "/tablet", round + "-admitted", "admission", admission);
 
     saveCursor(locum + "/lost", "north");
@@ -193,7 +258,7 @@ final class FixtureGenerator {
     saveCursor(former + "/tablet", "north");
     callAdmin("DELETE", "teams/north/members/" + former, "");
     pushDose("held", former + "/tablet", round + "-single", "former-member", "");
-    pushDose("rejected", former + "/tablet", round + "-refused", "admission", admission);
+    pushDose("held", former + "/tablet", round + "-refused", "admission", admission);
   }
 
   private List<Exchange> runReads() throws Exception {
@@ -216,7 +281,10 @@ final class FixtureGenerator {
     reads.add(ApiCall.ofAdminRead("purges"));
     List<Exchange> responses = new ArrayList<>();
     for (ApiCall read : reads) {
-      responses.add(new Exchange(read, read.send(cluster, 0)));
+      ObjectNode response = (ObjectNode) read.send(cluster, 0);
+      // A held write's review is computed by the rules of the running release, not stored.
+      response.remove(List.of("current", "conflicts"));
+      responses.add(new Exchange(read, response));
     }
     return responses;
   }
@@ -252,7 +320,7 @@ final class FixtureGenerator {
 
   private void saveCursor(String caller, String team) throws Exception {
     String cursor = ApiCall.ofPull(caller, team, "{}").send(cluster, 0).get("cursor").asText();
-    reads.add(ApiCall.ofPull(caller, team, "{'cursor':'" + cursor + "'}"));
+    reads.add(ApiCall.ofPull(caller, team, "{'maxBytes':8388608,'cursor':'" + cursor + "'}"));
   }
 
   private void importPatient(String patient, String teams) throws Exception {
@@ -288,9 +356,10 @@ final class FixtureGenerator {
     }
   }
 
-  private void resolveHeldWrite(String patient, String key, String decision) throws Exception {
+  private void resolveHeldWrite(String patient, String key, String decision, String body)
+      throws Exception {
     String path = formatHeldPath(patient, key);
-    JsonNode result = callAdmin("POST", path + "/" + decision, "");
+    JsonNode result = callAdmin("POST", path + "/" + decision, body);
     writesByHeldPath.put(path, new Exchange(writesByHeldPath.get(path).call(), result));
   }
 

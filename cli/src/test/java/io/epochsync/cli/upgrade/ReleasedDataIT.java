@@ -24,21 +24,26 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts server processes on the directories that {@link FixtureGenerator} left after SIGKILL. */
 @Timeout(300)
 final class ReleasedDataIT {
   @TempDir private Path directory;
 
-  @Test
-  void everythingThatTheFirstReleaseAcknowledgedIsOnEveryReplica() throws Exception {
-    ReleaseFixture fixture = ReleaseFixture.extractArchive("0.1.0", directory);
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0"})
+  void everythingThatAReleaseAcknowledgedIsOnEveryReplica(String release) throws Exception {
+    ReleaseFixture fixture = ReleaseFixture.extractArchive(release, directory);
     LocalClusterOptions options = ReleaseFixture.createOptions(directory, "");
     Exchange purges =
         fixture.reads().stream()
@@ -53,6 +58,7 @@ final class ReleasedDataIT {
       assertPurgesAreErased(cluster, purges);
       assertResponsesOnEveryNode(cluster, reads);
       assertReassignmentsFinish(cluster, fixture.movingPatients());
+      assertStaleWritesAreHeld(cluster);
       charts = writeToEveryPatient(cluster);
       cluster.killNode(0);
     }
@@ -135,9 +141,10 @@ final class ReleasedDataIT {
     assertThat(ApiCall.ofAdminRead("held").send(cluster, 0).get("held")).hasSize(heldCount);
   }
 
-  /** The purges were fenced at the kill, and their sweep is overdue when the nodes start. */
+  /** The purges were fenced at the kill. */
   private static void assertPurgesAreErased(LocalCluster cluster, Exchange listing)
       throws Exception {
+    ApiCall.ofAdmin("POST", "erasure-sweeps", "").send(cluster, 0);
     Conditions.waitUntil(
         "the purges are erased",
         () -> !listing.call().send(cluster, 0).findValuesAsText("status").contains("fenced"));
@@ -161,19 +168,34 @@ final class ReleasedDataIT {
     assertThat(listPatients(cluster, "destination")).isEmpty();
   }
 
+  /** The stored field versions still detect a conflict. */
+  private static void assertStaleWritesAreHeld(LocalCluster cluster) throws Exception {
+    String operation = ApiCall.formatOperation("update", "chart", "8 mg");
+    for (String patient : List.of("a-single", "b-shared")) {
+      JsonNode response =
+          ApiCall.ofPush("doctor/second-tablet", patient, "stale", "'baseVersion':1,", operation)
+              .send(cluster, 0);
+      assertThat(response.at("/results/0/reason").asText()).isEqualTo("conflict");
+      ApiCall.ofAdmin("POST", "patients/" + patient + "/held/stale/discard", "").send(cluster, 0);
+    }
+  }
+
   /** Returns each patient as node 0 has it afterwards. */
   private static List<Exchange> writeToEveryPatient(LocalCluster cluster) throws Exception {
     List<Exchange> charts = new ArrayList<>();
     String operation = ApiCall.formatOperation("create", "upgraded", "6 mg");
-    for (String team : List.of("north", "east")) {
-      for (String patient : listPatients(cluster, team)) {
-        ApiCall read = ApiCall.ofAdminRead("patients/" + patient);
-        long version = read.send(cluster, 0).get("version").asLong();
-        JsonNode response =
-            ApiCall.ofPush(ADMINISTRATOR, patient, "upgraded", "", operation).send(cluster, 1);
-        assertThat(response.at("/results/0/version").asLong()).isEqualTo(version + 1);
-        charts.add(new Exchange(read, read.send(cluster, 0)));
-      }
+    Set<String> patients = new TreeSet<>();
+    for (String team : ApiCall.ofAdminRead("teams").send(cluster, 0).findValuesAsText("team")) {
+      patients.addAll(listPatients(cluster, team));
+    }
+    assertThat(patients).isNotEmpty();
+    for (String patient : patients) {
+      ApiCall read = ApiCall.ofAdminRead("patients/" + patient);
+      long version = read.send(cluster, 0).get("version").asLong();
+      JsonNode response =
+          ApiCall.ofPush(ADMINISTRATOR, patient, "upgraded", "", operation).send(cluster, 1);
+      assertThat(response.at("/results/0/version").asLong()).isEqualTo(version + 1);
+      charts.add(new Exchange(read, read.send(cluster, 0)));
     }
     return charts;
   }
