@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 record ImageBuild(PatientCopy copy, long resumeOffset, Cursor.@Nullable PartialState previous)
     implements SharedBuild<PatientImage> {
-  private record Key(PatientCopy copy, int pageGeneration) {}
+  /** Identifies the stored pages that the image reads. A takeover replaces the copy's content. */
+  private record Key(PatientCopy copy, long contentId, int pageGeneration) {}
 
   @Override
   public Object getKey() {
-    return new Key(copy, copy.getPageGeneration());
+    return new Key(copy, copy.getContentId(), copy.getPageGeneration());
   }
 
   @Override

@@ -158,6 +158,10 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return content.getRecordBytesBound();
   }
 
+  public long getContentId() {
+    return content.getId();
+  }
+
   /** Returns a number that changes when a checkpoint replaces pages of the content. */
   public int getPageGeneration() {
     return content.pageGeneration;

@@ -123,7 +123,15 @@ final class PageBuilder {
     return context
         .builds
         .load(replica.store, chunk.image(), priority)
-        .thenCompose(image -> replica.store.runJob(priority, _ -> image.map(chunk::cut)));
+        .thenCompose(image -> replica.store.runJob(priority, _ -> image.map(chunk::cut)))
+        .thenApply(
+            cut -> {
+              // An image that lacks a page would fail every later attempt too.
+              if (cut.isEmpty()) {
+                context.builds.discardBuild(chunk.image());
+              }
+              return cut;
+            });
   }
 
   private static Frame createFrame(

@@ -146,6 +146,10 @@ public final class SharedBuilds {
     return value == null ? hasRoom() : value.stamp() < build.getRequiredStamp();
   }
 
+  void discardBuild(SharedBuild<?> build) {
+    getRegion(build).remove(build.getKey());
+  }
+
   public void discardPartition(int partition) {
     longLived.removePartition(partition);
     shortLived.removePartition(partition);
@@ -168,7 +172,7 @@ public final class SharedBuilds {
 
       @Override
       public void discardValue(SharedBuild<byte[]> build) {
-        getRegion(build).remove(build.getKey());
+        discardBuild(build);
       }
     };
   }
