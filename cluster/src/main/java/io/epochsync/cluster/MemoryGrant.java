@@ -16,7 +16,7 @@ public enum MemoryGrant {
   LOG(7),
   /** The chunks of patients that move between teams. */
   TRANSFERS(2),
-  /** Pages that readers have not accepted yet. */
+  /** Pages that are being built, or that readers have not accepted yet. */
   PAGES(9),
   /** Parsed pushes without a response. */
   PUSHES(3),

@@ -24,4 +24,10 @@ public interface ResponseChannel {
 
   /** Returns false once the connection has closed. */
   boolean isOpen();
+
+  /**
+   * Returns for how long the reader has accepted none of the bytes that are ready for it. Time that
+   * a response waits for the node does not count.
+   */
+  long getStalledMillis();
 }

@@ -111,7 +111,8 @@ public final class DataContext {
             getGrantedBytes(MemoryGrant.ROSTERS),
             getGrantedBytes(MemoryGrant.INDEXES),
             getGrantedBytes(MemoryGrant.IMAGES));
-    pageMemory = new PageMemory(getGrantedBytes(MemoryGrant.PAGES));
+    pageMemory =
+        new PageMemory(loop, getGrantedBytes(MemoryGrant.PAGES), config.requestTimeoutMillis());
     windows = new WriteWindows(loop::getMonotonicMillis);
     bulkPushes =
         new AdmissionQueue(

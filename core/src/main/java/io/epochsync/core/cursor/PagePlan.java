@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param chunk a part of a large state that ends the page, in which case {@code cursor} is the
  *     cursor after the state's last chunk
  * @param changeCount the number of feed offsets that the page covers
+ * @param estimatedBytes the size of the page in its encoding
  * @param isResync whether the page belongs to a scan of the team
  */
 public record PagePlan(
@@ -26,6 +27,7 @@ public record PagePlan(
     boolean hasMore,
     PageScope scope,
     long changeCount,
+    long estimatedBytes,
     boolean isResync) {
   /** One frame of a page. */
   public sealed interface Part {}

@@ -291,7 +291,7 @@ public final class PagePlanner {
       addNotices(List.of(resync));
     }
     hasRecordData = true;
-    plannedBytes += stateBytes;
+    plannedBytes += Math.min(stateBytes, budget.maxBytes);
     statePatients.add(copy.getPatient());
     partialState = null;
     if (previous == null && stateBytes <= budget.maxBytes) {
@@ -349,6 +349,7 @@ public final class PagePlanner {
     PageScope scope =
         new PageScope(
             team, reader, team.getAccessEpoch(), statePatients, firstChangeOffset, offset);
-    return new PagePlan(parts, chunk, createCursor(), hasMore, scope, changeCount, isResync);
+    return new PagePlan(
+        parts, chunk, createCursor(), hasMore, scope, changeCount, plannedBytes, isResync);
   }
 }

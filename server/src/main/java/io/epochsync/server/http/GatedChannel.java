@@ -13,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -90,6 +89,11 @@ final class GatedChannel implements ResponseChannel {
     return connection.isOpen();
   }
 
+  @Override
+  public long getStalledMillis() {
+    return connection.getWriter().getStalledMillis();
+  }
+
   void onClosed() {
     if (current != null) {
       takeCurrent().onFinished(Transmission.Outcome.RESET);
@@ -126,32 +130,38 @@ final class GatedChannel implements ResponseChannel {
   }
 
   private void sendJson(Transmission transmission, GatedJson json) {
-    GatedJson.Part part = json.findPart();
-    if (part != null || json.isSmall()) {
-      writeJson(transmission, json, part != null ? part : json.encodePart());
+    if (!json.hasEncodedText() && json.isSmall()) {
+      json.encodePart();
+    }
+    if (json.hasEncodedText()) {
+      writeJson(transmission, json);
       return;
     }
-    CompletableFuture<Optional<GatedJson.Part>> encoding =
-        CompletableFuture.supplyAsync(
-            () -> isOpen() ? Optional.of(json.encodePart()) : Optional.empty(), server.workers());
+    CompletableFuture<Void> encoding =
+        CompletableFuture.runAsync(
+            () -> {
+              if (isOpen()) {
+                json.encodePart();
+              }
+            },
+            server.workers());
     encoding.whenComplete(
         (_, _) ->
             connection.execute(
-                () ->
-                    encoding.join().ifPresent(encoded -> writeJson(transmission, json, encoded))));
+                () -> {
+                  encoding.join();
+                  if (json.hasEncodedText()) {
+                    writeJson(transmission, json);
+                  }
+                }));
   }
 
-  /**
-   * A chunk fits in one slice, so the writer has copied it, and released the text, when this
-   * returns.
-   */
-  private void writeJson(Transmission transmission, GatedJson json, GatedJson.Part part) {
+  private void writeJson(Transmission transmission, GatedJson json) {
     int maxBytes = connection.getWriter().getSliceLimit() - MAX_FRAMING_BYTES;
     // The first chunk, which has the removals, does not wait for the egress window.
     writeChunk(
         transmission,
-        json.takeChunk(
-            part, isCurrentStarted ? maxBytes : Math.min(maxBytes, MAX_URGENT_PAGE_BYTES)),
+        json.takeChunk(isCurrentStarted ? maxBytes : Math.min(maxBytes, MAX_URGENT_PAGE_BYTES)),
         json);
   }
 

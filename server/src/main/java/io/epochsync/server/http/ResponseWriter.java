@@ -76,6 +76,11 @@ final class ResponseWriter {
     writeSlice(output, countBytes(output.buffers), 0);
   }
 
+  /** Any thread may call this method. */
+  long getStalledMillis() {
+    return socket.getStalledMillis();
+  }
+
   int getSliceLimit() {
     return thread.getSliceLimit(unblockedBytes);
   }

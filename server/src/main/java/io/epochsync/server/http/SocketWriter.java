@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketWriter extends ChannelOutboundHandlerAdapter {
   private static final long MAX_WINDOW_POLL_MILLIS = 256;
+  private static final long NOT_BLOCKED = Long.MIN_VALUE;
 
   /** Netty has only the first, so that no buffer overtakes a tail that waits for the window. */
   private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>(1);
@@ -36,6 +37,9 @@ final class SocketWriter extends ChannelOutboundHandlerAdapter {
   private boolean hasTail;
   private int lowWatermarkBytes = WriteLimit.BULK_WATERMARK_BYTES;
   private long writtenBytes;
+
+  /** The time of the last attempt that the kernel accepted in part, until it accepts the rest. */
+  private volatile long blockedSinceNanos = NOT_BLOCKED;
 
   private record PendingWrite(
       ByteBuf buffer, @Nullable BooleanSupplier guard, boolean hasTail, ChannelPromise promise) {}
@@ -52,6 +56,14 @@ final class SocketWriter extends ChannelOutboundHandlerAdapter {
   /** Returns the number of bytes that the kernel has accepted, including TLS overhead. */
   long getWrittenBytes() {
     return writtenBytes;
+  }
+
+  /** Returns for how long the kernel has refused the pending bytes. Any thread may call it. */
+  long getStalledMillis() {
+    long sinceNanos = blockedSinceNanos;
+    return sinceNanos == NOT_BLOCKED
+        ? 0
+        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sinceNanos);
   }
 
   @Override
@@ -123,6 +135,11 @@ final class SocketWriter extends ChannelOutboundHandlerAdapter {
       write.buffer.skipBytes(acceptedBytes);
       transferredBytes += acceptedBytes;
       writtenBytes += acceptedBytes;
+      if (!write.buffer.isReadable()) {
+        blockedSinceNanos = NOT_BLOCKED;
+      } else if (acceptedBytes > 0 || blockedSinceNanos == NOT_BLOCKED) {
+        blockedSinceNanos = System.nanoTime();
+      }
       return acceptedBytes;
     }
 

@@ -2,19 +2,16 @@ package io.epochsync.server.json;
 
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.protocol.Frame;
-import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON text of record data, which is encoded in parts and taken in smaller chunks.
  *
- * <p>Between two chunks the part is only weakly reachable, so a stalled reader retains no text.
- * Encoding is deterministic, so a part that was collected is encoded again. One thread at a time
- * may use this object.
+ * <p>A part is kept until its last chunk is taken; the send gate has reserved its memory. One
+ * thread at a time may use this object.
  */
 public final class GatedJson {
   private static final int MAX_SMALL_PAGE_BYTES = 1 << 10;
@@ -22,35 +19,13 @@ public final class GatedJson {
 
   private final GatedResponse response;
   private final EventCache cache;
-  private Position partStart = new Position(0, false);
-  private int takenBytes;
-  private WeakReference<@Nullable Part> currentPart = new WeakReference<>(null);
-  private boolean isComplete;
 
-  /** A frame of a page, and whether any event precedes it. */
-  private record Position(int frameIndex, boolean followsEvent) {}
+  /** The text that is encoded and not taken. */
+  private final Deque<ByteBuffer> buffers = new ArrayDeque<>();
 
-  /** The text of a part that has not been taken. */
-  public static final class Part {
-    private final Deque<ByteBuffer> buffers = new ArrayDeque<>();
-    private @Nullable Position nextStart;
-
-    private Deque<ByteBuffer> takeBytes(int maxBytes) {
-      Deque<ByteBuffer> taken = new ArrayDeque<>();
-      int remainingBytes = maxBytes;
-      while (remainingBytes > 0 && !buffers.isEmpty()) {
-        ByteBuffer first = buffers.remove();
-        if (first.remaining() > remainingBytes) {
-          int splitIndex = first.position() + remainingBytes;
-          buffers.addFirst(first.duplicate().position(splitIndex));
-          first.limit(splitIndex);
-        }
-        remainingBytes -= first.remaining();
-        taken.add(first);
-      }
-      return taken;
-    }
-  }
+  private int nextFrameIndex;
+  private boolean hasEncodedEvent;
+  private boolean hasEncodedEnd;
 
   public GatedJson(GatedResponse response, EventCache cache) {
     this.response = response;
@@ -65,63 +40,61 @@ public final class GatedJson {
 
   /** Returns whether the last chunk has been taken. */
   public boolean isComplete() {
-    return isComplete;
+    return hasEncodedEnd && buffers.isEmpty();
   }
 
-  /** Returns the part of the next chunk, or null if that needs {@link #encodePart}. */
-  public @Nullable Part findPart() {
-    return currentPart.get();
+  /** Returns whether the next chunk is available without {@link #encodePart}. */
+  public boolean hasEncodedText() {
+    return !buffers.isEmpty();
   }
 
-  /** Encodes the part of the next chunk. */
-  public Part encodePart() {
-    Part part = new Part();
+  /** Encodes the next part. */
+  public void encodePart() {
     switch (response) {
-      case GatedResponse.Frames page -> encodeFrames(page.frames(), part);
-      case GatedResponse.Patient patient ->
-          part.buffers.add(ByteBuffer.wrap(Documents.encodePatient(patient)));
-      case GatedResponse.HeldWrite heldWrite ->
-          part.buffers.add(ByteBuffer.wrap(HeldDocuments.encodeWrite(heldWrite)));
+      case GatedResponse.Frames page -> encodeFrames(page.frames());
+      case GatedResponse.Patient patient -> addEnd(Documents.encodePatient(patient));
+      case GatedResponse.HeldWrite heldWrite -> addEnd(HeldDocuments.encodeWrite(heldWrite));
     }
-    part.takeBytes(takenBytes);
-    currentPart = new WeakReference<>(part);
-    return part;
   }
 
   /** Returns the next 1 to {@code maxBytes} bytes of the text. They must not be modified. */
-  public Deque<ByteBuffer> takeChunk(Part part, int maxBytes) {
-    Deque<ByteBuffer> chunk = part.takeBytes(maxBytes);
-    if (!part.buffers.isEmpty()) {
-      takenBytes += maxBytes;
-    } else if (part.nextStart == null) {
-      isComplete = true;
-    } else {
-      partStart = part.nextStart;
-      takenBytes = 0;
-      currentPart.clear();
+  public Deque<ByteBuffer> takeChunk(int maxBytes) {
+    Deque<ByteBuffer> chunk = new ArrayDeque<>();
+    int remainingBytes = maxBytes;
+    while (remainingBytes > 0 && !buffers.isEmpty()) {
+      ByteBuffer first = buffers.remove();
+      if (first.remaining() > remainingBytes) {
+        int splitIndex = first.position() + remainingBytes;
+        buffers.addFirst(first.duplicate().position(splitIndex));
+        first.limit(splitIndex);
+      }
+      remainingBytes -= first.remaining();
+      chunk.add(first);
     }
     return chunk;
   }
 
-  private void encodeFrames(List<Frame> frames, Part part) {
-    int index = partStart.frameIndex;
-    boolean followsEvent = partStart.followsEvent;
-    if (index == 0) {
-      part.buffers.add(ByteBuffer.wrap(EventWriter.encodePageStart()));
+  private void encodeFrames(List<Frame> frames) {
+    if (nextFrameIndex == 0) {
+      buffers.add(ByteBuffer.wrap(EventWriter.encodePageStart()));
     }
-    for (long byteCount = 0; index < frames.size() - 1 && byteCount < TARGET_PART_BYTES; index++) {
-      ByteBuffer events = cache.getEvents(frames.get(index));
+    long byteCount = 0;
+    while (nextFrameIndex < frames.size() - 1 && byteCount < TARGET_PART_BYTES) {
+      ByteBuffer events = cache.getEvents(frames.get(nextFrameIndex++));
       if (events.hasRemaining()) {
         // The page's first event has no comma before it.
-        part.buffers.add(events.position(events.position() + (followsEvent ? 0 : 1)));
+        buffers.add(events.position(events.position() + (hasEncodedEvent ? 0 : 1)));
         byteCount += events.remaining();
-        followsEvent = true;
+        hasEncodedEvent = true;
       }
     }
-    if (index == frames.size() - 1) {
-      part.buffers.add(ByteBuffer.wrap(EventWriter.encodePageEnd(frames.get(index))));
-    } else {
-      part.nextStart = new Position(index, followsEvent);
+    if (nextFrameIndex == frames.size() - 1) {
+      addEnd(EventWriter.encodePageEnd(frames.getLast()));
     }
+  }
+
+  private void addEnd(byte[] text) {
+    buffers.add(ByteBuffer.wrap(text));
+    hasEncodedEnd = true;
   }
 }

@@ -17,14 +17,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GatedJsonTest {
   @Test
-  void textDoesNotDependOnChunkSizesOrOnWhichPartsWereCollected() throws IOException {
+  void textDoesNotDependOnChunkSizes() throws IOException {
     List<Frame> frames = new ArrayList<>();
     for (int index = 0; index < 30; index++) {
       frames.add(new Frame(Frame.Type.CHANGES, 0, ChangeBlock.encode(List.of())));
@@ -37,25 +36,21 @@ class GatedJsonTest {
     }
     frames.add(FrameCodec.encodePageEnd("cursor", false));
     GatedResponse page = new GatedResponse.Frames(frames, true);
-    byte[] expected = encodeText(page, () -> Integer.MAX_VALUE, () -> false);
+    byte[] expected = encodeText(page, () -> Integer.MAX_VALUE);
     assertThat(new JsonMapper().readTree(expected).get("events")).hasSize(30);
     Random random = new Random(1);
-    assertThat(
-            encodeText(
-                page, () -> 1 + random.nextInt(1 << random.nextInt(17)), random::nextBoolean))
+    assertThat(encodeText(page, () -> 1 + random.nextInt(1 << random.nextInt(17))))
         .isEqualTo(expected);
   }
 
-  private static byte[] encodeText(
-      GatedResponse page, IntSupplier chunkBytes, BooleanSupplier isCollected) {
+  private static byte[] encodeText(GatedResponse page, IntSupplier chunkBytes) {
     GatedJson json = new GatedJson(page, new EventCache(1 << 20));
     ByteWriter text = new ByteWriter();
     while (!json.isComplete()) {
-      GatedJson.Part part = json.findPart();
-      for (ByteBuffer buffer :
-          json.takeChunk(
-              part == null || isCollected.getAsBoolean() ? json.encodePart() : part,
-              chunkBytes.getAsInt())) {
+      if (!json.hasEncodedText()) {
+        json.encodePart();
+      }
+      for (ByteBuffer buffer : json.takeChunk(chunkBytes.getAsInt())) {
         text.writeRaw(buffer.array(), buffer.position(), buffer.remaining());
       }
     }

@@ -75,6 +75,7 @@ public final class SimulatedSocket implements ResponseChannel {
   private ApiException refusal;
   private int queuedBytes;
   private long deliveredBytes;
+  private long lastProgressMillis;
   private boolean isDeliveryScheduled;
   private boolean isOpen = true;
 
@@ -98,6 +99,7 @@ public final class SimulatedSocket implements ResponseChannel {
   public void send(Transmission transmission) {
     if (isOpen) {
       transfers.add(new Transfer(transmission, checker));
+      lastProgressMillis = scheduler.getTimeMillis();
       loop.execute(this::writeBytes);
     } else {
       loop.execute(() -> transmission.onFinished(Transmission.Outcome.RESET));
@@ -121,6 +123,11 @@ public final class SimulatedSocket implements ResponseChannel {
   @Override
   public boolean isOpen() {
     return isOpen;
+  }
+
+  @Override
+  public long getStalledMillis() {
+    return scheduler.getTimeMillis() - lastProgressMillis;
   }
 
   public void setSpeed(Speed speed) {
@@ -164,6 +171,7 @@ public final class SimulatedSocket implements ResponseChannel {
     transfer.writtenBytes += length;
     transfer.pauseCountAtWrite = node.getPauseCount();
     queuedBytes += length;
+    lastProgressMillis = scheduler.getTimeMillis();
     if (transfer.writtenBytes == transfer.byteCount) {
       checker.recordWritten();
       transfer.transmission.onWritten();

@@ -7,6 +7,7 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.GatedTransmission;
+import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -18,6 +19,7 @@ import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.store.Store;
+import io.epochsync.core.team.SizeEstimator;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -25,7 +27,6 @@ import io.epochsync.protocol.Limits;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 
 /**
  * An administrator's read of record data, from a replica of the patient's home through its gate.
@@ -91,33 +92,47 @@ final class PatientRead implements GatedTransmission.Sender {
               PageScope scope = PageScope.ofPatient(team, patient);
               Assignment assignment = copy.getAssignment();
               ContentSnapshot snapshot = copy.createSnapshot();
-              return admitRead(
-                      copy,
-                      () ->
-                          replica.store.runJob(
-                              EventLoop.Priority.READ,
-                              store -> extractResponse(assignment, snapshot, store)))
-                  .thenCompose(extraction -> extraction)
-                  .thenApply(
-                      extracted ->
-                          extracted.filter(
-                              response ->
-                                  replica.isServing(state)
-                                      && replica.gate.trySend(response, scope, channel, this)));
+              return reserveMemory(copy)
+                  .thenCompose(
+                      memory ->
+                          replica
+                              .store
+                              .runJob(
+                                  EventLoop.Priority.READ,
+                                  store -> extractResponse(assignment, snapshot, store))
+                              .thenCompose(extraction -> extraction)
+                              .thenCompose(response -> keepUntilGateOpens(replica, response))
+                              .thenApply(
+                                  extracted ->
+                                      extracted.filter(
+                                          response ->
+                                              replica.isServing(state)
+                                                  && replica.gate.trySend(
+                                                      response, scope, memory, channel, this)))
+                              .whenComplete(
+                                  (sent, failure) -> {
+                                    if (failure != null || sent.isEmpty()) {
+                                      memory.release();
+                                    }
+                                  }));
             });
   }
 
-  /** The response holds the whole patient, so large ones are read in turn, or are refused. */
-  private <T> CompletableFuture<T> admitRead(
-      PatientCopy copy, Supplier<CompletableFuture<T>> read) {
+  /** A read that has outlasted its lease is not repeated, because the repeat can do the same. */
+  private static <T> CompletableFuture<T> keepUntilGateOpens(PartitionReplica replica, T response) {
+    return replica.gate.isOpen()
+        ? completedFuture(response)
+        : replica.leases.acquire().thenApply(_ -> response);
+  }
+
+  /** The response holds the whole patient, so a large one waits for its memory, or is refused. */
+  private CompletableFuture<PageMemory.Reservation> reserveMemory(PatientCopy copy) {
     long byteCount =
         Math.min(copy.getRecordBytesBound(), Limits.MAX_PATIENT_BYTES) + copy.getHeldBytes();
     long maxBytes = context.config.memory().getTotalBytes() / POOL_TO_PATIENT_RATIO;
-    if (byteCount <= Limits.DEFAULT_PAGE_BYTES) {
-      return read.get();
-    }
-    if (byteCount <= maxBytes) {
-      return context.largeExports.submit(byteCount, read);
+    if (byteCount <= Math.max(maxBytes, Limits.DEFAULT_PAGE_BYTES)) {
+      return context.pageMemory.reserve(
+          new PageMemory.Demand(byteCount, SizeEstimator.JSON.estimateBytes(byteCount, 1)));
     }
     return CompletableFuture.failedFuture(
         new ApiException(

@@ -35,8 +35,9 @@ public final class GatedTransmission implements Transmission {
     void onWithdrawn();
   }
 
-  /** The gate and the lease under which the record data of {@code scope} is sent. */
-  record Permit(SendGate gate, LeaseHolder leases, PageScope scope) {}
+  /** The gate, the lease and the memory with which the record data of {@code scope} is sent. */
+  record Permit(
+      SendGate gate, LeaseHolder leases, PageScope scope, PageMemory.Reservation memory) {}
 
   /** {@code permit} is null exactly if {@code response} has no record data. */
   public GatedTransmission(
@@ -96,12 +97,11 @@ public final class GatedTransmission implements Transmission {
   }
 
   public void start() {
-    GatedResponse content = getResponse();
-    channel.send(this);
     if (permit != null) {
       SendGate gate = permit.gate;
-      context.pageMemory.pin(this, content, () -> gate.abort(this));
+      permit.memory.pinResponse(getResponse(), channel::getStalledMillis, () -> gate.abort(this));
     }
+    channel.send(this);
   }
 
   void abort(long drainMillis) {
@@ -110,7 +110,9 @@ public final class GatedTransmission implements Transmission {
   }
 
   private void releaseResponse() {
-    context.pageMemory.unpin(this);
+    if (permit != null) {
+      permit.memory.release();
+    }
     response = null;
   }
 }

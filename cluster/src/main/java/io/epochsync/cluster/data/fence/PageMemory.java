@@ -1,87 +1,268 @@
 package io.epochsync.cluster.data.fence;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.epochsync.cluster.api.GatedResponse;
-import java.util.ArrayList;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Frame;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
- * Bounds the memory of responses that readers have not accepted. A payload that many readers share
- * counts once. Above the budget, the responses that have waited longest are aborted, so stalled
- * readers cannot block others. Owned by the event loop.
+ * Bounds the memory of responses with record data. A response reserves its bytes before it is
+ * built, waits if they are not available, and keeps them until it is written. Only a stalled reader
+ * loses them, and only while another response waits. A payload that many readers share counts once.
+ * Owned by the event loop.
  */
 public final class PageMemory {
+  /** A reader that has accepted no byte for this time is stalled. */
+  static final long STALL_MILLIS = 2_000;
+
+  private static final long CHECK_INTERVAL_MILLIS = 250;
   private static final int MIN_PAGE_BYTES = 32 << 10;
-  private static final int MAX_PAGE_BYTES = 512 << 10;
 
-  /** Smaller payloads are bounded well enough by the number of connections. */
-  private static final int MIN_COUNTED_BYTES = 1 << 10;
+  /** Covers a page of {@link #MIN_PAGE_BYTES} in each encoding. */
+  private static final int MAX_SMALL_RESPONSE_BYTES = 4 * MIN_PAGE_BYTES;
 
+  /** Smaller responses never wait, and smaller payloads count for each of their readers. */
+  private static final int MIN_TRACKED_BYTES = 1 << 10;
+
+  private final EventLoop loop;
   private final long budgetBytes;
+  private final long timeoutMillis;
+  private final SizeClass smallResponses;
+  private final SizeClass largeResponses;
   private final IdentityHashMap<byte[], Integer> pinCounts = new IdentityHashMap<>();
-  private final SequencedMap<Object, Pin> pins = new LinkedHashMap<>();
-  private long pinnedBytes;
+  private final Map<Reservation, Reader> readers = new LinkedHashMap<>();
+  private long usedBytes;
+  private boolean isCheckScheduled;
+  private boolean isGrantScheduled;
 
-  private record Pin(List<byte[]> payloads, Runnable abort) {}
-
-  public PageMemory(long budgetBytes) {
-    this.budgetBytes = budgetBytes;
-  }
-
-  public long getPinnedBytes() {
-    return pinnedBytes;
-  }
-
-  public int getPageCount() {
-    return pins.size();
-  }
-
-  /** Returns the size of a page of a stream, which shrinks as half of the budget fills. */
-  public int getTargetPageBytes() {
-    return Math.clamp(
-        (long) (MAX_PAGE_BYTES * (1 - 2.0 * pinnedBytes / budgetBytes)),
-        MIN_PAGE_BYTES,
-        MAX_PAGE_BYTES);
-  }
-
-  /** Counts {@code response} until {@code owner} is unpinned, or until {@code abort} is run. */
-  void pin(Object owner, GatedResponse response, Runnable abort) {
-    List<byte[]> payloads = new ArrayList<>();
-    switch (response) {
-      case GatedResponse.Frames page ->
-          page.frames().forEach(frame -> payloads.add(frame.payload()));
-      case GatedResponse.Patient patient -> payloads.add(patient.records().getBytes());
-      case GatedResponse.HeldWrite held ->
-          payloads.addAll(
-              List.of(held.operations().getBytes(), held.review().current().getBytes()));
+  /** The memory of a response: its binary payloads, and its JSON text if it has any. */
+  public record Demand(long payloadBytes, long textBytes) {
+    long getTotalBytes() {
+      return payloadBytes + textBytes;
     }
-    payloads.removeIf(payload -> payload.length < MIN_COUNTED_BYTES);
-    if (payloads.isEmpty()) {
-      return;
-    }
-    for (byte[] payload : payloads) {
-      pinnedBytes += pinCounts.merge(payload, 1, Integer::sum) == 1 ? payload.length : 0;
-    }
-    while (pinnedBytes > budgetBytes && !pins.isEmpty()) {
-      Map.Entry<Object, Pin> oldest = pins.firstEntry();
-      unpin(oldest.getKey());
-      oldest.getValue().abort.run();
-    }
-    pins.put(owner, new Pin(payloads, abort));
   }
 
-  void unpin(Object owner) {
-    Pin pin = pins.remove(owner);
-    if (pin != null) {
-      for (byte[] payload : pin.payloads) {
-        if (pinCounts.computeIfPresent(payload, (_, count) -> count == 1 ? null : count - 1)
-            == null) {
-          pinnedBytes -= payload.length;
-        }
+  private record Reader(LongSupplier stalledMillis, Runnable abort) {}
+
+  private record Waiter(Demand demand, long deadlineMillis, CompletableFuture<Reservation> grant) {}
+
+  /**
+   * Responses of similar size, which are served in arrival order. They can fill the memory up to
+   * {@code limitBytes}. Below {@code guaranteedBytes} of their own, they get it regardless of the
+   * other class, so slow readers of one class cannot starve the other.
+   */
+  private final class SizeClass {
+    final Deque<Waiter> waiters = new ArrayDeque<>();
+    final long limitBytes;
+    final long guaranteedBytes;
+    long reservedBytes;
+
+    SizeClass(long limitBytes, long guaranteedBytes) {
+      this.limitBytes = limitBytes;
+      this.guaranteedBytes = guaranteedBytes;
+    }
+
+    boolean canGrant(Demand demand) {
+      return reservedBytes <= guaranteedBytes || usedBytes + demand.getTotalBytes() <= limitBytes;
+    }
+
+    void grantWaiters() {
+      while (!waiters.isEmpty() && canGrant(waiters.element().demand)) {
+        Waiter waiter = waiters.remove();
+        waiter.grant.complete(new Reservation(waiter.demand));
       }
     }
+
+    void refuseExpiredWaiters() {
+      while (!waiters.isEmpty() && waiters.element().deadlineMillis <= loop.getMonotonicMillis()) {
+        waiters
+            .remove()
+            .grant
+            .completeExceptionally(
+                new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "the node had no memory for this response within " + timeoutMillis + " ms"));
+      }
+    }
+
+    long sumWaitingBytes() {
+      return waiters.stream().mapToLong(waiter -> waiter.demand.getTotalBytes()).sum();
+    }
+  }
+
+  /** The memory of one response. Its holder must release it, or pass it to the send gate. */
+  public final class Reservation {
+    private final Demand demand;
+    private List<byte[]> payloads = List.of();
+    private long unsharedBytes;
+    private boolean isReleased;
+
+    private Reservation(Demand demand) {
+      this.demand = demand;
+      unsharedBytes = demand.getTotalBytes();
+      usedBytes += unsharedBytes;
+      getSizeClass(demand).reservedBytes += unsharedBytes;
+    }
+
+    /**
+     * Replaces the demand for payloads by the payloads of {@code response}. {@code abort} must lead
+     * to {@link #release}, and can run more than once.
+     */
+    void pinResponse(GatedResponse response, LongSupplier stalledMillis, Runnable abort) {
+      payloads = listPayloads(response);
+      for (byte[] payload : payloads) {
+        if (payload.length < MIN_TRACKED_BYTES || pinCounts.merge(payload, 1, Integer::sum) == 1) {
+          usedBytes += payload.length;
+        }
+      }
+      unsharedBytes -= demand.payloadBytes;
+      usedBytes -= demand.payloadBytes;
+      if (isTracked(demand)) {
+        readers.put(this, new Reader(stalledMillis, abort));
+      }
+      scheduleGrants();
+    }
+
+    /** Frees the memory. Further calls have no effect. */
+    public void release() {
+      if (isReleased) {
+        return;
+      }
+      isReleased = true;
+      for (byte[] payload : payloads) {
+        if (payload.length < MIN_TRACKED_BYTES
+            || pinCounts.computeIfPresent(payload, (_, count) -> count == 1 ? null : count - 1)
+                == null) {
+          usedBytes -= payload.length;
+        }
+      }
+      payloads = List.of();
+      usedBytes -= unsharedBytes;
+      getSizeClass(demand).reservedBytes -= demand.getTotalBytes();
+      readers.remove(this);
+      scheduleGrants();
+    }
+  }
+
+  /** A response that has waited for {@code timeoutMillis} is refused. */
+  public PageMemory(EventLoop loop, long budgetBytes, long timeoutMillis) {
+    this.loop = loop;
+    this.budgetBytes = budgetBytes;
+    this.timeoutMillis = timeoutMillis;
+    smallResponses = new SizeClass(budgetBytes, budgetBytes / 4);
+    largeResponses = new SizeClass(budgetBytes - budgetBytes / 4, 0);
+  }
+
+  public long getUsedBytes() {
+    return usedBytes;
+  }
+
+  /** Returns the number of responses that wait for their readers or for memory. */
+  public int getPageCount() {
+    return readers.size() + countWaiters();
+  }
+
+  /**
+   * Returns the size of a page, which shrinks from {@code maxBytes} as half of the budget fills.
+   */
+  public int getTargetPageBytes(int maxBytes) {
+    return Math.clamp(
+        (long) (maxBytes * (1 - 2.0 * usedBytes / budgetBytes)),
+        Math.min(MIN_PAGE_BYTES, maxBytes),
+        maxBytes);
+  }
+
+  /** Returns whether {@link #reserve} would complete at once. */
+  public boolean isAvailable(Demand demand) {
+    SizeClass sizeClass = getSizeClass(demand);
+    return !isTracked(demand) || (sizeClass.waiters.isEmpty() && sizeClass.canGrant(demand));
+  }
+
+  /** Returns the reservation when its memory is available, or fails with {@code OVERLOADED}. */
+  public CompletableFuture<Reservation> reserve(Demand demand) {
+    if (isAvailable(demand)) {
+      return completedFuture(new Reservation(demand));
+    }
+    Waiter waiter =
+        new Waiter(demand, loop.getMonotonicMillis() + timeoutMillis, new CompletableFuture<>());
+    getSizeClass(demand).waiters.add(waiter);
+    scheduleCheck();
+    return waiter.grant;
+  }
+
+  /** Reserves without waiting. The caller has checked {@link #isAvailable}, or has had its turn. */
+  public Reservation reserveNow(Demand demand) {
+    return new Reservation(demand);
+  }
+
+  private SizeClass getSizeClass(Demand demand) {
+    return demand.getTotalBytes() <= MAX_SMALL_RESPONSE_BYTES ? smallResponses : largeResponses;
+  }
+
+  private int countWaiters() {
+    return smallResponses.waiters.size() + largeResponses.waiters.size();
+  }
+
+  private void scheduleGrants() {
+    if (!isGrantScheduled && countWaiters() > 0) {
+      isGrantScheduled = true;
+      loop.execute(
+          () -> {
+            isGrantScheduled = false;
+            largeResponses.grantWaiters();
+            smallResponses.grantWaiters();
+          });
+    }
+  }
+
+  private void scheduleCheck() {
+    if (!isCheckScheduled && countWaiters() > 0) {
+      isCheckScheduled = true;
+      loop.schedule(
+          CHECK_INTERVAL_MILLIS,
+          () -> {
+            isCheckScheduled = false;
+            largeResponses.refuseExpiredWaiters();
+            smallResponses.refuseExpiredWaiters();
+            abortStalledReaders();
+            scheduleGrants();
+            scheduleCheck();
+          });
+    }
+  }
+
+  /** Aborts stalled readers, oldest first, until they hold as much as the waiters demand. */
+  private void abortStalledReaders() {
+    long missingBytes = smallResponses.sumWaitingBytes() + largeResponses.sumWaitingBytes();
+    for (Map.Entry<Reservation, Reader> entry : List.copyOf(readers.entrySet())) {
+      if (missingBytes > 0 && entry.getValue().stalledMillis.getAsLong() >= STALL_MILLIS) {
+        missingBytes -= entry.getKey().demand.getTotalBytes();
+        entry.getValue().abort.run();
+      }
+    }
+  }
+
+  private static boolean isTracked(Demand demand) {
+    return demand.getTotalBytes() >= MIN_TRACKED_BYTES;
+  }
+
+  private static List<byte[]> listPayloads(GatedResponse response) {
+    return switch (response) {
+      case GatedResponse.Frames page -> page.frames().stream().map(Frame::payload).toList();
+      case GatedResponse.Patient patient -> List.of(patient.records().getBytes());
+      case GatedResponse.HeldWrite held ->
+          List.of(held.operations().getBytes(), held.review().current().getBytes());
+    };
   }
 }

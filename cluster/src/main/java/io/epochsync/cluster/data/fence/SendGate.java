@@ -57,10 +57,14 @@ public final class SendGate {
     return !activeByTeam.isEmpty();
   }
 
-  /** Sends {@code response}, unless the gate is closed or {@code scope} is no longer visible. */
+  /**
+   * Sends {@code response} and takes over its {@code memory}, unless the gate is closed or {@code
+   * scope} is no longer visible.
+   */
   public boolean trySend(
       GatedResponse response,
       PageScope scope,
+      PageMemory.Reservation memory,
       ResponseChannel channel,
       GatedTransmission.Sender sender) {
     if (!isOpen() || !scope.isStillVisible()) {
@@ -68,7 +72,11 @@ public final class SendGate {
     }
     GatedTransmission transmission =
         new GatedTransmission(
-            context, response, new GatedTransmission.Permit(this, leases, scope), channel, sender);
+            context,
+            response,
+            new GatedTransmission.Permit(this, leases, scope, memory),
+            channel,
+            sender);
     activeByTeam
         .computeIfAbsent(scope.team().getName(), _ -> new LinkedHashSet<>())
         .add(transmission);

@@ -27,7 +27,7 @@ public final class MemoryMonitor {
     pool.trackUsage(MemoryGrant.TRANSFERS, context.smallExports::getRunningWeight);
     pool.trackUsage(MemoryGrant.TRANSFERS, context.largeExports::getRunningWeight);
     pool.trackUsage(MemoryGrant.LOG, () -> context.host.getLogStatus().cachedBytes());
-    pool.trackUsage(MemoryGrant.PAGES, context.pageMemory::getPinnedBytes);
+    pool.trackUsage(MemoryGrant.PAGES, context.pageMemory::getUsedBytes);
   }
 
   public void schedule() {

@@ -7,6 +7,7 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.GatedTransmission;
+import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -32,9 +33,9 @@ import org.jspecify.annotations.Nullable;
  * Sends the pages of one pull, one at a time.
  *
  * <p>A session synchronizes with the leader and then repeats {@link #advance}: it checks access,
- * plans a page from the current state, builds it, and offers it to the send gate. Whatever
- * interrupts these steps leads back to {@code advance} at the same position. The position moves
- * only when a page has been written. Owned by the event loop.
+ * plans a page from the current state, reserves its memory, builds it, and offers it to the send
+ * gate. Whatever interrupts these steps leads back to {@code advance} at the same position. The
+ * position moves only when a page has been written. Owned by the event loop.
  */
 final class PullSession implements GatedTransmission.Sender {
   /** An idle stream gets an empty page this often, which proves that its replica is current. */
@@ -48,6 +49,7 @@ final class PullSession implements GatedTransmission.Sender {
 
   private static final long RESYNC_DEFERRAL_STEP_MILLIS = 200;
   private static final long SMALL_BUILD_ADVANTAGE_MILLIS = 5_000;
+  private static final int MAX_STREAM_PAGE_BYTES = 512 << 10;
 
   private final DataContext context;
   private final PartitionReplica replica;
@@ -60,6 +62,9 @@ final class PullSession implements GatedTransmission.Sender {
   private final Runnable waiter = this::advance;
   private StartPosition position;
   private @Nullable SentPage sentPage;
+
+  /** The memory of the next page, until the send gate takes it over. */
+  private PageMemory.@Nullable Reservation memory;
 
   /** Until this time, a page without events is not worth sending. */
   private long quietUntilMillis;
@@ -136,6 +141,7 @@ final class PullSession implements GatedTransmission.Sender {
   }
 
   private void advance() {
+    releaseMemory();
     Team team = checkAccess();
     if (team == null) {
       return;
@@ -155,19 +161,69 @@ final class PullSession implements GatedTransmission.Sender {
       waitForNews();
       return;
     }
-    AdmissionQueue queue = selectQueue(plan);
     PageBuilder builder = new PageBuilder(context, replica, plan);
-    PageBuilder.BuiltPage cached = builder.buildFromCache();
-    if (cached != null) {
-      sendPage(cached);
-    } else {
+    if (!isMemoryAvailable(plan)) {
       Futures.onComplete(
           context.loop,
-          queue.isBusy()
-              ? queue.submit(1, selectQueueTime(plan, builder), () -> buildPage(team))
-              : queue.submit(1, builder::build),
-          page -> page.ifPresentOrElse(this::sendPage, this::advance),
+          context.pageMemory.reserve(estimateMemory(plan)),
+          reservation -> {
+            memory = reservation;
+            sendWhenBuilt(enqueueBuild(team, plan, builder));
+          },
           pull::fail);
+      return;
+    }
+    PageBuilder.BuiltPage cached = builder.buildFromCache();
+    AdmissionQueue queue = selectQueue(plan);
+    if (cached != null) {
+      reserveMemory(plan);
+      sendPage(cached);
+    } else if (queue.isBusy()) {
+      sendWhenBuilt(enqueueBuild(team, plan, builder));
+    } else {
+      reserveMemory(plan);
+      sendWhenBuilt(queue.submit(1, builder::build));
+    }
+  }
+
+  private CompletableFuture<Optional<PageBuilder.BuiltPage>> enqueueBuild(
+      Team team, PagePlan plan, PageBuilder builder) {
+    return selectQueue(plan).submit(1, selectQueueTime(plan, builder), () -> buildPage(team));
+  }
+
+  private void sendWhenBuilt(CompletableFuture<Optional<PageBuilder.BuiltPage>> build) {
+    Futures.onComplete(
+        context.loop,
+        build,
+        page -> page.ifPresentOrElse(this::sendPage, this::advance),
+        this::failPage);
+  }
+
+  private void failPage(Throwable failure) {
+    releaseMemory();
+    pull.fail(failure);
+  }
+
+  /** The raw size bounds the payloads, whatever their compression. */
+  private PageMemory.Demand estimateMemory(PagePlan plan) {
+    return new PageMemory.Demand(
+        Math.max(0, getEstimator().estimateRawBytes(plan.estimatedBytes())),
+        pull.isStream() ? 0 : plan.estimatedBytes());
+  }
+
+  private boolean isMemoryAvailable(PagePlan plan) {
+    return !plan.scope().hasRecordData() || context.pageMemory.isAvailable(estimateMemory(plan));
+  }
+
+  private void reserveMemory(PagePlan plan) {
+    releaseMemory();
+    memory = context.pageMemory.reserveNow(estimateMemory(plan));
+  }
+
+  private void releaseMemory() {
+    if (memory != null) {
+      memory.release();
+      memory = null;
     }
   }
 
@@ -179,7 +235,8 @@ final class PullSession implements GatedTransmission.Sender {
     }
     PagePlan plan = createPlanner(team).planPage(position);
     boolean delaysRemovals =
-        plan.scope().hasRecordData() && (pull.isStream() || selectQueue(plan).isBusy());
+        plan.scope().hasRecordData()
+            && (pull.isStream() || selectQueue(plan).isBusy() || !isMemoryAvailable(plan));
     return removals != null && delaysRemovals ? removals : plan;
   }
 
@@ -245,23 +302,26 @@ final class PullSession implements GatedTransmission.Sender {
       return completedFuture(Optional.empty());
     }
     PagePlan plan = state.store.findLoaded(() -> createPlanner(team).planPage(position));
-    return plan == null
-        ? completedFuture(Optional.empty())
-        : new PageBuilder(context, replica, plan).build();
+    if (plan == null || (memory == null && !isMemoryAvailable(plan))) {
+      return completedFuture(Optional.empty());
+    }
+    reserveMemory(plan);
+    return new PageBuilder(context, replica, plan).build();
   }
 
   private PagePlanner createPlanner(Team team) {
     int maxBytes = pull.request().maxBytes();
+    int targetBytes =
+        context.pageMemory.getTargetPageBytes(pull.isStream() ? MAX_STREAM_PAGE_BYTES : maxBytes);
     return new PagePlanner(
         state,
         team,
         reader,
-        pull.isStream()
-            ? new PagePlanner.Budget(
-                Math.min(maxBytes, context.pageMemory.getTargetPageBytes()),
-                maxBytes,
-                SizeEstimator.BINARY)
-            : new PagePlanner.Budget(maxBytes, maxBytes, SizeEstimator.JSON));
+        new PagePlanner.Budget(Math.min(maxBytes, targetBytes), maxBytes, getEstimator()));
+  }
+
+  private SizeEstimator getEstimator() {
+    return pull.isStream() ? SizeEstimator.BINARY : SizeEstimator.JSON;
   }
 
   private void sendPage(PageBuilder.BuiltPage page) {
@@ -276,12 +336,18 @@ final class PullSession implements GatedTransmission.Sender {
     sentPage = new SentPage(page.cursor(), plan.hasMore(), isLast);
     replica.addLoad(frames.size());
     if (!plan.scope().hasRecordData()) {
+      releaseMemory();
       new GatedTransmission(context, response, null, pull.channel(), this).start();
     } else if (!replica.isServing(state)) {
       advance();
     } else if (!replica.gate.isOpen()) {
-      synchronize();
-    } else if (!replica.gate.trySend(response, plan.scope(), pull.channel(), this)) {
+      // The page is kept, because a second build can outlast the next lease as well.
+      Futures.onComplete(
+          context.loop, replica.leases.acquire(), _ -> sendPage(page), this::failPage);
+    } else if (replica.gate.trySend(
+        response, plan.scope(), requireNonNull(memory), pull.channel(), this)) {
+      memory = null;
+    } else {
       advance();
     }
   }

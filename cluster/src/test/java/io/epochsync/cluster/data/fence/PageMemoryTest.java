@@ -3,68 +3,116 @@ package io.epochsync.cluster.data.fence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.data.TestLoops;
+import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 final class PageMemoryTest {
-  private static final int BUDGET_BYTES = 100_000;
+  private static final int BUDGET_BYTES = 1 << 20;
+  private static final int LARGE_BYTES = BUDGET_BYTES / 4;
+  private static final int SMALL_BYTES = BUDGET_BYTES / 16;
+  private static final long TIMEOUT_MILLIS = 8_000;
 
-  private final PageMemory memory = new PageMemory(BUDGET_BYTES);
+  private final Scheduler scheduler = new Scheduler(1);
+  private final PageMemory memory =
+      new PageMemory(TestLoops.startLoop(scheduler), BUDGET_BYTES, TIMEOUT_MILLIS);
   private final List<String> abortedReaders = new ArrayList<>();
 
   @Test
-  void oldestResponseIsAbortedAboveTheBudget() {
-    pinPayload("first", new byte[BUDGET_BYTES / 2]);
-    pinPayload("second", new byte[BUDGET_BYTES / 2]);
+  void responsesWaitInArrivalOrderForReadersThatMakeProgress() {
+    PageMemory.Reservation first = pinPayload("first", new byte[3 * LARGE_BYTES], 0);
+    CompletableFuture<PageMemory.Reservation> second = reserveBytes(3 * LARGE_BYTES);
+    CompletableFuture<PageMemory.Reservation> third = reserveBytes(LARGE_BYTES);
+    scheduler.runFor(TIMEOUT_MILLIS / 2);
+    assertThat(second).isNotDone();
+    first.release();
+    scheduler.runFor(1);
+    assertThat(second).isCompleted();
+    assertThat(third).isNotDone();
     assertThat(abortedReaders).isEmpty();
-    pinPayload("third", new byte[BUDGET_BYTES / 2]);
-    assertThat(abortedReaders).containsExactly("first");
+  }
+
+  @Test
+  void stalledReadersAreAbortedOnlyAsFarAsWaitersNeedTheirMemory() {
+    pinPayload("slow", new byte[LARGE_BYTES], PageMemory.STALL_MILLIS - 1);
+    pinPayload("stalled", new byte[LARGE_BYTES], PageMemory.STALL_MILLIS);
+    pinPayload("also stalled", new byte[LARGE_BYTES], PageMemory.STALL_MILLIS);
+    scheduler.runFor(TIMEOUT_MILLIS);
+    assertThat(abortedReaders).isEmpty();
+    CompletableFuture<PageMemory.Reservation> waiter = reserveBytes(LARGE_BYTES);
+    scheduler.runFor(TIMEOUT_MILLIS);
+    assertThat(waiter).isCompleted();
+    assertThat(abortedReaders).containsExactly("stalled");
+  }
+
+  @Test
+  void waiterIsRefusedAfterTheTimeout() {
+    pinPayload("first", new byte[BUDGET_BYTES], 0);
+    CompletableFuture<PageMemory.Reservation> waiter = reserveBytes(LARGE_BYTES);
+    scheduler.runFor(2 * TIMEOUT_MILLIS);
+    assertThat(waiter.exceptionNow()).isInstanceOf(ApiException.class);
+  }
+
+  @Test
+  void responseLargerThanTheBudgetRunsAloneAndDoesNotBlockSmallOnes() {
+    pinPayload("first", new byte[2 * BUDGET_BYTES], 0);
+    assertThat(reserveBytes(LARGE_BYTES)).isNotDone();
+    assertThat(reserveBytes(SMALL_BYTES)).isCompleted();
+  }
+
+  @Test
+  void smallResponsesDoNotStarveALargeOne() {
+    for (int index = 0; index < BUDGET_BYTES / SMALL_BYTES; index++) {
+      assertThat(reserveBytes(SMALL_BYTES)).isCompleted();
+    }
+    assertThat(reserveBytes(SMALL_BYTES)).isNotDone();
+    assertThat(reserveBytes(LARGE_BYTES)).isCompleted();
   }
 
   @Test
   void sharedPayloadCountsOnceUntilItsLastReaderEnds() {
-    byte[] payload = new byte[BUDGET_BYTES];
-    List.of("first", "second", "third").forEach(reader -> pinPayload(reader, payload));
-    memory.unpin("first");
-    assertThat(abortedReaders).isEmpty();
-    pinPayload("other", new byte[BUDGET_BYTES / 2]);
-    assertThat(abortedReaders).containsExactly("second", "third");
-  }
-
-  @Test
-  void responseLargerThanTheBudgetIsNotAbortedByItselfOrBySmallOnes() {
-    pinPayload("large", new byte[2 * BUDGET_BYTES]);
-    pinPayload("small", new byte[100]);
-    assertThat(abortedReaders).isEmpty();
-  }
-
-  @Test
-  void abortedResponseIsReleasedOnce() {
-    pinPayload("first", new byte[BUDGET_BYTES]);
-    pinPayload("second", new byte[BUDGET_BYTES]);
-    memory.unpin("first");
-    pinPayload("third", new byte[BUDGET_BYTES]);
-    assertThat(abortedReaders).containsExactly("first", "second");
+    byte[] payload = new byte[LARGE_BYTES];
+    PageMemory.Reservation first = pinPayload("first", payload, 0);
+    PageMemory.Reservation second = pinPayload("second", payload, 0);
+    assertThat(memory.getUsedBytes()).isEqualTo(LARGE_BYTES);
+    first.release();
+    first.release();
+    assertThat(memory.getUsedBytes()).isEqualTo(LARGE_BYTES);
+    second.release();
+    assertThat(memory.getUsedBytes()).isZero();
   }
 
   @Test
   void pagesShrinkAsMemoryFillsAndGrowAgain() {
-    int initialBytes = memory.getTargetPageBytes();
-    pinPayload("first", new byte[BUDGET_BYTES / 4]);
-    assertThat(memory.getTargetPageBytes()).isEqualTo(initialBytes / 2);
-    pinPayload("second", new byte[BUDGET_BYTES / 2]);
-    assertThat(memory.getTargetPageBytes()).isBetween(Limits.MIN_PAGE_BYTES, initialBytes / 4);
-    memory.unpin("first");
-    memory.unpin("second");
-    assertThat(memory.getTargetPageBytes()).isEqualTo(initialBytes);
+    int maxBytes = Limits.DEFAULT_PAGE_BYTES;
+    PageMemory.Reservation first = reserveBytes(BUDGET_BYTES / 4).join();
+    assertThat(memory.getTargetPageBytes(maxBytes)).isEqualTo(maxBytes / 2);
+    PageMemory.Reservation second = reserveBytes(BUDGET_BYTES / 2).join();
+    assertThat(memory.getTargetPageBytes(maxBytes)).isBetween(Limits.MIN_PAGE_BYTES, maxBytes / 4);
+    first.release();
+    second.release();
+    assertThat(memory.getTargetPageBytes(maxBytes)).isEqualTo(maxBytes);
   }
 
-  private void pinPayload(String reader, byte[] payload) {
-    Frame frame = new Frame(Frame.Type.CHANGES, 0, payload);
-    memory.pin(
-        reader, new GatedResponse.Frames(List.of(frame), true), () -> abortedReaders.add(reader));
+  private CompletableFuture<PageMemory.Reservation> reserveBytes(int byteCount) {
+    return memory.reserve(new PageMemory.Demand(byteCount, 0));
+  }
+
+  private PageMemory.Reservation pinPayload(String reader, byte[] payload, long stalledMillis) {
+    PageMemory.Reservation reservation = reserveBytes(payload.length).resultNow();
+    reservation.pinResponse(
+        new GatedResponse.Frames(List.of(new Frame(Frame.Type.CHANGES, 0, payload)), true),
+        () -> stalledMillis,
+        () -> {
+          abortedReaders.add(reader);
+          reservation.release();
+        });
+    return reservation;
   }
 }

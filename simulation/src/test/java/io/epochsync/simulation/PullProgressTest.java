@@ -1,0 +1,109 @@
+package io.epochsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.client.Edit;
+import io.epochsync.cluster.api.SyncService.PageEncoding;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.ClusterShape;
+import io.epochsync.simulation.cluster.SimulatedSocket;
+import io.epochsync.simulation.workload.DirectReader;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A pull that has started ends with its page, and is not aborted only to be built again. */
+final class PullProgressTest {
+  private static final int TEAM_COUNT = 12;
+  private static final int NOTE_BYTES = 40_000;
+
+  /** The pages grant of this heap holds fewer than half of the teams' pages. */
+  private final Scenario scenario =
+      new Scenario(new ClusterShape(3, 1, 3, 1 << 20, 4 << 20, Long.MAX_VALUE, 300_000));
+
+  private final Random random = new Random(1);
+
+  @ParameterizedTest
+  @EnumSource
+  void slowReadersThatExceedThePageMemoryAllGetTheirPages(PageEncoding encoding) {
+    List<DirectReader> readers = createTeams();
+    List<DirectReader.Pull> pulls = new ArrayList<>();
+    for (DirectReader reader : readers) {
+      pulls.add(startPull(reader, encoding));
+      pulls.getLast().socket().setSpeed(new SimulatedSocket.Speed(NOTE_BYTES / 10, 50));
+    }
+    pulls.forEach(pull -> scenario.awaitResult(pull.end()));
+    assertThat(readers).allMatch(PullProgressTest::hasReceivedState);
+  }
+
+  @Test
+  void stalledReadersDoNotBlockAnother() {
+    List<DirectReader> readers = createTeams();
+    for (DirectReader reader : readers.subList(1, TEAM_COUNT / 2)) {
+      DirectReader.Pull pull = startPull(reader, PageEncoding.JSON);
+      pull.socket().setSpeed(SimulatedSocket.Speed.STALLED);
+    }
+    scenario.scheduler.runFor(500);
+    scenario.awaitResult(startPull(readers.getFirst(), PageEncoding.JSON).end());
+    assertThat(hasReceivedState(readers.getFirst())).isTrue();
+  }
+
+  @Test
+  void largePatientIsPulledAfterItsMirrorHasBecomeItsHome() {
+    Scenario unlimited = new Scenario(1);
+    unlimited.awaitResult(
+        unlimited.administrator.importPatient("p1", List.of("south"), createRecords(8)));
+    for (List<String> teams : List.of(List.of("south", "north"), List.of("north"))) {
+      unlimited.awaitResult(unlimited.administrator.assignPatient("p1", teams));
+      unlimited.scheduler.runFor(600_000);
+      DirectReader reader = new DirectReader(unlimited.cluster, Scenario.NURSE, "north");
+      unlimited.awaitResult(
+          reader.startPull(unlimited.leader, NOTE_BYTES, PageEncoding.BINARY, false).end());
+      assertThat(hasReceivedState(reader)).isTrue();
+    }
+  }
+
+  private List<DirectReader> createTeams() {
+    List<DirectReader> readers = new ArrayList<>();
+    for (int index = 0; index < TEAM_COUNT; index++) {
+      String team = "team" + index;
+      scenario.awaitResult(scenario.administrator.createTeam(team));
+      scenario.awaitResult(scenario.administrator.setMembership(team, Scenario.NURSE.user(), true));
+      scenario.awaitResult(
+          scenario.administrator.importPatient("p" + index, List.of(team), createRecords(1)));
+      readers.add(new DirectReader(scenario.cluster, Scenario.NURSE, team));
+    }
+    return readers;
+  }
+
+  private Operations createRecords(int recordCount) {
+    return Operations.encode(
+        IntStream.range(0, recordCount)
+            .mapToObj(
+                index -> Operation.create("r" + index, Edit.createTextField("note", createNote())))
+            .toList());
+  }
+
+  private String createNote() {
+    byte[] bytes = new byte[NOTE_BYTES / 2];
+    random.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private DirectReader.Pull startPull(DirectReader reader, PageEncoding encoding) {
+    return reader.startPull(scenario.leader, Limits.DEFAULT_PAGE_BYTES, encoding, false);
+  }
+
+  private static boolean hasReceivedState(DirectReader reader) {
+    return reader.takeEvents().stream()
+        .anyMatch(event -> event instanceof Event.State state && state.last());
+  }
+}
