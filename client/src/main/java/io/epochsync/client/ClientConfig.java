@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a client.
@@ -18,6 +19,7 @@ import java.util.function.Supplier;
  * @param requestTimeout how long a request may make no progress before it is repeated elsewhere
  * @param teamRefreshInterval how often a following client looks for new teams and leaders
  * @param maxPageBytes the target size of a page, which is one transaction
+ * @param user the user who must own the store, or null to take the user from the first token
  */
 public record ClientConfig(
     List<String> baseUrls,
@@ -26,12 +28,16 @@ public record ClientConfig(
     Duration requestTimeout,
     Duration teamRefreshInterval,
     int maxPageBytes,
-    Backoff.Policy backoff) {
+    Backoff.Policy backoff,
+    @Nullable String user) {
   public ClientConfig {
     if (baseUrls.isEmpty()) {
       throw new IllegalArgumentException("baseUrls must contain at least one URL");
     }
     baseUrls = Collections.unmodifiableList(new ArrayList<>(baseUrls));
+    if (user != null) {
+      Edit.requireIdentifier("user", user);
+    }
     requirePositive("maxOfflineDuration", maxOfflineDuration);
     requirePositive("requestTimeout", requestTimeout);
     requirePositive("teamRefreshInterval", teamRefreshInterval);
@@ -55,12 +61,20 @@ public record ClientConfig(
         Duration.ofSeconds(20),
         Duration.ofSeconds(30),
         Limits.DEFAULT_PAGE_BYTES,
-        Backoff.Policy.DEFAULT);
+        Backoff.Policy.DEFAULT,
+        null);
   }
 
   public ClientConfig withMaxOfflineDuration(Duration value) {
     return new ClientConfig(
-        baseUrls, tokenSupplier, value, requestTimeout, teamRefreshInterval, maxPageBytes, backoff);
+        baseUrls,
+        tokenSupplier,
+        value,
+        requestTimeout,
+        teamRefreshInterval,
+        maxPageBytes,
+        backoff,
+        user);
   }
 
   public ClientConfig withRequestTimeout(Duration value) {
@@ -71,12 +85,20 @@ public record ClientConfig(
         value,
         teamRefreshInterval,
         maxPageBytes,
-        backoff);
+        backoff,
+        user);
   }
 
   public ClientConfig withTeamRefreshInterval(Duration value) {
     return new ClientConfig(
-        baseUrls, tokenSupplier, maxOfflineDuration, requestTimeout, value, maxPageBytes, backoff);
+        baseUrls,
+        tokenSupplier,
+        maxOfflineDuration,
+        requestTimeout,
+        value,
+        maxPageBytes,
+        backoff,
+        user);
   }
 
   public ClientConfig withMaxPageBytes(int value) {
@@ -87,7 +109,8 @@ public record ClientConfig(
         requestTimeout,
         teamRefreshInterval,
         value,
-        backoff);
+        backoff,
+        user);
   }
 
   public ClientConfig withBackoff(Backoff.Policy value) {
@@ -98,6 +121,19 @@ public record ClientConfig(
         requestTimeout,
         teamRefreshInterval,
         maxPageBytes,
+        value,
+        user);
+  }
+
+  public ClientConfig withUser(String value) {
+    return new ClientConfig(
+        baseUrls,
+        tokenSupplier,
+        maxOfflineDuration,
+        requestTimeout,
+        teamRefreshInterval,
+        maxPageBytes,
+        backoff,
         value);
   }
 

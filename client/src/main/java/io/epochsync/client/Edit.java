@@ -147,7 +147,7 @@ public record Edit(
     }
   }
 
-  private static void requireIdentifier(String parameter, String value) {
+  static void requireIdentifier(String parameter, String value) {
     if (!Identifiers.isValid(value)) {
       throw new IllegalArgumentException(
           parameter + " \"" + value + "\" does not match " + Identifiers.PATTERN);

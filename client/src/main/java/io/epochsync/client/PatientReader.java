@@ -23,14 +23,23 @@ final class PatientReader {
     this.context = context;
   }
 
-  /** Returns whether the team synced within {@code maxOfflineDuration} of the wall-clock time. */
+  /**
+   * Returns whether the team synced within {@code maxOfflineDuration} of the wall-clock time. Once
+   * it has not, it stays hidden until it syncs, whatever the clock says.
+   */
   boolean isTeamVisible(String team) {
     long lastSyncMillis = context.store.getLastSyncMillis(team);
+    if (lastSyncMillis == 0 || context.unsavedRemovals.isTeamHidden(team)) {
+      return false;
+    }
     // The absolute value keeps a clock that was set far back from extending the duration.
-    return lastSyncMillis != 0
-        && !context.unsavedRemovals.isTeamHidden(team)
-        && Math.abs(context.runtime.scheduler().getWallClockMillis() - lastSyncMillis)
-            <= context.config.maxOfflineDuration().toMillis();
+    boolean hasExpired =
+        Math.abs(context.runtime.scheduler().getWallClockMillis() - lastSyncMillis)
+            > context.config.maxOfflineDuration().toMillis();
+    if (hasExpired) {
+      context.unsavedRemovals.markUnverified(team);
+    }
+    return !hasExpired;
   }
 
   List<String> listTeams() {

@@ -4,6 +4,7 @@ import io.epochsync.client.routing.NodeHealth;
 import io.epochsync.client.routing.Route;
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.runtime.Transport;
+import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.PageReader;
 import io.epochsync.client.wire.Problem;
@@ -101,6 +102,12 @@ abstract class RequestLoop {
     return exchange != null && exchange.status != Problem.NO_RESPONSE;
   }
 
+  /** Returns the identity in the token of the open request, or null. */
+  final @Nullable Identity getRequestIdentity() {
+    String token = exchange == null ? null : exchange.token;
+    return token == null ? null : ResponseDecoder.decodeIdentity(token);
+  }
+
   final boolean isIdle() {
     return exchange == null && timer == null;
   }
@@ -196,6 +203,7 @@ abstract class RequestLoop {
     private final TokenSource tokenSource = context.tokenSource;
     private volatile int status = Problem.NO_RESPONSE;
     private volatile boolean isWaitingForToken;
+    private volatile @Nullable String token;
     private volatile @Nullable Problem tokenProblem;
     private @Nullable String retryAfter;
     private boolean isMalformed;
@@ -270,7 +278,9 @@ abstract class RequestLoop {
     private String getToken() {
       isWaitingForToken = true;
       try {
-        return tokenSource.getToken();
+        String newToken = tokenSource.getToken();
+        token = newToken;
+        return newToken;
       } catch (SyncException e) {
         tokenProblem = e.getProblem();
         throw e;

@@ -7,16 +7,21 @@ import java.util.TreeSet;
 
 /** Erases a whole store, so that another user or device can own it. */
 record StoreWiper(SyncContext context, PatientReader patientReader, WriteQueue writeQueue) {
-  /** Throws {@link SyncException} if writes are queued and {@code force} is false. */
+  /**
+   * Throws {@link SyncException} if the store has the only copy of a write and {@code force} is
+   * false.
+   */
   void requirePermission(boolean force) {
-    long queuedCount =
-        context.store.getWrites().listWrites().stream().filter(LocalWrite::isQueued).count();
-    if (queuedCount > 0 && !force) {
+    long unsentCount =
+        context.store.getWrites().listWrites().stream().filter(LocalWrite::isOnlyCopy).count();
+    if (unsentCount > 0 && !force) {
       throw new SyncException(
           "wipe refused",
           Problem.ofLocalFailure(
               Problem.UNSENT_WRITES,
-              "the number of unsent writes is " + queuedCount + ", and force is false"));
+              "the number of queued and rejected writes is "
+                  + unsentCount
+                  + ", and force is false"));
     }
   }
 
@@ -32,6 +37,7 @@ record StoreWiper(SyncContext context, PatientReader patientReader, WriteQueue w
     context.unsavedRemovals.saveRemovals(writeQueue::reconcileWrites);
     writeQueue.deleteAll();
     context.tokenSource = new TokenSource(context);
+    context.ownership.reset();
     context.storage.completeErasure();
   }
 }

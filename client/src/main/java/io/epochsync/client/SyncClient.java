@@ -16,7 +16,9 @@ import java.util.function.Supplier;
  * used only during {@link #sync} and between {@link #startFollowing} and {@link #stopFollowing}.
  *
  * <p>Thread-safe. Every method can throw {@link StorageException}, and waits while a page is being
- * stored, so call none of them on a user interface thread.
+ * stored, so call none of them on a user interface thread. After a token of anyone but the store's
+ * owner, the methods that read or write throw {@link SyncException} until the token supplier
+ * returns the owner's again.
  */
 public final class SyncClient implements AutoCloseable {
   private final SyncContext context;
@@ -33,7 +35,11 @@ public final class SyncClient implements AutoCloseable {
     engine = new SyncEngine(context, writeQueue, patientReader, pageProcessor);
   }
 
-  /** Opens a client that trusts the platform's certificate authorities. It owns {@code storage}. */
+  /**
+   * Opens a client that trusts the platform's certificate authorities. It owns {@code storage}.
+   *
+   * @throws SyncException if the store belongs to another user than {@link ClientConfig#user}
+   */
   public static SyncClient open(ClientConfig config, Storage storage) {
     config.baseUrls().forEach(BaseUrls::requireSecure);
     return open(config, storage, ClientRuntime.createDefault(null));
@@ -49,7 +55,15 @@ public final class SyncClient implements AutoCloseable {
   public static SyncClient open(ClientConfig config, Storage storage, ClientRuntime runtime) {
     SyncContext context = new SyncContext(config, storage, runtime);
     synchronized (context) {
-      return new SyncClient(context);
+      try {
+        context.ownership.requireConfiguredUser();
+        return new SyncClient(context);
+      } catch (RuntimeException e) {
+        runtime.transport().close();
+        runtime.scheduler().close();
+        storage.close();
+        throw e;
+      }
     }
   }
 
@@ -90,10 +104,13 @@ public final class SyncClient implements AutoCloseable {
    * @return the write's idempotency key
    */
   public String write(Edit edit) {
-    return callLocked(
+    return callAsOwner(
         () -> {
           LocalWrite write = writeQueue.enqueue(edit);
-          context.tokenSource.bindStoreIfUnowned();
+          if (context.ownership.getOwner() == null) {
+            // The owner must be the author of this write, not the user of a later token.
+            context.tokenSource.refreshToken();
+          }
           engine.addUpload(write);
           engine.advance();
           return write.mutation().key();
@@ -102,27 +119,27 @@ public final class SyncClient implements AutoCloseable {
 
   /** Returns the teams that have synced within {@code maxOfflineDuration}, in ascending order. */
   public List<String> listTeams() {
-    return callLocked(patientReader::listTeams);
+    return callAsOwner(patientReader::listTeams);
   }
 
   /** Returns the IDs of the team's patients in ascending order. */
   public List<String> listPatients(String team) {
-    return callLocked(() -> patientReader.listPatients(team));
+    return callAsOwner(() -> patientReader.listPatients(team));
   }
 
   /** Returns the patient if one of the visible teams has it. */
   public Optional<PatientView> getPatient(String patient) {
-    return callLocked(() -> Optional.ofNullable(patientReader.readPatient(patient)));
+    return callAsOwner(() -> Optional.ofNullable(patientReader.readPatient(patient)));
   }
 
   /** Returns the queued, held and rejected writes in the order in which they were made. */
   public List<LocalWrite> listWrites() {
-    return callLocked(patientReader::listUnappliedWrites);
+    return callAsOwner(patientReader::listUnappliedWrites);
   }
 
   /** Returns this device's held writes to {@code patient} in the order in which they were made. */
   public List<LocalWrite> listHeldWrites(String patient) {
-    return callLocked(() -> patientReader.listHeldWrites(patient));
+    return callAsOwner(() -> patientReader.listHeldWrites(patient));
   }
 
   /** Makes a following client ask for the outcome of its held writes now. Each sync asks too. */
@@ -136,7 +153,7 @@ public final class SyncClient implements AutoCloseable {
 
   /** Deletes a held or rejected write from this device, and returns whether there was one. */
   public boolean dismissWrite(String key) {
-    return callLocked(
+    return callAsOwner(
         () -> {
           boolean wasDismissed = writeQueue.dismissWrite(key);
           engine.advance();
@@ -145,12 +162,13 @@ public final class SyncClient implements AutoCloseable {
   }
 
   /**
-   * Stops following and syncing, and erases everything in the store. The next token decides its new
-   * owner.
+   * Stops following and syncing, and erases everything in the store. {@link ClientConfig#user} or
+   * else the next token decides its new owner.
    *
-   * @param force whether to erase queued writes too, which the server may not have
-   * @throws SyncException with the code {@code unsent_writes}, and without any effect, if writes
-   *     are queued and {@code force} is false
+   * @param force whether to erase queued and rejected writes too, of which the store may have the
+   *     only copy
+   * @throws SyncException with the code {@code unsent_writes}, and without any effect, if there are
+   *     such writes and {@code force} is false
    */
   public void wipe(boolean force) {
     runLocked(
@@ -189,6 +207,14 @@ public final class SyncClient implements AutoCloseable {
         () -> {
           action.run();
           return true;
+        });
+  }
+
+  private <T> T callAsOwner(Supplier<T> action) {
+    return callLocked(
+        () -> {
+          context.ownership.requireAccess();
+          return action.get();
         });
   }
 

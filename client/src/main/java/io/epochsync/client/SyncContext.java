@@ -24,6 +24,7 @@ final class SyncContext {
   final Storage storage;
   final LocalStore store;
   final UnsavedRemovals unsavedRemovals;
+  final Ownership ownership = new Ownership(this);
   final NodeHealth nodeHealth;
   final List<SyncListener> listeners = new CopyOnWriteArrayList<>();
 

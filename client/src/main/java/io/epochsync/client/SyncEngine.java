@@ -48,6 +48,7 @@ final class SyncEngine implements RequestLoop.Observer {
   private final PageProcessor pageProcessor;
   private final Maintenance maintenance;
   private final TeamDirectory directory;
+  private final OwnerProver ownerProver;
   private final StatusChecker statusChecker;
   private final Map<String, TeamPuller> pullers = new TreeMap<>();
   private final Map<String, TeamUploader> uploaders = new TreeMap<>();
@@ -65,6 +66,7 @@ final class SyncEngine implements RequestLoop.Observer {
     this.pageProcessor = pageProcessor;
     maintenance = new Maintenance(context, patientReader, pageProcessor);
     directory = new TeamDirectory(context, this, this::handleTeamList);
+    ownerProver = new OwnerProver(context, this, directory.getReplicas(NO_TEAM), pageProcessor);
     statusChecker =
         new StatusChecker(
             context, this, directory.getReplicas(NO_TEAM), writeQueue, this::addUpload);
@@ -136,7 +138,9 @@ final class SyncEngine implements RequestLoop.Observer {
   @Override
   public void advance() {
     pullers.values().removeIf(puller -> puller.isTeamRemoved);
-    if (isActive()) {
+    if (isActive() && context.ownership.needsProof()) {
+      advanceOwnerProof();
+    } else if (isActive()) {
       advanceRequests();
     }
     if (!isActive()) {
@@ -163,6 +167,18 @@ final class SyncEngine implements RequestLoop.Observer {
 
   private boolean isActive() {
     return context.isFollowing || !syncs.isEmpty();
+  }
+
+  /**
+   * Sends nothing else, because no request may have a token that is not known to be the owner's.
+   */
+  private void advanceOwnerProof() {
+    ownerProver.poll();
+    for (Sync sync : new ArrayList<>(syncs)) {
+      if (sync.future.isDone() || sync.failedLoops.contains(ownerProver)) {
+        finishSync(sync, new SyncException("sync failed", sync.permanentProblem));
+      }
+    }
   }
 
   private void advanceRequests() {
@@ -272,6 +288,7 @@ final class SyncEngine implements RequestLoop.Observer {
 
   private void cancelRequests() {
     directory.cancel();
+    ownerProver.cancel();
     statusChecker.cancel();
     pullers.values().forEach(RequestLoop::cancel);
     uploaders.values().forEach(RequestLoop::cancel);

@@ -4,7 +4,7 @@ import io.epochsync.client.wire.Problem;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The failure of {@link SyncClient#sync}, or a refused {@link SyncClient#wipe}. Queued writes and
+ * The failure of {@link SyncClient#sync}, or a call that the client refuses. Queued writes and
  * applied pages are kept.
  */
 public final class SyncException extends RuntimeException {

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,8 +78,7 @@ final class TeamUploader extends BatchLoop {
       send(
           RequestEncoder.PUSH_PATH,
           JSON_MEDIA_TYPE,
-          RequestEncoder.encodePush(
-              batch.stream().map(LocalWrite::toPushedMutation).collect(Collectors.toList())));
+          RequestEncoder.encodePush(writeQueue.createPushedMutations(batch)));
     } else if (!deferredPatients.isEmpty()) {
       endDeferral();
     } else {

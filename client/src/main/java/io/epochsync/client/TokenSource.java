@@ -1,7 +1,6 @@
 package io.epochsync.client;
 
 import io.epochsync.client.store.Identity;
-import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.ResponseDecoder;
 import java.util.concurrent.CompletableFuture;
@@ -11,8 +10,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls the application's token supplier, and passes on only tokens of the store's owner. The first
- * token that names a user decides the owner.
+ * Calls the application's token supplier, and passes on only tokens that {@link Ownership} accepts.
  *
  * <p>Concurrent requests share one call. If the supplier throws or exceeds its timeout, they use
  * the last token, so removals and pushes continue. The client's lock guards all fields, and is not
@@ -26,9 +24,6 @@ final class TokenSource {
   private long callDeadlineMillis;
   private boolean isSupplierBlocked;
   private @Nullable String lastToken;
-
-  /** The owner that this instance decided, even if the storage has failed to record it. */
-  private @Nullable Identity newOwner;
 
   TokenSource(SyncContext context) {
     this.context = context;
@@ -60,37 +55,9 @@ final class TokenSource {
     }
   }
 
-  /** Starts to find the owner of a store that has none, so that a write keeps its author. */
-  void bindStoreIfUnowned() {
-    if (context.store.getMetadata().owner() == null) {
-      call = getOrStartCall();
-    }
-  }
-
-  /** Binds an unowned store to {@code identity}, or throws if the store has another owner. */
-  void requireOwner(@Nullable Identity identity) {
-    Identity storedOwner = context.store.getMetadata().owner();
-    Identity owner = storedOwner != null ? storedOwner : newOwner;
-    if (owner != null && !owner.equals(identity)) {
-      lastToken = null;
-      throw new SyncException(
-          "sync refused",
-          Problem.ofLocalFailure(
-              Problem.IDENTITY_MISMATCH,
-              "the store belongs to "
-                  + owner
-                  + ", but the token names "
-                  + (identity == null ? "no user" : identity)));
-    }
-    if (storedOwner == null && identity != null) {
-      newOwner = identity;
-      try {
-        context.store.runUpdate(() -> context.store.setOwner(identity));
-      } catch (StorageException e) {
-        // A full disk must not stop the request. The next token repeats the update.
-        context.reportStorageFailure(e);
-      }
-    }
+  /** Starts a call of the supplier, so that {@link Ownership} sees the current token. */
+  void refreshToken() {
+    call = getOrStartCall();
   }
 
   private CompletableFuture<String> getOrStartCall() {
@@ -113,7 +80,9 @@ final class TokenSource {
         if (context.isClosed || context.tokenSource != this) {
           throw new SyncException("the client was closed or its store was wiped", null);
         }
-        requireOwner(identity);
+        // It stays null if the token is refused.
+        lastToken = null;
+        context.ownership.requireOwner(identity);
         lastToken = token;
       }
       result.complete(token);

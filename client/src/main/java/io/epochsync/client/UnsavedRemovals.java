@@ -39,7 +39,9 @@ final class UnsavedRemovals {
   /** The teams that lose all their patients, and whose cursor is still stored. */
   private final Set<String> clearedTeams = new LinkedHashSet<>();
 
-  /** The teams for which an earlier process may have had unsaved removals. */
+  /**
+   * The teams that may lack removals: they have expired, or an earlier process did not save some.
+   */
   private final Set<String> unverifiedTeams = new HashSet<>();
 
   private boolean isMarkerSet;
@@ -104,6 +106,12 @@ final class UnsavedRemovals {
     updateMarker();
   }
 
+  /** Hides {@code team} until all its removals have arrived. */
+  void markUnverified(String team) {
+    unverifiedTeams.add(team);
+    updateMarker();
+  }
+
   /** Records that this process has received all removals of {@code team}. */
   void markVerified(String team) {
     unverifiedTeams.remove(team);
@@ -143,7 +151,21 @@ final class UnsavedRemovals {
         hasJustFailed = true;
       }
     }
+    trySaveUnverifiedTeams();
     updateMarker();
+  }
+
+  /** Replaces the marker, which hides every team after a restart, by a row for each team. */
+  private void trySaveUnverifiedTeams() {
+    unverifiedTeams.retainAll(store.listTeams());
+    if (!unverifiedTeams.isEmpty()) {
+      try {
+        store.runUpdate(() -> unverifiedTeams.forEach(team -> store.setLastSyncMillis(team, 0)));
+        unverifiedTeams.clear();
+      } catch (StorageException e) {
+        // The marker stays set.
+      }
+    }
   }
 
   private void resetTeam(String team) {

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,25 @@ final class WriteQueue {
       context.notifyListeners(listener -> listener.onWriteResolved(write));
     }
     return write;
+  }
+
+  /**
+   * Returns the mutations to push for {@code batch}. A write that is queued before its patient's
+   * admission creates the patient too, so its outcome does not depend on where a batch ends.
+   */
+  List<Mutation> createPushedMutations(List<LocalWrite> batch) {
+    Map<String, Optional<LocalWrite>> admissions = new HashMap<>();
+    List<Mutation> mutations = new ArrayList<>();
+    for (LocalWrite write : batch) {
+      mutations.add(
+          admissions
+              .computeIfAbsent(write.mutation().patient(), this::findQueuedAdmission)
+              .filter(admission -> admission.sequence() > write.sequence())
+              .map(admission -> write.withAdmission(admission.mutation()))
+              .orElse(write)
+              .toPushedMutation());
+    }
+    return mutations;
   }
 
   /** Stores the results of a push by sequence. None has the status {@code RETRY}. */
@@ -224,6 +244,12 @@ final class WriteQueue {
     store.deleteAll();
     appliedGenerations.clear();
     resyncedPatients.clear();
+  }
+
+  private Optional<LocalWrite> findQueuedAdmission(String patient) {
+    return store.getWrites().listWrites(patient).stream()
+        .filter(write -> write.isQueued() && write.mutation().createPatient())
+        .findFirst();
   }
 
   private void markSupersededWrites(Edit edit) {

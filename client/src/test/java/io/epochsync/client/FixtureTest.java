@@ -134,7 +134,7 @@ final class FixtureTest {
               argument,
               Problem.IDENTITY_MISMATCH,
               () ->
-                  client.context.tokenSource.requireOwner(
+                  client.context.ownership.requireOwner(
                       new Identity(
                           argument.get("user").asText(), argument.get("device").asText())));
       case "wipe" ->
@@ -179,9 +179,7 @@ final class FixtureTest {
   private void pushWrites(JsonNode step) throws IOException {
     List<LocalWrite> batch = client.listWrites().stream().filter(LocalWrite::isQueued).toList();
     JsonNode mutations =
-        JSON.readTree(
-                RequestEncoder.encodePush(
-                    batch.stream().map(LocalWrite::toPushedMutation).toList()))
+        JSON.readTree(RequestEncoder.encodePush(client.queue.createPushedMutations(batch)))
             .get("mutations");
     for (JsonNode mutation : mutations) {
       ((ObjectNode) mutation)

@@ -10,6 +10,7 @@ import io.epochsync.client.store.StorageException;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Page;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -54,6 +55,24 @@ final class FullDiskTest extends ScriptedClientTest {
     startFollowing();
     transport.getOpen(PULL).streamPage(createPage("c3", createRemoval("q0")));
     assertThat(client.listPatients("north")).containsExactly("p1");
+  }
+
+  @Test
+  void keepsExpiredTeamHiddenAfterClockIsSetBackAndRestart() {
+    disk.maxRowChanges = 0;
+    scheduler.shiftWallClock(Duration.ofDays(8).toMillis());
+    assertThat(client.listTeams()).isEmpty();
+    scheduler.shiftWallClock(-Duration.ofDays(8).toMillis());
+    assertThat(client.listTeams()).isEmpty();
+    for (int maxRowChanges : new int[] {0, Integer.MAX_VALUE}) {
+      disk.maxRowChanges = maxRowChanges;
+      client.close();
+      openClient();
+      assertThat(client.getPatient("p1")).isEmpty();
+    }
+    assertThat(storage.hasRemovalMarker()).isFalse();
+    storePatients(0);
+    assertThat(client.getPatient("p1")).isPresent();
   }
 
   @Test

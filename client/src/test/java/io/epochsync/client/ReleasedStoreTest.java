@@ -4,22 +4,11 @@ import static io.epochsync.client.Pages.createChange;
 import static io.epochsync.client.Pages.createPage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.client.sqlite.SqliteStorage;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.protocol.Operation;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.stream.Collectors;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
   "0.1.0, '\"lost patient\"', 01a31893-3e80-7629-a73b-fa533f07a4cb, 01a31893-3e80-7fb9-b844-86c2017a2c41",
   "0.2.0, erased, 01a3185c-50cb-7d99-ac94-bb7f055378c0, 01a3185c-50cc-7afc-bb70-9bc586fee933"
 })
-final class ReleasedStoreTest {
+final class ReleasedStoreTest extends ExtractedStoreTest {
   @Parameter(0)
   private String release;
 
@@ -47,26 +36,9 @@ final class ReleasedStoreTest {
   @Parameter(3)
   private String admissionKey;
 
-  @TempDir private Path directory;
-  private final ManualScheduler scheduler = new ManualScheduler();
-  private final ManualTransport transport = new ManualTransport();
-  private SyncClient client;
-
-  @BeforeEach
-  void upgradeAndReopenStore() throws IOException {
-    try (ZipInputStream archive =
-        new ZipInputStream(getClass().getResourceAsStream("/store-" + release + ".zip"))) {
-      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
-        Files.copy(archive, directory.resolve(entry.getName()));
-      }
-    }
-    openClient().close();
-    client = openClient();
-  }
-
-  @AfterEach
-  void closeClient() {
-    client.close();
+  @Override
+  String getRelease() {
+    return release;
   }
 
   @Test
@@ -97,6 +69,9 @@ final class ReleasedStoreTest {
   @Test
   void resumesCursorsAndPushesQueuedWritesWithTheirKeys() {
     client.startFollowing();
+    if (release.equals("0.1.0")) {
+      answerPull("north", createPage("n3"));
+    }
     transport.getOpen("/v1/teams").respond(200, "{'teams':[]}");
     assertThat(
             transport.listOpen("/v1/push").stream()
@@ -119,14 +94,6 @@ final class ReleasedStoreTest {
     String storedKey = client.listWrites().get(4).mutation().key();
     assertThat(MutationFactory.getKeyMillis(client.write(Edit.of("p1", Operation.delete("chart")))))
         .isEqualTo(MutationFactory.getKeyMillis(storedKey) + 1);
-  }
-
-  private SyncClient openClient() {
-    return SyncClient.open(
-        ClientConfig.of(
-            List.of("seed"), () -> ScriptedClientTest.createToken("nurse-1", "tablet-1")),
-        SqliteStorage.open(directory.resolve("tablet.db")),
-        new ClientRuntime(transport, scheduler, new Random(1)));
   }
 
   private static String describeWrite(LocalWrite write) {

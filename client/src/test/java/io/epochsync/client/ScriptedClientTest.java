@@ -42,6 +42,7 @@ abstract class ScriptedClientTest {
   final List<Problem> problems = new ArrayList<>();
   final LimitedDisk disk = new LimitedDisk();
   String token = createToken("nurse-1", "tablet-1");
+  ClientConfig config = ClientConfig.of(List.of("seed"), () -> token);
   SyncClient client;
 
   @BeforeEach
@@ -65,9 +66,7 @@ abstract class ScriptedClientTest {
   void openClient() {
     client =
         SyncClient.open(
-            ClientConfig.of(List.of("seed"), () -> token),
-            disk.wrapStorage(storage),
-            new ClientRuntime(transport, scheduler, random));
+            config, disk.wrapStorage(storage), new ClientRuntime(transport, scheduler, random));
     client.addListener(
         new SyncListener() {
           @Override

@@ -23,6 +23,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -140,7 +143,7 @@ final class SqliteStorageTest {
 
   @Test
   void wipeErasesRecordsWritesAndOwner() throws IOException {
-    client.context.tokenSource.requireOwner(new Identity("former-owner", "tablet-1"));
+    client.context.ownership.requireOwner(new Identity("former-owner", "tablet-1"));
     client.queue.enqueue(Edit.of("p5", createMarker("p5", "queued", 1)));
     new StoreWiper(client.context, client.reader, client.queue).wipeStore();
     for (String marker : List.of("<p0 r", "<p5 queued>", "north", "former-owner")) {
@@ -217,9 +220,34 @@ final class SqliteStorageTest {
   }
 
   @Test
+  void refusesNewerFormatUnchanged() throws Exception {
+    Path file = directory.resolve("newer.db");
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file);
+        Statement statement = connection.createStatement()) {
+      statement.execute("PRAGMA user_version = 5");
+    }
+    byte[] expected = Files.readAllBytes(file);
+    assertThatThrownBy(() -> SqliteStorage.open(file))
+        .hasMessageContaining("format version is 5, expected 2 to 4");
+    assertThat(file).hasBinaryContent(expected);
+  }
+
+  @Test
+  void setsRemovalMarkerWithoutNewFileOrBytes() throws IOException {
+    List<Path> expectedFiles = listFiles();
+    assertThat(client.context.storage.hasRemovalMarker()).isFalse();
+    assertThat(client.context.storage.trySetRemovalMarker(true)).isTrue();
+    assertThat(listFiles()).containsExactlyInAnyOrderElementsOf(expectedFiles);
+    assertThat(directory.resolve("client #1?.db-unsaved-removals")).isEmptyFile();
+    client.close();
+    client = new OfflineClient(openStorage(), scheduler);
+    assertThat(client.reader.listTeams()).isEmpty();
+  }
+
+  @Test
   void onlyOwnerCanReadFiles() throws IOException {
     assertThat(listFiles())
-        .hasSize(2)
+        .hasSize(3)
         .allSatisfy(
             file ->
                 assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))

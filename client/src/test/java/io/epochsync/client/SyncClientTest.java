@@ -4,6 +4,7 @@ import static io.epochsync.client.Pages.INITIAL_SYNC;
 import static io.epochsync.client.Pages.createPage;
 import static io.epochsync.client.Pages.createState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.protocol.Event;
@@ -21,6 +22,31 @@ import org.junit.jupiter.api.Test;
 
 /** Tests the request loops against scripted responses, on a manual clock. */
 final class SyncClientTest extends ScriptedClientTest {
+  @Test
+  void wipeNeedsForceForRejectedWrite() {
+    String key = writePulse(72);
+    startFollowing();
+    transport
+        .getOpen(PUSH)
+        .respond(200, "{'results':[{'status':'rejected','reason':'new_reason','newMember':[{}]}]}");
+    assertThat(client.listWrites().get(0).result().detail()).isEqualTo("new_reason");
+    assertThatThrownBy(() -> client.wipe(false)).hasMessageContaining("rejected writes is 1");
+    client.dismissWrite(key);
+    client.wipe(false);
+    assertThat(client.listTeams()).isEmpty();
+  }
+
+  @Test
+  void createsPatientWithWriteThatPrecedesItsAdmission() {
+    writeNote("p9", 100_000);
+    String admissionKey =
+        client.write(Edit.of("p9", Operation.create("chart")).createPatientIn("north"));
+    startFollowing();
+    assertThat(transport.getOpen(PUSH).getBody())
+        .contains("\"createPatient\":true", "\"team\":\"north\"")
+        .doesNotContain(admissionKey);
+  }
+
   @Test
   void notifiesOfNoticesChangesAndProgress() {
     assertThat(notifications)

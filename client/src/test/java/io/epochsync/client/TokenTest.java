@@ -10,6 +10,7 @@ import io.epochsync.client.wire.Problem;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** Tests tokens of another identity, and a token supplier that fails. */
@@ -35,10 +36,52 @@ final class TokenTest extends ScriptedClientTest {
   }
 
   @Test
+  void refusesReadsAndWritesUntilOwnersTokenReturns() {
+    String ownerToken = token;
+    startFollowing();
+    transport.getOpen(PULL).fetchToken();
+    token = createToken("nurse-2", "tablet-1");
+    transport.getOpen(PULL).fetchToken();
+    client.stopFollowing();
+    for (ThrowingCallable call :
+        List.<ThrowingCallable>of(
+            this::getPulse,
+            client::listTeams,
+            client::listWrites,
+            () -> client.listPatients("north"),
+            () -> client.listHeldWrites("p1"),
+            () -> client.dismissWrite("key"),
+            () -> writePulse(72))) {
+      assertThatThrownBy(call).hasMessageContaining("access refused: the store belongs to");
+    }
+    token = ownerToken;
+    // A refused call asks for a new token.
+    assertThatThrownBy(this::getPulse).isInstanceOf(SyncException.class);
+    assertThat(getPulse()).isEqualTo("60");
+    assertThat(client.listWrites()).isEmpty();
+  }
+
+  @Test
+  void opensOnlyForConfiguredUser() {
+    client.wipe(false);
+    client.close();
+    config = config.withUser("nurse-2");
+    openClient();
+    client.startFollowing();
+    assertThat(transport.getOpen(TEAMS).fetchToken()).isNull();
+    client.close();
+    config = config.withUser("nurse-1");
+    assertThatThrownBy(this::openClient)
+        .hasMessage(
+            "open refused: the store belongs to user \"nurse-2\", but the configured user is \"nurse-1\"");
+  }
+
+  @Test
   void wipeStopsRequestsAndAcceptsNewOwner() {
     writePulse(72);
     startFollowing();
-    assertThatThrownBy(() -> client.wipe(false)).hasMessageContaining("unsent writes is 1");
+    assertThatThrownBy(() -> client.wipe(false))
+        .hasMessageContaining("queued and rejected writes is 1");
     ManualTransport.Exchange latePull = transport.getOpen(PULL);
     client.wipe(true);
     latePull.respond(createPage("c2", createState("p2", 1)));

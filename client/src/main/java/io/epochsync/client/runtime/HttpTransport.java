@@ -5,6 +5,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Date;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -71,6 +74,17 @@ public final class HttpTransport implements Transport {
     httpClient.connectionPool().evictAll();
   }
 
+  /** Converts a date, which a proxy can send, to seconds by the clock of its sender. */
+  private static @Nullable String readRetryAfter(Response response) {
+    Date retryDate = response.headers().getDate("Retry-After");
+    if (retryDate == null) {
+      return response.header("Retry-After");
+    }
+    Date responseDate = response.headers().getDate("Date");
+    Instant now = responseDate == null ? Instant.now() : responseDate.toInstant();
+    return Long.toString(Math.max(0, now.until(retryDate.toInstant(), ChronoUnit.SECONDS)));
+  }
+
   /** A JSON body that reports each chunk that the connection has accepted. */
   private static final class ProgressBody extends RequestBody {
     private final byte[] bytes;
@@ -135,7 +149,7 @@ public final class HttpTransport implements Transport {
         return;
       }
       try (Response response = newCall.execute()) {
-        handler.onHeaders(response.code(), response.header("Retry-After"));
+        handler.onHeaders(response.code(), readRetryAfter(response));
         InputStream body = Objects.requireNonNull(response.body()).byteStream();
         byte[] buffer = new byte[READ_BUFFER_BYTES];
         for (int length = body.read(buffer); length >= 0; length = body.read(buffer)) {

@@ -46,7 +46,7 @@ final class SqlConnection implements AutoCloseable {
   }
 
   /** SQLite gives the write-ahead log the permissions of the database file. */
-  private static void createPrivateFile(Path file) throws IOException {
+  static void createPrivateFile(Path file) throws IOException {
     if (!Files.exists(file)
         && file.getFileSystem().supportedFileAttributeViews().contains("posix")) {
       Files.createFile(

@@ -1,13 +1,9 @@
 package io.epochsync.client.sqlite;
 
-import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -23,20 +19,6 @@ import org.jspecify.annotations.Nullable;
  * survives a crash. See journal/client-erasure.md.
  */
 public final class SqliteStorage implements Storage {
-  private static final int SCHEMA_VERSION = 3;
-  private static final String METADATA_SCHEMA =
-      "CREATE TABLE metadata (id INTEGER PRIMARY KEY, user TEXT, device TEXT, last_key_millis INTEGER NOT NULL)";
-  private static final String[] SCHEMA = {
-    "CREATE TABLE team (team TEXT PRIMARY KEY, cursor TEXT, last_sync_millis INTEGER NOT NULL)",
-    "CREATE TABLE copy (id INTEGER PRIMARY KEY, team TEXT NOT NULL, patient TEXT NOT NULL, is_partial INTEGER NOT NULL, version INTEGER NOT NULL, through_version INTEGER NOT NULL, base_bytes INTEGER NOT NULL, delta_bytes INTEGER NOT NULL)",
-    PackTable.SCHEMA,
-    "CREATE TABLE purge (patient TEXT, record TEXT, PRIMARY KEY (patient, record)) WITHOUT ROWID",
-    "CREATE TABLE local_write (sequence INTEGER PRIMARY KEY, data BLOB NOT NULL)",
-    "CREATE TABLE erasure_request (id INTEGER PRIMARY KEY)",
-    METADATA_SCHEMA,
-    "PRAGMA user_version = " + SCHEMA_VERSION
-  };
-
   private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(10);
 
   private static final String[] DATA_TABLES = {
@@ -49,8 +31,10 @@ public final class SqliteStorage implements Storage {
 
   private final SqlConnection connection;
 
-  /** An empty file, which a file system without free blocks can still create. */
-  private final Path removalMarker;
+  private final RemovalMarker removalMarker;
+
+  /** Below {@link Schema#VERSION} until a migration succeeds, which each transaction attempts. */
+  private int schemaVersion;
 
   private @Nullable SegmentStore segments;
 
@@ -59,7 +43,8 @@ public final class SqliteStorage implements Storage {
 
   private SqliteStorage(Path file, Duration lockTimeout) {
     connection = new SqlConnection(file, lockTimeout);
-    removalMarker = file.resolveSibling(file.getFileName() + "-unsaved-removals");
+    removalMarker =
+        new RemovalMarker(file.resolveSibling(file.getFileName() + "-unsaved-removals"));
   }
 
   /**
@@ -84,62 +69,38 @@ public final class SqliteStorage implements Storage {
 
   private void initialize() {
     connection.execute("PRAGMA locking_mode = EXCLUSIVE");
+    schemaVersion = Schema.readVersion(connection);
     connection.execute("PRAGMA page_size = 8192");
     connection.execute("PRAGMA journal_mode = WAL");
     connection.execute("PRAGMA synchronous = FULL");
     connection.execute("PRAGMA cache_size = -16384");
     connection.execute("PRAGMA secure_delete = ON");
-    if (connection.readPragma("user_version") == 1) {
-      // Version 1 did not zero the pages that it freed.
-      connection.execute("VACUUM");
-      runTransaction(this::upgradeFromVersion1);
+    // The first transaction takes the exclusive lock, even if it writes nothing.
+    runTransaction(() -> schemaVersion = Schema.readVersion(connection));
+    if (!removalMarker.isSet()) {
+      removalMarker.trySet(false);
     }
-    runTransaction(this::createOrCheckSchema);
-  }
-
-  private void createOrCheckSchema() {
-    int schemaVersion = connection.readPragma("user_version");
-    if (schemaVersion == 0) {
-      for (String statement : SCHEMA) {
-        connection.execute(statement);
+    try {
+      migrateSchema();
+    } catch (StorageException e) {
+      // An older store must show its data and hide its removals on a full disk too.
+      if (schemaVersion == 0) {
+        throw e;
       }
-    } else if (schemaVersion == 2) {
-      connection.execute(METADATA_SCHEMA);
-      connection.execute("PRAGMA user_version = 3");
-    } else if (schemaVersion != SCHEMA_VERSION) {
-      throw connection.wrap(
-          new SQLException("schema version is " + schemaVersion + ", expected " + SCHEMA_VERSION));
     }
   }
 
-  /** Version 1 has a row for each segment. */
-  private void upgradeFromVersion1() {
-    connection.execute(PackTable.SCHEMA);
-    for (long copyId : connection.query("SELECT id FROM copy", row -> row.getLong(1))) {
-      connection
-          .query(
-              "SELECT data FROM segment WHERE copy_id = ? ORDER BY id",
-              row -> row.getBytes(1),
-              copyId)
-          .forEach(segment -> appendSegment(copyId, segment));
+  private void migrateSchema() {
+    if (schemaVersion < Schema.VERSION) {
+      runTransaction(() -> Schema.migrate(connection, schemaVersion));
+      schemaVersion = Schema.VERSION;
     }
-    connection.execute("DROP TABLE segment");
-    connection.execute("PRAGMA user_version = 2");
   }
 
   @Override
   public Contents load() {
-    List<MetadataRow> metadata =
-        connection.query(
-            "SELECT user, device, last_key_millis FROM metadata",
-            row ->
-                new MetadataRow(
-                    row.getString(1) == null
-                        ? null
-                        : new Identity(row.getString(1), row.getString(2)),
-                    row.getLong(3)));
     return new Contents(
-        metadata.isEmpty() ? MetadataRow.INITIAL : metadata.get(0),
+        Schema.readMetadata(connection, schemaVersion),
         connection.query(
             "SELECT * FROM team",
             row -> new TeamRow(row.getString(1), row.getString(2), row.getLong(3))),
@@ -163,6 +124,11 @@ public final class SqliteStorage implements Storage {
 
   @Override
   public void begin() {
+    migrateSchema();
+    beginTransaction();
+  }
+
+  private void beginTransaction() {
     if (hasFailedTransaction) {
       // On a full disk, this lets the transaction reuse the space of the write-ahead log.
       hasFailedTransaction = !tryExecute("PRAGMA wal_checkpoint(RESTART)");
@@ -189,12 +155,7 @@ public final class SqliteStorage implements Storage {
 
   @Override
   public void putMetadata(MetadataRow row) {
-    Identity owner = row.owner();
-    connection.update(
-        "REPLACE INTO metadata VALUES (1, ?, ?, ?)",
-        owner == null ? null : owner.user(),
-        owner == null ? null : owner.device(),
-        row.lastKeyMillis());
+    Schema.writeMetadata(connection, row);
   }
 
   @Override
@@ -267,21 +228,12 @@ public final class SqliteStorage implements Storage {
 
   @Override
   public boolean trySetRemovalMarker(boolean isSet) {
-    try {
-      if (isSet) {
-        Files.write(removalMarker, new byte[0]);
-      } else {
-        Files.deleteIfExists(removalMarker);
-      }
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
+    return removalMarker.trySet(isSet);
   }
 
   @Override
   public boolean hasRemovalMarker() {
-    return Files.exists(removalMarker);
+    return removalMarker.isSet();
   }
 
   @Override
@@ -291,6 +243,7 @@ public final class SqliteStorage implements Storage {
 
   @Override
   public void completeErasure() {
+    migrateSchema();
     if (connection.query("SELECT id FROM erasure_request", row -> row.getLong(1)).isEmpty()) {
       return;
     }
@@ -329,7 +282,7 @@ public final class SqliteStorage implements Storage {
   }
 
   private void runTransaction(Runnable action) {
-    begin();
+    beginTransaction();
     try {
       action.run();
       commit();

@@ -117,22 +117,31 @@ public final class LocalStore implements ReplicaStore {
   }
 
   public void setOwner(Identity owner) {
-    putMetadata(new Storage.MetadataRow(owner, getMetadata().lastKeyMillis()));
+    putMetadata(
+        new Storage.MetadataRow(
+            owner, getMetadata().lastKeyMillis(), false, getMetadata().storeId()));
   }
 
   public void setLastKeyMillis(long lastKeyMillis) {
-    putMetadata(new Storage.MetadataRow(getMetadata().owner(), lastKeyMillis));
+    putMetadata(
+        new Storage.MetadataRow(
+            getMetadata().owner(),
+            lastKeyMillis,
+            getMetadata().needsOwnerProof(),
+            getMetadata().storeId()));
   }
 
   /**
-   * Deletes everything in a transaction of its own, except the last key timestamp, which the keys
-   * of the same device must still exceed.
+   * Deletes everything in a transaction of its own, except the store's ID and the last key
+   * timestamp, which the keys of the same device must still exceed.
    */
   public void deleteAll() {
     runUpdate(
         () -> {
           storage.deleteAll();
-          putMetadata(new Storage.MetadataRow(null, getMetadata().lastKeyMillis()));
+          putMetadata(
+              new Storage.MetadataRow(
+                  null, getMetadata().lastKeyMillis(), false, getMetadata().storeId()));
           storage.requestErasure();
         });
     cache = null;

@@ -54,6 +54,14 @@ public record LocalWrite(
     return hasStatus(Status.HELD) || hasReason(Reason.DISCARDED);
   }
 
+  /** Returns whether this write has text that the server may lack. It keeps a discarded write's. */
+  public boolean isOnlyCopy() {
+    return isQueued()
+        || (hasStatus(Status.REJECTED)
+            && !hasReason(Reason.DISCARDED)
+            && !mutation.operations().isEmpty());
+  }
+
   public boolean hasReason(Reason reason) {
     return result != null && result.reason() == reason;
   }
@@ -80,6 +88,24 @@ public record LocalWrite(
   public LocalWrite markCreationObsolete() {
     return new LocalWrite(
         sequence, mutation, result, purgedRecords, isSuperseded, mutation.createPatient());
+  }
+
+  /** Returns this write with the {@code createPatient} and {@code team} of {@code admission}. */
+  public LocalWrite withAdmission(Mutation admission) {
+    return new LocalWrite(
+        sequence,
+        new Mutation(
+            mutation.key(),
+            mutation.patient(),
+            mutation.operations(),
+            mutation.baseVersion(),
+            admission.team(),
+            mutation.holdOnConflict(),
+            true),
+        result,
+        purgedRecords,
+        isSuperseded,
+        isCreationObsolete);
   }
 
   public LocalWrite withoutOperations() {

@@ -38,12 +38,18 @@ public interface Storage extends AutoCloseable {
   /**
    * The row that describes the whole store.
    *
-   * @param owner null until the first token has named a user
+   * @param owner null until the application or a token has named a user
    * @param lastKeyMillis the timestamp of the newest idempotency key
+   * @param needsOwnerProof whether an earlier release left data in the store but no owner
+   * @param storeId tells the server this store from others of its device; null until it is chosen
    */
-  record MetadataRow(@Nullable Identity owner, long lastKeyMillis) {
+  record MetadataRow(
+      @Nullable Identity owner,
+      long lastKeyMillis,
+      boolean needsOwnerProof,
+      @Nullable String storeId) {
     /** The value before the first {@link #putMetadata}. */
-    public static final MetadataRow INITIAL = new MetadataRow(null, 0);
+    public static final MetadataRow INITIAL = new MetadataRow(null, 0, false, null);
   }
 
   /** Every row except the segments. */
@@ -91,8 +97,8 @@ public interface Storage extends AutoCloseable {
   void deleteAll();
 
   /**
-   * Sets or clears a flag that survives a restart, and returns whether that succeeded. It is not
-   * part of a transaction, and should need no free space.
+   * Sets or clears a flag that survives a power loss, and returns whether that succeeded. It is not
+   * part of a transaction, and must need no free space.
    */
   boolean trySetRemovalMarker(boolean isSet);
 

@@ -21,6 +21,7 @@ public record Problem(
   public static final String STORAGE_FAILED = "storage_failed";
   public static final String TOKEN_FAILED = "token_failed";
   public static final String IDENTITY_MISMATCH = "identity_mismatch";
+  public static final String OWNER_UNKNOWN = "owner_unknown";
   public static final String UNSENT_WRITES = "unsent_writes";
 
   public static Problem withoutResponse(String detail) {
@@ -51,7 +52,8 @@ public record Problem(
 
   /** Returns whether the same request can succeed later or on another node. */
   public boolean isTransient() {
-    return (status == NO_RESPONSE && !code.equals(IDENTITY_MISMATCH) && !code.equals(UNSENT_WRITES))
+    return (status == NO_RESPONSE
+            && (code.isEmpty() || code.equals(STORAGE_FAILED) || code.equals(TOKEN_FAILED)))
         || status == 408
         || status == 421
         || status == 429

@@ -166,7 +166,7 @@ public final class ResponseDecoder {
     MutationResult.Reason reason = reasonName == null ? null : REASONS.get(reasonName);
     boolean isConsistent =
         status == MutationResult.Status.APPLIED
-            ? version > 0 && reasonName == null
+            ? version > 0 && reason == null
             : reasonName != null && (reason == null || reason.getStatus() == status);
     if (!isConsistent) {
       throw new MalformedDataException(

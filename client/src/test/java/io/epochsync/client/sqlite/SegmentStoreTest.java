@@ -94,31 +94,6 @@ final class SegmentStoreTest {
   }
 
   @Test
-  void upgradesVersion1AndErasesItsFreePages() throws IOException {
-    List<String> expected = List.of(createMarkedText(20_000), createMarkedText(10));
-    try (SqlConnection connection = new SqlConnection(getFile(), Duration.ZERO)) {
-      SqliteStorage.open(getFile()).close();
-      connection.execute("PRAGMA secure_delete = OFF");
-      connection.execute("PRAGMA user_version = 1");
-      connection.execute("DROP TABLE pack");
-      connection.execute("DROP TABLE metadata");
-      connection.execute(
-          "CREATE TABLE segment (id INTEGER PRIMARY KEY, copy_id INTEGER NOT NULL, data BLOB NOT NULL)");
-      connection.execute("INSERT INTO copy VALUES (1, 'north', 'p1', 0, 2, 2, 20000, 10)");
-      for (String text : List.of(expected.get(0), expected.get(1), createMarkedText(500_000))) {
-        connection.update("INSERT INTO segment VALUES (NULL, ?, ?)", 1, encodeText(text));
-      }
-      connection.execute("DELETE FROM segment WHERE id = 3");
-    }
-    assertThat(findMarkersInFiles()).containsOnly("<#1>", "<#2>", "<#3>");
-    SqliteStorage.open(getFile()).close();
-    assertThat(findMarkersInFiles()).containsOnly("<#1>", "<#2>");
-    try (Storage storage = SqliteStorage.open(getFile())) {
-      assertThat(readTexts(storage, 1)).isEqualTo(expected);
-    }
-  }
-
-  @Test
   void smallTransactionsSharePages() throws IOException {
     try (Storage storage = SqliteStorage.open(getFile())) {
       for (int copyId = 0; copyId < 200; copyId++) {

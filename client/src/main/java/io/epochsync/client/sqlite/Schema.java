@@ -1,0 +1,93 @@
+package io.epochsync.client.sqlite;
+
+import io.epochsync.client.store.Identity;
+import io.epochsync.client.store.Storage.MetadataRow;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The tables of each format version, and the migration to the current one. An older version stays
+ * readable, because a full disk can delay its migration.
+ */
+final class Schema {
+  static final int VERSION = 4;
+
+  /** Release 0.1.0 wrote this version, which has no metadata. Release 0.2.0 wrote version 3. */
+  private static final int OLDEST_VERSION = 2;
+
+  private static final String METADATA_TABLE =
+      "CREATE TABLE metadata (id INTEGER PRIMARY KEY, user TEXT, device TEXT, last_key_millis INTEGER NOT NULL, needs_owner_proof INTEGER NOT NULL, store_id TEXT)";
+  private static final String[] TABLES = {
+    "CREATE TABLE team (team TEXT PRIMARY KEY, cursor TEXT, last_sync_millis INTEGER NOT NULL)",
+    "CREATE TABLE copy (id INTEGER PRIMARY KEY, team TEXT NOT NULL, patient TEXT NOT NULL, is_partial INTEGER NOT NULL, version INTEGER NOT NULL, through_version INTEGER NOT NULL, base_bytes INTEGER NOT NULL, delta_bytes INTEGER NOT NULL)",
+    PackTable.SCHEMA,
+    "CREATE TABLE purge (patient TEXT, record TEXT, PRIMARY KEY (patient, record)) WITHOUT ROWID",
+    "CREATE TABLE local_write (sequence INTEGER PRIMARY KEY, data BLOB NOT NULL)",
+    "CREATE TABLE erasure_request (id INTEGER PRIMARY KEY)",
+    METADATA_TABLE
+  };
+
+  private Schema() {}
+
+  /** Returns the database's format version, which is 0 if it is new. Throws if it is unknown. */
+  static int readVersion(SqlConnection connection) {
+    int version = connection.readPragma("user_version");
+    if (version != 0 && (version < OLDEST_VERSION || version > VERSION)) {
+      throw connection.wrap(
+          new SQLException(
+              "format version is " + version + ", expected " + OLDEST_VERSION + " to " + VERSION));
+    }
+    return version;
+  }
+
+  /** Changes the tables of {@code version} to the current ones, in the caller's transaction. */
+  static void migrate(SqlConnection connection, int version) {
+    if (version == 0) {
+      for (String statement : TABLES) {
+        connection.execute(statement);
+      }
+    } else {
+      MetadataRow metadata = readMetadata(connection, version);
+      connection.execute("DROP TABLE IF EXISTS metadata");
+      connection.execute(METADATA_TABLE);
+      writeMetadata(connection, metadata);
+    }
+    connection.execute("PRAGMA user_version = " + VERSION);
+  }
+
+  static MetadataRow readMetadata(SqlConnection connection, int version) {
+    List<MetadataRow> rows =
+        version == OLDEST_VERSION
+            ? Collections.emptyList()
+            : connection.query(
+                "SELECT * FROM metadata",
+                row ->
+                    new MetadataRow(
+                        row.getString(2) == null
+                            ? null
+                            : new Identity(row.getString(2), row.getString(3)),
+                        row.getLong(4),
+                        version == VERSION && row.getBoolean(5),
+                        version == VERSION ? row.getString(6) : null));
+    MetadataRow metadata = rows.isEmpty() ? MetadataRow.INITIAL : rows.get(0);
+    boolean hasUnownedData =
+        version < VERSION
+            && metadata.owner() == null
+            && !connection
+                .query("SELECT 1 FROM team UNION SELECT 1 FROM local_write", row -> true)
+                .isEmpty();
+    return hasUnownedData ? new MetadataRow(null, metadata.lastKeyMillis(), true, null) : metadata;
+  }
+
+  static void writeMetadata(SqlConnection connection, MetadataRow row) {
+    Identity owner = row.owner();
+    connection.update(
+        "REPLACE INTO metadata VALUES (1, ?, ?, ?, ?, ?)",
+        owner == null ? null : owner.user(),
+        owner == null ? null : owner.device(),
+        row.lastKeyMillis(),
+        row.needsOwnerProof(),
+        row.storeId());
+  }
+}
