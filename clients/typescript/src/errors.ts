@@ -29,9 +29,15 @@ export class NetworkError extends Error {
   override readonly name = 'NetworkError';
   /** Whether the response had begun, so that a shorter one might have arrived. */
   readonly isResponseTruncated: boolean;
+  /** The `Retry-After` header of a proxy's response, or 0. */
+  readonly retryAfterMillis: number;
 
-  constructor(message: string, options: ErrorOptions & { isResponseTruncated?: boolean } = {}) {
+  constructor(
+    message: string,
+    options: ErrorOptions & { isResponseTruncated?: boolean; retryAfterMillis?: number } = {},
+  ) {
     super(message, options);
+    this.retryAfterMillis = options.retryAfterMillis ?? 0;
     this.isResponseTruncated = options.isResponseTruncated ?? false;
   }
 }
@@ -63,7 +69,7 @@ export class StoreError extends Error {
   override readonly name = 'StoreError';
 
   constructor(
-    readonly reason: 'failed' | 'timeout' | 'closed',
+    readonly reason: 'failed' | 'timeout' | 'closed' | 'newer_format',
     message: string,
     options?: ErrorOptions,
   ) {
@@ -90,12 +96,14 @@ export class IdentityError extends Error {
   }
 }
 
-/** `wipe` was called without `force` while the store had writes that the server has not answered. */
+/** `wipe` was called without `force` while the store had the only copy of a write. */
 export class UnsentWritesError extends Error {
   override readonly name = 'UnsentWritesError';
 
   constructor(readonly writeCount: number) {
-    super(`the store has ${writeCount} unsent writes; sync first, or pass force to delete them`);
+    super(
+      `the store has the only copy of ${writeCount} queued or rejected writes; sync and dismiss them first, or pass force to delete them`,
+    );
   }
 }
 

@@ -56,7 +56,7 @@ export class SyncClient {
     let client: SyncClient | undefined;
     try {
       client = new SyncClient(createConfig(options));
-      await client.listTeams();
+      await client.database.open();
       return client;
     } catch (error) {
       await (client ?? options.store).close();
@@ -167,7 +167,8 @@ export class SyncClient {
 
   /**
    * Stops all requests and erases the store, which then accepts any user and device. A running `sync`
-   * fails. Without `force`, throws `UnsentWritesError` and erases nothing if a write is queued.
+   * fails. Without `force`, throws `UnsentWritesError` and erases nothing if the store has the only copy of a
+   * write: a queued or rejected one.
    */
   async wipe({ force = false }: { readonly force?: boolean } = {}): Promise<void> {
     if (typeof force !== 'boolean') {

@@ -36,6 +36,25 @@ it('follows one 421 at once, and otherwise backs off with jitter after Retry-Aft
   assert.deepEqual(recordFailure(new ApiError(503, 'unavailable', '', [], 1000)), [1650, 'a']);
 });
 
+for (const [description, headers] of [
+  ['seconds', { 'Retry-After': '30' }],
+  [
+    'a date',
+    { 'Retry-After': 'Fri, 01 Jan 2027 00:00:30 GMT', Date: 'Fri, 01 Jan 2027 00:00:00 GMT' },
+  ],
+]) {
+  it(`waits for the Retry-After of a proxy, in ${description}`, async (context) => {
+    const teams = () => new Response('<html>', { status: 503, headers });
+    const client = await openClient(context, { teams });
+    const errorEvent = new Promise((resolve) => client.addListener('error', resolve));
+    client.startFollowing();
+
+    const route = new Route(new Topology(['a']), undefined, BACKOFF_POLICY, () => 0);
+
+    assert.equal(route.recordFailure(await errorEvent), 30_050);
+  });
+}
+
 it('returns to a leader 60 s after it did not answer', () => {
   let nowMillis = 0;
   const topology = new Topology(['a'], () => nowMillis);

@@ -1,13 +1,10 @@
 // The client on a store that is full, blocked, closed or evicted.
 import assert from 'node:assert/strict';
-import { randomBytes } from 'node:crypto';
-import { existsSync, readdirSync, readFileSync, statSync } from 'node:fs';
+import { readdirSync, readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, describe, it } from 'node:test';
 import { openSqliteStore } from '@epochsync/client/sqlite';
 import Database from 'better-sqlite3';
-import { DiskSpace } from '../dist/store/disk-space.js';
-import { WriteBatch } from '../dist/store/store.js';
 import { openBundlePage } from './support/browser.js';
 import { createEdit, waitUntil } from './support/cluster.js';
 import { createTemporaryDirectory } from './support/files.js';
@@ -21,13 +18,6 @@ import {
 } from './support/scripted-client.js';
 
 const failCall = () => Promise.reject(new Error('disk full'));
-
-function createBatch(keys, value) {
-  const batch = new WriteBatch();
-  keys.forEach((key) => batch.segments.set(key, value));
-  batch.erasesData = value === null;
-  return batch;
-}
 
 it('shows nothing of a transaction whose commit failed', async (context) => {
   const store = await openSqliteStore(':memory:');
@@ -98,68 +88,48 @@ it('hides all teams after a restart with an uncommitted removal, until they are 
   }
 });
 
-it('zeroes erased rows without space for a rewrite, and rewrites the file later', async (context) => {
+it('keeps an expired team hidden after the clock is set back, also on a full disk', async (context) => {
+  for (const faults of [{}, { commit: failCall }]) {
+    const path = join(createTemporaryDirectory(), 'store.db');
+    let nowMillis = Date.now();
+    const options = { maxOfflineDurationMillis: 60_000, getNowMillis: () => nowMillis };
+    const store = await openSqliteStore(path);
+    let client = await openClient(context, {}, { ...options, store });
+    await client.sync();
+    Object.assign(store, faults);
+    nowMillis += 60_001;
+    assert.deepEqual(await client.listTeams(), []);
+
+    nowMillis -= 60_001;
+
+    assert.deepEqual(await client.listTeams(), []);
+    await client.close();
+    client = await openClient(context, {}, { ...options, store: await openSqliteStore(path) });
+    assert.deepEqual(await client.listTeams(), []);
+    await client.sync();
+    assert.deepEqual(await client.listTeams(), [FIRST_PAGE.team]);
+  }
+});
+
+it('refuses a store of a newer format, and leaves its files unchanged', async (context) => {
   const directory = createTemporaryDirectory();
   const path = join(directory, 'store.db');
-  const store = await openSqliteStore(path);
-  context.after(() => store.close());
-  const value = randomBytes(100_000);
-  await store.commit(createBatch(['key'], value));
-  const getFreeBytes = context.mock.method(DiskSpace.prototype, 'getFreeBytes', () => 0);
+  const client = await openClient(context, {}, { store: await openSqliteStore(path) });
+  await client.sync();
+  await client.close();
+  const database = new Database(path);
+  const update = "UPDATE metadata SET value = value + 1 WHERE key = 'formatVersion'";
+  assert.equal(database.prepare(update).run().changes, 1);
+  database.exec('PRAGMA user_version = 1').close();
+  const readFiles = () => readdirSync(directory).map((name) => readFileSync(join(directory, name)));
+  const expected = readFiles();
 
-  await store.commit(createBatch(['key'], null));
+  await assert.rejects(openClient(context, {}, { store: await openSqliteStore(path) }), {
+    name: 'StoreError',
+    reason: 'newer_format',
+  });
 
-  const marker = value.subarray(50_000, 50_016);
-  assert.ok(
-    !readdirSync(directory).some((name) => readFileSync(join(directory, name)).includes(marker)),
-  );
-  assert.ok(statSync(path).size > value.length);
-  getFreeBytes.mock.restore();
-  await store.commit(new WriteBatch());
-  assert.ok(statSync(path).size < value.length);
-});
-
-it('gives up the reserve file only for an erasure', async (context) => {
-  const path = join(createTemporaryDirectory(), 'store.db');
-  const store = await openSqliteStore(path);
-  context.after(() => store.close());
-  await store.commit(createBatch(['key'], Buffer.of(1)));
-  const { writeBatch } = store;
-  store.writeBatch = (batch) => {
-    if (existsSync(`${path}-reserve`)) {
-      throw new Database.SqliteError('disk full', 'SQLITE_FULL');
-    }
-    writeBatch(batch);
-  };
-
-  await assert.rejects(store.commit(createBatch(['other'], Buffer.of(2))), /disk full/);
-  await store.commit(createBatch(['key'], null));
-
-  assert.deepEqual(await store.readSegments(['key', 'other']), [undefined, undefined]);
-});
-
-it('deletes more segments than fit in one transaction, across a restart', async () => {
-  const path = join(createTemporaryDirectory(), 'store.db');
-  let store = await openSqliteStore(path);
-  const keys = Array.from({ length: 20 }, (_, index) => `${index}/0`);
-  await store.commit(createBatch(keys, Buffer.of(1)));
-  const { writeBatch } = store;
-  let remainingCommitCount = 3;
-  store.writeBatch = (batch) => {
-    if (batch.segments.size > 4 || remainingCommitCount-- <= 0) {
-      throw new Database.SqliteError('disk full', 'SQLITE_FULL');
-    }
-    writeBatch(batch);
-  };
-  const countSegments = async () => (await store.readSegments(keys)).filter(Boolean).length;
-
-  await store.commit(createBatch(keys, null));
-  assert.equal(await countSegments(), 12);
-  await store.close();
-  store = await openSqliteStore(path);
-
-  assert.equal(await countSegments(), 0);
-  await store.close();
+  assert.deepEqual(readFiles(), expected);
 });
 
 describe('IndexedDB in Chromium', () => {
@@ -185,6 +155,37 @@ describe('IndexedDB in Chromium', () => {
   });
 
   after(() => close?.());
+
+  it('hides all teams after a restart with an uncommitted removal, without adding data', async () => {
+    const teamCounts = await page.evaluate(async (binary) => {
+      const { bundle } = globalThis;
+      let body = bundle.decodeBase64(binary);
+      const openClient = (store) =>
+        bundle.SyncClient.open({
+          baseUrls: [location.origin],
+          getToken: () => bundle.createUnsignedToken(),
+          store,
+          fetch: async (url) =>
+            url.endsWith('pull')
+              ? bundle.createPageResponse(body)
+              : Response.json({ teams: [{ team: 'north' }] }),
+        });
+      const store = await bundle.openIndexedDbStore('full');
+      let client = await openClient(store);
+      await client.sync();
+      const removedPatients = await client.listPatients();
+      const teamCounts = [(await client.listTeams()).length];
+      const { put } = Cache.prototype;
+      Cache.prototype.put = store.commit = () => Promise.reject(new Error('disk full'));
+      body = bundle.encodePage({ cursor: 'removed', removedPatients });
+      await client.sync().catch(() => client.close());
+      localStorage.clear();
+      Cache.prototype.put = put;
+      client = await openClient(await bundle.openIndexedDbStore('full'));
+      return [...teamCounts, (await client.listTeams()).length];
+    }, FIRST_PAGE.binary);
+    assert.deepEqual(teamCounts, [1, 0]);
+  });
 
   it('reopens a closed connection', async () => {
     const records = await page.evaluate(() =>

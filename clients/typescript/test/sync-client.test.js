@@ -151,6 +151,33 @@ it('sends nothing under another identity, even before the first sync, until a wi
   assert.deepEqual(await client.listTeams(), [FIRST_PAGE.team]);
 });
 
+it('needs force to wipe a rejected write, unless the server keeps it', async (context) => {
+  const results = [
+    { status: 'rejected', reason: 'future_reason', futureMember: 1 },
+    { status: 'rejected', reason: 'discarded' },
+    { status: 'held', reason: 'future_reason' },
+  ];
+  const push = ({ body }) =>
+    Response.json({
+      results: JSON.parse(body).mutations.map(({ key }) => ({ key, ...results.shift() })),
+      futureMember: 1,
+    });
+  const status = ({ body }) =>
+    Response.json({ results: JSON.parse(body).writes.map(({ key }) => ({ key, status: 'held' })) });
+  const client = await openClient(context, { push, status });
+  const keys = [];
+  for (const record of ['first', 'second', 'third']) {
+    keys.push(await client.write(createEdit(PATIENT, record, {})));
+  }
+  await client.sync();
+
+  await assert.rejects(client.wipe(), { name: 'UnsentWritesError', writeCount: 1 });
+  await client.dismissWrite(keys[0]);
+  await client.wipe();
+
+  assert.deepEqual(await client.listWrites(), []);
+});
+
 it('ends a running sync and following at a wipe', async (context) => {
   const handlers = {};
   const client = await openClient(context, handlers);

@@ -1,10 +1,12 @@
 import { ClientClosedError, StoreError } from '../errors.js';
 import type { Listeners } from '../listeners.js';
 import { Semaphore } from '../semaphore.js';
+import { GuardedMarker } from '../store/guarded-marker.js';
 import { GuardedStore } from '../store/guarded-store.js';
-import type { RemovalMarker, Store } from '../store/store.js';
+import type { Store } from '../store/store.js';
 import { LocalState } from './local-state.js';
 import type { VisibilityPolicy } from './local-state.js';
+import { addFormatVersion, checkFormatVersion } from './store-format.js';
 
 /** A change that reads no segment, and that has no further effect when it is repeated. */
 export type DeferrableAction = (state: LocalState) => void;
@@ -22,14 +24,13 @@ export type DeferrableAction = (state: LocalState) => void;
  */
 export class LocalDatabase {
   private readonly mutex = new Semaphore(1);
-  private readonly store: Store;
+  private readonly store: GuardedStore;
+  private readonly marker: GuardedMarker;
   /** The store's metadata as of the last successful read or commit. */
   private metadata = new Map<string, string>();
   private state: LocalState | undefined;
   private needsReload = false;
   private deferredActions: DeferrableAction[] = [];
-  private isMarkerSet: boolean;
-  private readonly removalMarker: RemovalMarker | undefined;
   private isClosed = false;
 
   constructor(
@@ -38,16 +39,27 @@ export class LocalDatabase {
     private readonly listeners: Listeners,
   ) {
     this.store = new GuardedStore(store, policy.storeTimeoutMillis);
-    this.removalMarker = store.removalMarker;
-    this.isMarkerSet = this.removalMarker?.read() ?? false;
-    if (this.isMarkerSet) {
-      this.deferredActions.push((state) => state.hideAllTeams());
-    }
+    this.marker = new GuardedMarker(store.removalMarker, policy.storeTimeoutMillis, (error) =>
+      listeners.emit('error', error),
+    );
+  }
+
+  /** Reads the store, and continues an interrupted erasure. Call it before any other method. */
+  async open(): Promise<void> {
+    await this.runExclusive(async () => {
+      await this.loadState();
+      if (await this.marker.readInitialValue()) {
+        this.deferredActions.push((state) => state.hideTeams(state.replica.teams.keys()));
+      }
+      this.state = this.createState();
+    });
+    await this.flush();
   }
 
   /** Runs `action`, which must change nothing. */
   read<T>(action: (state: LocalState) => T | Promise<T>): Promise<T> {
     return this.runExclusive(async () => {
+      await this.hideExpiredTeams();
       try {
         return await action((this.state ??= await this.loadState()));
       } catch (error) {
@@ -60,6 +72,10 @@ export class LocalDatabase {
     });
   }
 
+  isErasureComplete(): boolean {
+    return this.store.isErasureComplete();
+  }
+
   /**
    * Runs `action` and commits its changes. It runs twice if the store had to be reopened.
    *
@@ -70,20 +86,16 @@ export class LocalDatabase {
   }
 
   /** Commits `action`, or defers it and reports the store's error to the listeners. */
-  async transactOrDefer(action: DeferrableAction): Promise<void> {
-    try {
-      await this.transact(action, action);
-    } catch (error) {
-      if (!(error instanceof StoreError)) {
-        throw error;
-      }
-      this.listeners.emit('error', error);
-    }
+  transactOrDefer(action: DeferrableAction): Promise<void> {
+    return this.runExclusive(() => this.runDeferrable(action));
   }
 
   /** Tries to commit the deferred actions, and reports the teams that have become hidden. */
   flush(): Promise<void> {
-    return this.transactOrDefer(() => undefined);
+    return this.runExclusive(async () => {
+      await this.hideExpiredTeams();
+      await this.runDeferrable(() => undefined);
+    });
   }
 
   /** Erases everything but the newest key's timestamp, unless `checkCanWipe` throws. */
@@ -119,6 +131,25 @@ export class LocalDatabase {
     );
   }
 
+  /** Stores that a team is hidden, so that setting the clock back does not show it again. */
+  private async hideExpiredTeams(): Promise<void> {
+    const teams = this.state?.listExpiredTeams() ?? [];
+    if (teams.length > 0) {
+      await this.runDeferrable((state) => state.hideTeams(teams));
+    }
+  }
+
+  private async runDeferrable(action: DeferrableAction): Promise<void> {
+    try {
+      await this.runTransaction(action, action);
+    } catch (error) {
+      if (!(error instanceof StoreError)) {
+        throw error;
+      }
+      this.listeners.emit('error', error);
+    }
+  }
+
   private async runTransaction<T>(
     action: (state: LocalState) => T,
     fallback?: DeferrableAction,
@@ -137,7 +168,9 @@ export class LocalDatabase {
         fallback(state);
         if (!state.batch.isEmpty()) {
           this.deferredActions.push(fallback);
-          this.writeMarker(this.isMarkerSet || state.batch.erasesData);
+        }
+        if (state.batch.erasesData || state.batch.hidesData) {
+          await this.marker.set();
         }
       }
       this.notifyListeners(state);
@@ -149,6 +182,7 @@ export class LocalDatabase {
     const state = this.state && !this.needsReload ? this.state : await this.loadState();
     const result = action(state);
     await state.replica.flush();
+    addFormatVersion(state.batch, this.metadata);
     // An empty batch lets the store finish an erasure for which it had no space.
     await this.store.commit(state.batch);
     for (const [key, value] of state.batch.metadata) {
@@ -162,20 +196,9 @@ export class LocalDatabase {
     this.state = state;
     this.needsReload = false;
     this.deferredActions = [];
-    this.writeMarker(false);
+    await this.marker.clear();
     this.notifyListeners(state);
     return result;
-  }
-
-  private writeMarker(isSet: boolean): void {
-    try {
-      if (isSet !== this.isMarkerSet) {
-        this.removalMarker?.write(isSet);
-        this.isMarkerSet = isSet;
-      }
-    } catch (error) {
-      this.listeners.emit('error', error);
-    }
   }
 
   /** Replaces `state` with one for reads, without using the store. */
@@ -188,6 +211,7 @@ export class LocalDatabase {
 
   private async loadState(): Promise<LocalState> {
     const metadata = await this.store.readMetadata();
+    checkFormatVersion(metadata);
     if (metadata.size === 0 && this.metadata.size > 0) {
       // The browser has evicted the database. Only the unsent writes cannot be pulled again.
       const evicted = this.createState();

@@ -83,12 +83,14 @@ export class LocalState {
 
   /** Returns the teams that synced within `maxOfflineDurationMillis`. */
   listVisibleTeams(): TeamReplica[] {
-    // The absolute value keeps a clock that is set far back from showing a team forever.
-    const nowMillis = this.policy.getNowMillis();
-    return [...this.replica.teams.values()].filter(
-      ({ header }) =>
-        Math.abs(nowMillis - header.lastSyncMillis) <= this.policy.maxOfflineDurationMillis,
-    );
+    return [...this.replica.teams.values()].filter((team) => this.isVisible(team));
+  }
+
+  /** Returns the IDs of the teams that only the clock hides so far. */
+  listExpiredTeams(): string[] {
+    return [...this.replica.teams.values()]
+      .filter((team) => team.header.lastSyncMillis !== 0 && !this.isVisible(team))
+      .map(({ id }) => id);
   }
 
   /** Returns the sorted IDs of the patients of `teams`, with those that this device is creating. */
@@ -159,9 +161,15 @@ export class LocalState {
     }
   }
 
-  /** Hides each team until it has all its removals. */
-  hideAllTeams(): void {
-    this.replica.teams.forEach((team) => this.replica.updateTeam(team, { lastSyncMillis: 0 }));
+  /** Hides each of `teamIds` until it has all its removals. */
+  hideTeams(teamIds: Iterable<string>): void {
+    for (const id of teamIds) {
+      const team = this.replica.teams.get(id);
+      if (team) {
+        this.replica.updateTeam(team, { lastSyncMillis: 0 });
+        this.batch.hidesData = true;
+      }
+    }
   }
 
   /** Copies the owner and the unapplied writes of `source` into this empty state. */
@@ -172,7 +180,14 @@ export class LocalState {
   }
 
   checkCanWipe(force: boolean): void {
-    const unsentCount = this.queue.listQueued().length;
+    // The server keeps a discarded write for its reviewers.
+    const unsentCount = this.queue
+      .listUnapplied()
+      .filter(
+        ({ result, operations }) =>
+          !result ||
+          (result.status === 'rejected' && result.reason !== 'discarded' && operations.length > 0),
+      ).length;
     if (unsentCount > 0 && !force) {
       throw new UnsentWritesError(unsentCount);
     }
@@ -187,6 +202,14 @@ export class LocalState {
     }
     this.device.writeLastKeyMillis();
     this.batch.erasesData = true;
+  }
+
+  private isVisible({ header: { lastSyncMillis } }: TeamReplica): boolean {
+    const { getNowMillis, maxOfflineDurationMillis } = this.policy;
+    // The absolute value keeps a clock that is set far back from showing a team forever.
+    return (
+      lastSyncMillis !== 0 && Math.abs(getNowMillis() - lastSyncMillis) <= maxOfflineDurationMillis
+    );
   }
 
   private getVisibleTeamIds(): Set<string> {

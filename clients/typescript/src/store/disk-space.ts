@@ -1,7 +1,7 @@
 import { randomBytes } from 'node:crypto';
-import { existsSync, rmSync, statfsSync, statSync, writeFileSync } from 'node:fs';
+import { rmSync, statfsSync, statSync, writeFileSync } from 'node:fs';
 import { resolve } from 'node:path';
-import type { RemovalMarker } from './store.js';
+import { OWNER_ONLY_MODE } from './store-files.js';
 
 const RESERVE_BYTES = 512 << 10;
 
@@ -29,7 +29,7 @@ export class DiskSpace {
   restoreReserve(): void {
     if (!this.hasReserve && this.getFreeBytes() >= 2 * RESERVE_BYTES) {
       // Random bytes take up space on a compressing file system too.
-      writeFileSync(this.reservePath, randomBytes(RESERVE_BYTES));
+      writeFileSync(this.reservePath, randomBytes(RESERVE_BYTES), { mode: OWNER_ONLY_MODE });
       this.hasReserve = true;
     }
   }
@@ -38,13 +38,4 @@ export class DiskSpace {
     rmSync(this.reservePath, { force: true });
     this.hasReserve = false;
   }
-}
-
-/** Returns a marker that is the empty file `PATH-removals`, which needs no block. */
-export function createFileMarker(databasePath: string): RemovalMarker {
-  const path = `${resolve(databasePath)}-removals`;
-  return {
-    read: () => existsSync(path),
-    write: (isSet) => (isSet ? writeFileSync(path, '') : rmSync(path, { force: true })),
-  };
 }

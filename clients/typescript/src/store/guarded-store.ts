@@ -33,6 +33,10 @@ export class GuardedStore implements Store {
     );
   }
 
+  isErasureComplete(): boolean {
+    return this.store.isErasureComplete?.() ?? false;
+  }
+
   close(): Promise<void> {
     this.lastTimeout = undefined;
     return this.runCall('close', 0, () => this.store.close());

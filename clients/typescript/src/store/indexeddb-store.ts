@@ -1,7 +1,7 @@
 import { StoreError } from '../errors.js';
 import {
   awaitResource,
-  createLocalStorageMarker,
+  createCacheMarker,
   hasWebLocks,
   tryAcquireLock,
 } from './browser-resources.js';
@@ -26,11 +26,7 @@ export async function openIndexedDbStore(name: string): Promise<Store> {
     throw new Error(`store ${name} is already open in this or another tab`);
   }
   try {
-    return new IndexedDbStore(
-      createLocalStorageMarker(name),
-      await openDatabase(name),
-      releaseLock,
-    );
+    return new IndexedDbStore(createCacheMarker(name), await openDatabase(name), releaseLock);
   } catch (error) {
     await releaseLock();
     throw error;
@@ -42,7 +38,7 @@ class IndexedDbStore implements Store {
   private isClosed = false;
 
   constructor(
-    readonly removalMarker: RemovalMarker | undefined,
+    readonly removalMarker: RemovalMarker,
     private database: IDBDatabase,
     private readonly releaseLock: ReleaseLock,
   ) {}

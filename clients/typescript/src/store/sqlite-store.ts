@@ -1,23 +1,31 @@
 import { deflateSync, inflateSync } from 'node:zlib';
 import Database from 'better-sqlite3';
 import { runAsPromise } from '../promises.js';
-import { createFileMarker, DiskSpace } from './disk-space.js';
-import { TABLES, WriteBatch } from './store.js';
+import { DiskSpace } from './disk-space.js';
+import { SqliteTables } from './sqlite-tables.js';
+import { createFileMarker, restrictFileModes } from './store-files.js';
+import { WriteBatch } from './store.js';
 import type { RemovalMarker, Store } from './store.js';
 
-/** The value of `user_version` from the commit of an erasure until the files are rewritten. */
-const ERASURE_PENDING = 1;
-/** The delay after a rewrite or a reserve has failed although the disk reported enough space. */
+/** The delay after a rewrite or the creation of the reserve has failed. */
 const MAINTENANCE_RETRY_MILLIS = 10_000;
 /** The segment with the compressed keys of the segments that a commit has left to delete. */
 const PENDING_DELETES_KEY = 'pending-deletes';
 const MAX_DELETES_PER_STEP = 1024;
+const MAX_REWRITE_STEP_BYTES = 4 << 20;
+const MIN_REWRITE_STEP_BYTES = 16 << 10;
 /** Twice the largest transaction of pages. */
 const LOW_SPACE_BYTES = 64 << 20;
 
-/** Opens the SQLite file at `path`, and creates it if it is missing. */
+/** Opens the SQLite file at `path`, and creates it if it is missing. Only its owner can read it. */
 export function openSqliteStore(path: string): Promise<Store> {
   return runAsPromise(() => {
+    if (typeof path !== 'string' || path === '' || path !== path.trim()) {
+      throw new TypeError('path must be a non-empty string without surrounding whitespace');
+    }
+    if (path !== ':memory:') {
+      restrictFileModes(path);
+    }
     const database = new Database(path, { timeout: 0 });
     try {
       return new SqliteStore(database);
@@ -35,68 +43,38 @@ export function openSqliteStore(path: string): Promise<Store> {
 
 class SqliteStore implements Store {
   readonly removalMarker: RemovalMarker | undefined;
-  private readonly selectSegment: Database.Statement<[string], Uint8Array>;
-  private readonly writeBatch: (batch: WriteBatch) => void;
+  private readonly tables: SqliteTables;
   private readonly disk: DiskSpace | undefined;
   private nextMaintenanceMillis = 0;
+  /** Whether the files are known to have no remnant of an erased row. */
+  private isErased = false;
 
   constructor(private readonly database: Database.Database) {
     if (!database.memory) {
       this.disk = new DiskSpace(database.name);
       this.removalMarker = createFileMarker(database.name);
     }
-    // temp_store keeps the copy that VACUUM makes out of the temporary directory.
+    // temp_store keeps statement journals out of the temporary directory.
     database.exec(`
       PRAGMA locking_mode = EXCLUSIVE;
       PRAGMA journal_mode = WAL;
       PRAGMA synchronous = FULL;
-      PRAGMA temp_store = MEMORY;
-      CREATE TABLE IF NOT EXISTS metadata (key TEXT PRIMARY KEY, value TEXT NOT NULL) WITHOUT ROWID;
-      CREATE TABLE IF NOT EXISTS segments (key TEXT PRIMARY KEY, value BLOB NOT NULL);`);
-    this.selectSegment = database
-      .prepare<[string], Uint8Array>('SELECT value FROM segments WHERE key = ?')
-      .pluck();
-    const statements = TABLES.map((table) => ({
-      table,
-      put: database.prepare(`INSERT OR REPLACE INTO ${table} (key, value) VALUES (?, ?)`),
-      remove: database.prepare(`DELETE FROM ${table} WHERE key = ?`),
-    }));
-    this.writeBatch = database.transaction((batch: WriteBatch) => {
-      for (const { table, put, remove } of statements) {
-        for (const [key, value] of batch[table]) {
-          if (value === null) {
-            remove.run(key);
-          } else {
-            put.run(key, value);
-          }
-        }
-      }
-      if (batch.erasesData) {
-        database.pragma(`user_version = ${ERASURE_PENDING}`);
-      }
-    });
-    this.runMaintenance();
+      PRAGMA temp_store = MEMORY;`);
+    this.tables = new SqliteTables(database);
   }
 
   readMetadata(): Promise<Map<string, string>> {
-    return runAsPromise(
-      () =>
-        new Map(
-          this.database
-            .prepare<[], [string, string]>('SELECT key, value FROM metadata')
-            .raw()
-            .all(),
-        ),
-    );
+    return runAsPromise(() => this.tables.readMetadata());
   }
 
   readSegments(keys: readonly string[]): Promise<(Uint8Array | undefined)[]> {
-    return runAsPromise(() => keys.map((key) => this.selectSegment.get(key)));
+    return runAsPromise(() => this.tables.readSegments(keys));
   }
 
   commit(batch: WriteBatch): Promise<void> {
     return runAsPromise(() => {
       if (!batch.isEmpty()) {
+        this.isErased &&= !batch.erasesData;
         // The batch may reuse one of their keys.
         this.finishPendingDeletes();
         this.writeWithinFreeSpace(batch);
@@ -107,6 +85,10 @@ class SqliteStore implements Store {
     });
   }
 
+  isErasureComplete(): boolean {
+    return this.isErased;
+  }
+
   close(): Promise<void> {
     return runAsPromise(() => {
       this.database.close();
@@ -114,9 +96,9 @@ class SqliteStore implements Store {
   }
 
   /**
-   * An erasure overwrites the deleted rows with zeros, in case there is no space for a rewrite. That
-   * takes as much space in the log as the rows. So on a full disk, the transaction only records which
-   * segments it deletes, and smaller ones delete them.
+   * An erasure overwrites the deleted rows with zeros, which takes as much space in the log as the
+   * rows. So on a full disk, the transaction only records which segments it deletes, and smaller ones
+   * delete them.
    */
   private writeWithinFreeSpace(batch: WriteBatch): void {
     if (this.tryWrite(batch)) {
@@ -139,7 +121,7 @@ class SqliteStore implements Store {
 
   /** Deletes the recorded segments in steps that halve until they fit on the disk. */
   private finishPendingDeletes(): void {
-    const row = this.selectSegment.get(PENDING_DELETES_KEY);
+    const [row] = this.tables.readSegments([PENDING_DELETES_KEY]);
     const keys = row
       ? [...(JSON.parse(inflateSync(row).toString()) as string[]), PENDING_DELETES_KEY]
       : [];
@@ -156,15 +138,19 @@ class SqliteStore implements Store {
     }
   }
 
-  /** Returns false, and frees the log's space, if the disk has no space for `batch`. */
   private tryWrite(batch: WriteBatch): boolean {
+    return this.tryTransaction(batch.erasesData, () => this.tables.writeBatch(batch));
+  }
+
+  /** Returns false, and frees the log's space, if the disk has no space for `write`. */
+  private tryTransaction(zeroesPages: boolean, write: () => void): boolean {
     // A failed write fills the disk with its log, and earlier commits could then not leave that log.
-    if (batch.erasesData || this.getFreeBytes() < LOW_SPACE_BYTES) {
+    if (zeroesPages || this.getFreeBytes() < LOW_SPACE_BYTES) {
       this.truncateLog();
     }
     try {
-      this.database.pragma(`secure_delete = ${batch.erasesData ? 'ON' : 'OFF'}`);
-      this.writeBatch(batch);
+      this.database.pragma(`secure_delete = ${zeroesPages ? 'ON' : 'OFF'}`);
+      this.database.transaction(write)();
       return true;
     } catch (error) {
       // An exceeded quota is an I/O error.
@@ -178,7 +164,7 @@ class SqliteStore implements Store {
 
   private writeWithoutZeroing(batch: WriteBatch): void {
     this.database.pragma('secure_delete = FAST');
-    this.writeBatch(batch);
+    this.database.transaction(() => this.tables.writeBatch(batch))();
   }
 
   /** Frees the log's space, unless the database file has no space for the log's pages. */
@@ -193,8 +179,10 @@ class SqliteStore implements Store {
   /** Its failure fails no call, because all commits are on disk and a later one repeats it. */
   private runMaintenance(): void {
     try {
-      this.finishPendingDeletes();
-      this.finishErasure();
+      if (!this.isErased) {
+        this.finishPendingDeletes();
+        this.finishErasure();
+      }
       this.disk?.restoreReserve();
     } catch {
       this.nextMaintenanceMillis = performance.now() + MAINTENANCE_RETRY_MILLIS;
@@ -202,28 +190,28 @@ class SqliteStore implements Store {
     }
   }
 
-  /**
-   * Rewrites the database and empties the write-ahead log if an erasure is pending, so that neither
-   * free pages nor the unused parts of live pages hold deleted rows. The erasure stays pending while
-   * the disk has no space for a copy of the live pages.
-   */
+  /** Runs the pending rewrite in steps that halve until they fit on the disk, and empties the log. */
   private finishErasure(): void {
-    if (this.readPragma('user_version') !== ERASURE_PENDING) {
-      return;
+    // A step logs its old pages, its new pages and their indexes.
+    let stepBytes = Math.min(
+      MAX_REWRITE_STEP_BYTES,
+      Math.max(MIN_REWRITE_STEP_BYTES, Math.floor(this.getFreeBytes() / 4)),
+    );
+    while (this.tables.isRewritePending()) {
+      if (!this.tryTransaction(true, () => this.tables.runRewriteStep(stepBytes))) {
+        if (stepBytes < MIN_REWRITE_STEP_BYTES) {
+          throw new Error(`the disk has no space for a rewrite step of ${stepBytes} bytes`);
+        }
+        this.disk?.releaseReserve();
+        stepBytes >>= 1;
+      }
     }
-    this.truncateLog();
-    const livePageCount = this.readPragma('page_count') - this.readPragma('freelist_count');
-    if (this.getFreeBytes() > livePageCount * this.readPragma('page_size')) {
-      this.database.exec('VACUUM; PRAGMA wal_checkpoint(TRUNCATE); PRAGMA user_version = 0;');
-    }
+    this.database.pragma('wal_checkpoint(TRUNCATE)');
+    this.isErased = true;
   }
 
   private getFreeBytes(): number {
     return this.disk?.getFreeBytes() ?? Infinity;
-  }
-
-  private readPragma(name: string): number {
-    return this.database.pragma(name, { simple: true }) as number;
   }
 }
 

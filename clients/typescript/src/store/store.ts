@@ -10,6 +10,8 @@ export class WriteBatch {
   readonly segments = new Map<string, Uint8Array | null>();
   /** Whether the batch removes purged or revoked data, of which the store must keep no remnant. */
   erasesData = false;
+  /** Whether the batch hides data, which must stay hidden even if the commit fails. */
+  hidesData = false;
 
   isEmpty(): boolean {
     return this.metadata.size === 0 && this.segments.size === 0;
@@ -18,14 +20,18 @@ export class WriteBatch {
   clear(): void {
     this.metadata.clear();
     this.segments.clear();
-    this.erasesData = false;
+    this.erasesData = this.hidesData = false;
   }
 }
 
-/** A durable flag for uncommitted removals. Setting it must need none of the store's space. */
+/**
+ * A durable flag for uncommitted removals. It is written in advance, so that setting it only
+ * deletes something and works on a full disk.
+ */
 export interface RemovalMarker {
-  read(): boolean;
-  write(isSet: boolean): void;
+  /** Returns undefined if the marker has never been written. */
+  read(): Promise<boolean | undefined>;
+  write(isSet: boolean): Promise<void>;
 }
 
 /**
@@ -49,6 +55,12 @@ export interface Store {
    * @param signal aborts at the timeout
    */
   commit(batch: WriteBatch, signal?: AbortSignal): Promise<void>;
+
+  /**
+   * Returns whether no file has a remnant of a row that a batch with `erasesData` has deleted.
+   * Without it, the device never confirms a purge.
+   */
+  isErasureComplete?(): boolean;
 
   close(): Promise<void>;
 }

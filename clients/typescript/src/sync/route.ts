@@ -87,8 +87,9 @@ export class Route {
    * the jitter is at least half as wide as it, so that refused clients do not return together.
    */
   recordFailure(error: unknown): number {
-    const { replicas, retryAfterMillis } =
-      error instanceof ApiError ? error : { replicas: [], retryAfterMillis: 0 };
+    const replicas = error instanceof ApiError ? error.replicas : [];
+    const retryAfterMillis =
+      error instanceof ApiError || error instanceof NetworkError ? error.retryAfterMillis : 0;
     if (replicas.length > 0) {
       this.replicas = replicas;
     }

@@ -16,7 +16,7 @@ import type { TeamRoute } from './topology.js';
 const JSON_MEDIA_TYPE = 'application/json';
 /** Counted in pages of the requested size. */
 const MAX_PAGES_PER_BATCH = 4;
-const MAX_RETRY_AFTER_SECONDS = 3600;
+const MAX_RETRY_AFTER_MILLIS = 3_600_000;
 const RESULT_STATUSES = ['applied', 'held', 'rejected', 'retry'] as const;
 
 /** A mutation as it was at the request, and the server's answer for it. */
@@ -218,21 +218,29 @@ async function readObjects(
 
 function parseProblem(url: string, response: Response, text: string): Error {
   const { code, detail, replicas } = parseObject(text);
+  const retryAfterMillis = parseRetryAfterMillis(response.headers);
   if (typeof code !== 'string') {
     // A proxy's 403 must not be taken for the server's, which drops a team.
-    return new NetworkError(`${url} answered ${response.status} without a problem code`);
+    return new NetworkError(`${url} answered ${response.status} without a problem code`, {
+      retryAfterMillis,
+    });
   }
-  const retryAfterSeconds = Math.min(
-    Number(response.headers.get('Retry-After')) || 0,
-    MAX_RETRY_AFTER_SECONDS,
-  );
   return new ApiError(
     response.status,
     code,
     String(detail),
     filterReplicas(url, replicas),
-    Math.max(0, retryAfterSeconds) * 1000,
+    retryAfterMillis,
   );
+}
+
+/** `Retry-After` is a number of seconds or a date. A date counts from the sender's own clock. */
+function parseRetryAfterMillis(headers: Headers): number {
+  const value = headers.get('Retry-After') ?? '';
+  const millis = Number.isNaN(Number(value))
+    ? Date.parse(value) - (Date.parse(headers.get('Date') ?? '') || Date.now())
+    : Number(value) * 1000;
+  return Math.min(Math.max(millis || 0, 0), MAX_RETRY_AFTER_MILLIS);
 }
 
 /** Returns the base URLs in `replicas`. A client on HTTPS never sends its token over plain HTTP. */

@@ -72,6 +72,7 @@ class FixtureRunner {
       storeTimeoutMillis: 60_000,
     };
     this.database = new LocalDatabase(await this.openStore(), policy, new Listeners());
+    await this.database.open();
   }
 
   /** Yields pairs of an actual and an expected value. */

@@ -1,0 +1,54 @@
+import { StoreError } from '../errors.js';
+import { awaitWithTimeout, runAsPromise } from '../promises.js';
+import type { RemovalMarker } from './store.js';
+
+/** Gives each call of a store's marker a timeout. A marker that fails counts as set. */
+export class GuardedMarker {
+  private isClear = false;
+
+  constructor(
+    private readonly marker: RemovalMarker | undefined,
+    private readonly timeoutMillis: number,
+    private readonly reportError: (error: StoreError) => void,
+  ) {}
+
+  /** Returns whether the marker is set. One that has never been written is written as clear. */
+  async readInitialValue(): Promise<boolean> {
+    this.isClear = !this.marker;
+    await this.runCall(async (marker) => {
+      const isSet = await marker.read();
+      if (isSet === undefined) {
+        await marker.write(false);
+      }
+      this.isClear = !isSet;
+    });
+    return !this.isClear;
+  }
+
+  async set(): Promise<void> {
+    this.isClear = false;
+    await this.runCall((marker) => marker.write(true));
+  }
+
+  async clear(): Promise<void> {
+    this.isClear ||= await this.runCall((marker) => marker.write(false));
+  }
+
+  /** Returns whether `call` succeeded. */
+  private async runCall(call: (marker: RemovalMarker) => Promise<void>): Promise<boolean> {
+    const { marker, timeoutMillis } = this;
+    try {
+      await awaitWithTimeout(
+        runAsPromise(() => marker && call(marker)),
+        timeoutMillis,
+        () => new Error(`no answer within ${timeoutMillis} ms`),
+      );
+      return true;
+    } catch (cause) {
+      this.reportError(
+        new StoreError('failed', `the removal marker failed: ${String(cause)}`, { cause }),
+      );
+      return false;
+    }
+  }
+}

@@ -1,0 +1,148 @@
+import type Database from 'better-sqlite3';
+import { TABLES } from './store.js';
+import type { WriteBatch } from './store.js';
+
+type Table = (typeof TABLES)[number];
+
+/** The value of `user_version` from the commit of an erasure until the start of its rewrite. */
+const REWRITE_DUE = 1;
+const CREATE_TABLES = `
+  CREATE TABLE IF NOT EXISTS metadata (key TEXT PRIMARY KEY, value TEXT NOT NULL) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS segments (key TEXT PRIMARY KEY, value BLOB NOT NULL);`;
+/** What a row costs beyond its value, in the table and its index. */
+const ROW_OVERHEAD_BYTES = 64;
+
+/**
+ * The rows of a SQLite store, and the rewrite that erases the remnants of deleted ones. Each method
+ * that writes must run in a transaction.
+ *
+ * `secure_delete` zeroes a page that becomes free, but a live page can keep a stale copy of a row
+ * that has moved. So a rewrite moves all rows from `old_TABLE` to a new `TABLE`, which frees every
+ * page. It then allocates all free pages to `filler` and frees them again. Unlike `VACUUM`, it needs
+ * the disk space and the memory of only one step. Between steps, a row is in one of the two tables.
+ */
+export class SqliteTables {
+  private readonly statements = new Map<string, Database.Statement>();
+
+  constructor(private readonly database: Database.Database) {
+    database.exec(CREATE_TABLES);
+  }
+
+  readMetadata(): Map<string, string> {
+    return new Map(
+      this.listNames('metadata').flatMap(
+        (name) => this.prepare(`SELECT key, value FROM ${name}`).raw().all() as [string, string][],
+      ),
+    );
+  }
+
+  readSegments(keys: readonly string[]): (Uint8Array | undefined)[] {
+    const [select, selectOld] = this.listNames('segments').map((name) =>
+      this.prepare(`SELECT value FROM ${name} WHERE key = ?`).pluck(),
+    );
+    return keys.map((key) => (select?.get(key) ?? selectOld?.get(key)) as Uint8Array | undefined);
+  }
+
+  writeBatch(batch: WriteBatch): void {
+    for (const table of TABLES) {
+      const put = this.preparePut(table);
+      const [remove, removeOld] = this.listNames(table).map((name) => this.prepareRemove(name));
+      for (const [key, value] of batch[table]) {
+        removeOld?.run(key);
+        if (value === null) {
+          remove?.run(key);
+        } else {
+          put.run(key, value);
+        }
+      }
+    }
+    if (batch.erasesData) {
+      this.database.pragma(`user_version = ${REWRITE_DUE}`);
+    }
+  }
+
+  isRewritePending(): boolean {
+    return this.readPragma('user_version') === REWRITE_DUE || this.hasTable('filler');
+  }
+
+  /** Advances the pending rewrite by about `maxBytes`, or one row. Requires `secure_delete`. */
+  runRewriteStep(maxBytes: number): void {
+    const table = TABLES.find((name) => this.hasTable(`old_${name}`));
+    if (table) {
+      this.moveRows(table, maxBytes);
+    } else if (this.hasTable('filler')) {
+      this.zeroFreePages(maxBytes);
+    } else {
+      this.database.exec(`
+        ${TABLES.map((name) => `ALTER TABLE ${name} RENAME TO old_${name};`).join('')}
+        ${CREATE_TABLES}
+        CREATE TABLE filler (value BLOB);
+        INSERT INTO filler (rowid, value) VALUES (0, NULL);
+        PRAGMA user_version = 0;`);
+    }
+  }
+
+  private moveRows(table: Table, maxBytes: number): void {
+    const rows: [string, string | Uint8Array][] = [];
+    let byteCount = 0;
+    for (const row of this.prepare(`SELECT key, value FROM old_${table}`).raw().iterate()) {
+      const [key, value] = row as (typeof rows)[number];
+      byteCount += value.length + ROW_OVERHEAD_BYTES;
+      if (rows.length > 0 && byteCount > maxBytes) {
+        break;
+      }
+      rows.push([key, value]);
+    }
+    // The inserts reuse the pages that the deletes free, so the file does not grow.
+    const [remove, put] = [this.prepareRemove(`old_${table}`), this.preparePut(table)];
+    rows.forEach(([key]) => remove.run(key));
+    rows.forEach((row) => put.run(...row));
+    if (byteCount <= maxBytes) {
+      this.database.exec(`DROP TABLE old_${table}`);
+    }
+  }
+
+  /** `filler` grows for as long as it has row 0, and then shrinks. */
+  private zeroFreePages(maxBytes: number): void {
+    const [firstRowId] = this.prepare('SELECT min(rowid) FROM filler').pluck().all() as [
+      number | null,
+    ];
+    const freePageCount = this.readPragma('freelist_count');
+    if (firstRowId === null) {
+      this.database.exec('DROP TABLE filler');
+    } else if (firstRowId === 0 && freePageCount > 0) {
+      // An overflow page has a header of 4 bytes.
+      const freeBytes = freePageCount * (this.readPragma('page_size') - 4);
+      this.prepare('INSERT INTO filler VALUES (zeroblob(?))').run(Math.min(maxBytes, freeBytes));
+    } else {
+      this.prepare('DELETE FROM filler WHERE rowid = ?').run(firstRowId);
+    }
+  }
+
+  /** Returns the tables that can have a row of `table`, the new one first. */
+  private listNames(table: Table): string[] {
+    return this.hasTable(`old_${table}`) ? [table, `old_${table}`] : [table];
+  }
+
+  private hasTable(name: string): boolean {
+    return this.prepare('SELECT 1 FROM sqlite_schema WHERE name = ?').get(name) !== undefined;
+  }
+
+  private preparePut(name: string): Database.Statement {
+    return this.prepare(`INSERT OR REPLACE INTO ${name} (key, value) VALUES (?, ?)`);
+  }
+
+  private prepareRemove(name: string): Database.Statement {
+    return this.prepare(`DELETE FROM ${name} WHERE key = ?`);
+  }
+
+  private prepare(sql: string): Database.Statement {
+    const statement = this.statements.get(sql) ?? this.database.prepare(sql);
+    this.statements.set(sql, statement);
+    return statement;
+  }
+
+  private readPragma(name: string): number {
+    return this.database.pragma(name, { simple: true }) as number;
+  }
+}
