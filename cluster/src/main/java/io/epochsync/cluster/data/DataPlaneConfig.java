@@ -2,6 +2,7 @@ package io.epochsync.cluster.data;
 
 import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.MemoryPool;
+import io.epochsync.core.patient.ContentSizes;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -19,6 +20,7 @@ public record DataPlaneConfig(
     long requestTimeoutMillis,
     long retentionMillis,
     MemoryPool memory,
+    ContentSizes contentSizes,
     Quotas quotas,
     Supplier<Optional<String>> shortage) {
   /** The limits of the {@link DeviceQuota}s. */
@@ -29,16 +31,34 @@ public record DataPlaneConfig(
   /** Returns the settings for production. */
   public static DataPlaneConfig createDefault(MemoryPool memory) {
     return new DataPlaneConfig(
-        1_500, 8_000, Duration.ofDays(14).toMillis(), memory, Quotas.DEFAULT, Optional::empty);
+        1_500,
+        8_000,
+        Duration.ofDays(14).toMillis(),
+        memory,
+        ContentSizes.DEFAULT,
+        Quotas.DEFAULT,
+        Optional::empty);
   }
 
   public DataPlaneConfig withRetentionMillis(long millis) {
-    return new DataPlaneConfig(leaseMillis, requestTimeoutMillis, millis, memory, quotas, shortage);
+    return new DataPlaneConfig(
+        leaseMillis, requestTimeoutMillis, millis, memory, contentSizes, quotas, shortage);
+  }
+
+  public DataPlaneConfig withContentSizes(ContentSizes sizes) {
+    return new DataPlaneConfig(
+        leaseMillis, requestTimeoutMillis, retentionMillis, memory, sizes, quotas, shortage);
   }
 
   public DataPlaneConfig withLimits(Quotas newQuotas, Supplier<Optional<String>> newShortage) {
     return new DataPlaneConfig(
-        leaseMillis, requestTimeoutMillis, retentionMillis, memory, newQuotas, newShortage);
+        leaseMillis,
+        requestTimeoutMillis,
+        retentionMillis,
+        memory,
+        contentSizes,
+        newQuotas,
+        newShortage);
   }
 
   /**

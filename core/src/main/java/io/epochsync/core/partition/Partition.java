@@ -75,7 +75,8 @@ public final class Partition {
     this.cache = cache;
     this.listener = listener;
     store = new CachedStore(rows, caches, changes);
-    storage = new PatientStorage(store, config.hashes(), this::getAppliedIndex);
+    storage =
+        new PatientStorage(store, config.hashes(), config.contentSizes(), this::getAppliedIndex);
     heldListing = new HeldListing(this);
     directory =
         new Directory(

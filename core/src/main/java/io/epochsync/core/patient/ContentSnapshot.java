@@ -34,7 +34,8 @@ public record ContentSnapshot(
     byte @Nullable [] unstoredImage,
     List<JournalBuffer.Chunk> chunks,
     long lastEntry,
-    Hashes hashes) {
+    Hashes hashes,
+    ContentSizes sizes) {
   /** The position in the key of the image row. Journal entries are numbered from 1. */
   private static final long IMAGE_POSITION = 0;
 
@@ -166,7 +167,7 @@ public record ContentSnapshot(
         store,
         scope,
         image -> {
-          PageChanges changes = new PageChanges(hashes, lastEntry);
+          PageChanges changes = new PageChanges(hashes, sizes, lastEntry);
           Map<byte[], byte[]> folded = new TreeMap<>(Arrays::compareUnsigned);
           folded.put(
               rows.createKey(IMAGE_POSITION),

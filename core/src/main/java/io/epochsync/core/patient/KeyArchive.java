@@ -116,7 +116,8 @@ final class KeyArchive {
 
   private void addPages(Collection<KeyOutcome> outcomes, PageChanges changes) {
     for (List<KeyOutcome> part :
-        ContentPage.splitEvenly(outcomes, KeyOutcome::estimateBytes, KeyPage.TARGET_BYTES)) {
+        ContentPage.splitEvenly(
+            outcomes, KeyOutcome::estimateBytes, changes.sizes.getKeyPageBytes())) {
       addPage(KeyPage.create(part, changes));
     }
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcomes of the applied keys from {@code firstKey} up to that of the next page. */
 final class KeyPage implements ContentPage {
-  static final int TARGET_BYTES = 8 << 10;
+  private static final int TYPICAL_BYTES = ContentSizes.DEFAULT.getKeyPageBytes();
 
   final PackedKey firstKey;
   final long id;
@@ -30,7 +30,7 @@ final class KeyPage implements ContentPage {
 
   /** Adds a page with {@code outcomes}, which are in key order, to {@code changes}. */
   static KeyPage create(List<KeyOutcome> outcomes, PageChanges changes) {
-    CompactWriter section = new CompactWriter(new ByteWriter(2 * TARGET_BYTES));
+    CompactWriter section = new CompactWriter(new ByteWriter(2 * TYPICAL_BYTES));
     KeyOutcome.writeList(outcomes, section);
     ByteWriter row = new ByteWriter();
     Compression.writeSection(section.output, row);
@@ -94,6 +94,6 @@ final class KeyPage implements ContentPage {
 
   @Override
   public long estimateBytes() {
-    return 5L * TARGET_BYTES;
+    return 5L * TYPICAL_BYTES;
   }
 }

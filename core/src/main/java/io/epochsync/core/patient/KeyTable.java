@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyTable {
   /** Beyond this size, a fold archives the older applied keys. */
-  private static final int MAX_RECENT_BYTES = 128 << 10;
-
   final KeyArchive archive = new KeyArchive();
 
   /** In order of commit. A key can repeat after it has expired. */
@@ -129,14 +127,15 @@ final class KeyTable {
         outcome -> markIfExpired(outcome) || outcome.key().getTimestamp() < initialHorizonMillis;
     appliedOutcomes.removeIf(isDropped);
     appliedByKey = null;
+    int maxRecentBytes = changes.sizes.getMaxRecentKeyBytes();
     int olderCount = 0;
     long byteCount = 0;
     for (KeyOutcome outcome : appliedOutcomes.reversed()) {
       byteCount += outcome.estimateBytes();
-      olderCount += byteCount > MAX_RECENT_BYTES / 4 ? 1 : 0;
+      olderCount += byteCount > maxRecentBytes / 4 ? 1 : 0;
     }
     List<KeyOutcome> archived =
-        appliedOutcomes.subList(0, byteCount > MAX_RECENT_BYTES ? olderCount : 0);
+        appliedOutcomes.subList(0, byteCount > maxRecentBytes ? olderCount : 0);
     archive.foldPages(archived, horizonMillis, isDropped.negate(), rows, changes);
     archived.clear();
   }

@@ -11,12 +11,14 @@ final class PageChanges {
   final Map<Long, byte[]> addedRows = new LinkedHashMap<>();
   final List<Long> keptIds = new ArrayList<>();
   final List<Long> removedIds = new ArrayList<>();
+  final ContentSizes sizes;
   private final Hashes hashes;
   private final long entryCount;
 
   /** {@code entryCount} is the number of journal entries that the fold includes. */
-  PageChanges(Hashes hashes, long entryCount) {
+  PageChanges(Hashes hashes, ContentSizes sizes, long entryCount) {
     this.hashes = hashes;
+    this.sizes = sizes;
     this.entryCount = entryCount;
   }
 

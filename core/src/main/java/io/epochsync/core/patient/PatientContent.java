@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PatientContent {
   private static final int MIN_ROWS_TO_MERGE = 8;
-  private static final int MIN_BYTES_TO_FOLD = 32 << 10;
   private static final int MAX_JOURNAL_BYTES = 1 << 20;
   private static final int MAX_ENTRIES_TO_SEARCH = 512;
 
@@ -91,9 +90,9 @@ public final class PatientContent {
   }
 
   /** Returns whether the journal is long in relation to the records. */
-  private boolean hasLongJournal() {
+  private boolean hasLongJournal(ContentSizes sizes) {
     return storedJournalBytes + bufferedBytes
-        > Math.clamp(recordBytesBound / 2, MIN_BYTES_TO_FOLD, MAX_JOURNAL_BYTES);
+        > Math.clamp(recordBytesBound / 2, sizes.getMinFoldBytes(), MAX_JOURNAL_BYTES);
   }
 
   /**
@@ -123,7 +122,8 @@ public final class PatientContent {
       chunks.add(
           storage.journal.createChunk(lastBufferedPosition, firstBufferedEntry, bufferedBytes));
     }
-    return new ContentSnapshot(createRows(), unstoredImage, chunks, entryCount, storage.hashes);
+    return new ContentSnapshot(
+        createRows(), unstoredImage, chunks, entryCount, storage.hashes, storage.sizes);
   }
 
   /**
@@ -186,10 +186,10 @@ public final class PatientContent {
     boolean hasManyRows = storedRowCount > MIN_ROWS_TO_MERGE + id % MIN_ROWS_TO_MERGE;
     // A fold copies every held write, so the journal must outweigh them.
     if (hasPurgedData
-        || (hasLongJournal() && storedJournalBytes > heldBytes * 2)
+        || (hasLongJournal(storage.sizes) && storedJournalBytes > heldBytes * 2)
         || (unstoredImage != null && LegacyImage.isUncompressed(unstoredImage))) {
       captureFold(checkpoint, snapshot, keyHorizonMillis);
-    } else if (hasManyRows && !hasLongJournal()) {
+    } else if (hasManyRows && !hasLongJournal(storage.sizes)) {
       storedRowCount = 1;
       checkpoint.addStep(snapshot::mergeJournal);
     } else {
@@ -208,7 +208,7 @@ public final class PatientContent {
   }
 
   private void captureFold(Checkpoint checkpoint, ContentSnapshot snapshot, long keyHorizonMillis) {
-    PageChanges changes = new PageChanges(snapshot.hashes(), entryCount);
+    PageChanges changes = new PageChanges(snapshot.hashes(), snapshot.sizes(), entryCount);
     long[] boundExcess = {recordBytesBound};
     hasPurgedData = false;
     storedRowCount = 0;

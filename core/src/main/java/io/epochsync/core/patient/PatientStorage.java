@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 public final class PatientStorage {
   public final CachedStore store;
   public final Hashes hashes;
+  final ContentSizes sizes;
   final ChangeTracker changes;
   final LongSupplier appliedIndex;
   final AssignmentInterner assignments = new AssignmentInterner();
@@ -17,9 +18,11 @@ public final class PatientStorage {
 
   JournalBuffer journal = new JournalBuffer();
 
-  public PatientStorage(CachedStore store, Hashes hashes, LongSupplier appliedIndex) {
+  public PatientStorage(
+      CachedStore store, Hashes hashes, ContentSizes sizes, LongSupplier appliedIndex) {
     this.store = store;
     this.hashes = hashes;
+    this.sizes = sizes;
     this.appliedIndex = appliedIndex;
     changes = store.changes;
   }

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * only collects the journal entries that change it. Not thread-safe, except for {@link #readRange}.
  */
 final class RecordPage implements ContentPage {
-  static final int TARGET_BYTES = 256 << 10;
-
   /** Null for the only page of a patient, which is part of the image row. */
   private final @Nullable Header header;
 

@@ -15,8 +15,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of a patient in ID order. Up to {@link RecordPage#TARGET_BYTES} they are part of the
- * image row, which otherwise lists their pages. Not thread-safe, except for encoding chunks.
+ * The records of a patient in ID order. Up to {@link ContentSizes#recordPageBytes} they are part of
+ * the image row, which otherwise lists their pages. Not thread-safe, except for encoding chunks.
  */
 public final class RecordSet {
   /** By first record ID, which is empty for the first page. */
@@ -70,7 +70,7 @@ public final class RecordSet {
   void foldPages(PageChanges changes, ByteWriter writer) {
     if (!findPage("").isStored()) {
       Collection<RecordState> records = findPage("").getRange().records.values();
-      if (splitRecords(records).size() <= 1) {
+      if (splitRecords(records, changes).size() <= 1) {
         writeUnpaged(records, writer);
         return;
       }
@@ -92,7 +92,7 @@ public final class RecordSet {
           }
           unwritten.addAll(page.readRange(rows).records.values());
           if (unwritten.stream().mapToLong(RecordState::estimateBytes).sum()
-              > RecordPage.TARGET_BYTES / 4) {
+              > changes.sizes.recordPageBytes() / 4) {
             addPages(unwritten, changes);
           }
         });
@@ -195,13 +195,15 @@ public final class RecordSet {
     return new Chunk(RecordContent.encodeCreations(contents), null);
   }
 
-  private static List<List<RecordState>> splitRecords(Collection<RecordState> records) {
-    return ContentPage.splitEvenly(records, RecordState::estimateBytes, RecordPage.TARGET_BYTES);
+  private static List<List<RecordState>> splitRecords(
+      Collection<RecordState> records, PageChanges changes) {
+    return ContentPage.splitEvenly(
+        records, RecordState::estimateBytes, changes.sizes.recordPageBytes());
   }
 
   /** Moves {@code records} into new pages. */
   private void addPages(List<RecordState> records, PageChanges changes) {
-    for (List<RecordState> part : splitRecords(records)) {
+    for (List<RecordState> part : splitRecords(records, changes)) {
       String firstRecord = part.getFirst().id;
       long id = changes.addPage("records from " + firstRecord, RecordRange.encode(part));
       putPage(firstRecord, RecordPage.Header.describeRecords(id, part));

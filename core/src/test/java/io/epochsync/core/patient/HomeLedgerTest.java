@@ -44,7 +44,8 @@ final class HomeLedgerTest {
 
   @Test
   void encodedLedgerHasNothingOfAPurgedRecord() {
-    PatientImage stored = decodeImage(image.encodeForStorage(0, new PageChanges(HASHES, 0)));
+    PatientImage stored =
+        decodeImage(image.encodeForStorage(0, new PageChanges(HASHES, ContentSizes.DEFAULT, 0)));
     assertStampsErased(stored);
     assertOutcomesErased(stored.getLedger());
     assertHeldWritesErased(stored.getLedger());

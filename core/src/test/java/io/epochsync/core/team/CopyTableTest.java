@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Assignment;
+import io.epochsync.core.patient.ContentSizes;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.PatientStorage;
@@ -34,6 +35,7 @@ final class CopyTableTest {
       new PatientStorage(
           new CachedStore(new InMemoryStore(), new StateCaches(0, 0, 0), new ChangeTracker()),
           HASHES,
+          ContentSizes.DEFAULT,
           () -> 0);
 
   /** In the small tables, probe sequences often wrap around the end of the array. */

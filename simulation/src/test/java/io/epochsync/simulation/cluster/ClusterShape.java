@@ -6,6 +6,7 @@ import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.consensus.ConsensusConfig;
+import io.epochsync.core.patient.ContentSizes;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -24,7 +25,27 @@ public record ClusterShape(
     int segmentBytes,
     long heapBytes,
     long stateCacheBytes,
-    long replacementTimeoutMillis) {
+    long replacementTimeoutMillis,
+    ContentSizes contentSizes) {
+  public ClusterShape(
+      int nodeCount,
+      int partitionCount,
+      int replicationFactor,
+      int segmentBytes,
+      long heapBytes,
+      long stateCacheBytes,
+      long replacementTimeoutMillis) {
+    this(
+        nodeCount,
+        partitionCount,
+        replicationFactor,
+        segmentBytes,
+        heapBytes,
+        stateCacheBytes,
+        replacementTimeoutMillis,
+        ContentSizes.DEFAULT);
+  }
+
   /** Returns three nodes whose budgets a short test does not reach. */
   public static ClusterShape createDefault(int partitionCount) {
     return new ClusterShape(3, partitionCount, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000);
@@ -39,7 +60,10 @@ public record ClusterShape(
         2048 << random.nextInt(4),
         1L << random.nextInt(18, 24),
         random.nextInt(3) == 0 ? 1L << random.nextInt(9, 14) : Long.MAX_VALUE,
-        random.nextBoolean() ? 5_000 : 300_000);
+        random.nextBoolean() ? 5_000 : 300_000,
+        random.nextInt(4) == 0
+            ? ContentSizes.DEFAULT
+            : new ContentSizes(1 << random.nextInt(8, 12)));
   }
 
   ClusterNodeConfig createNodeConfig(int node) {
@@ -67,7 +91,7 @@ public record ClusterShape(
   }
 
   DataPlaneConfig createDataPlaneConfig() {
-    return DataPlaneConfig.createDefault(createMemoryPool());
+    return DataPlaneConfig.createDefault(createMemoryPool()).withContentSizes(contentSizes);
   }
 
   private MemoryPool createMemoryPool() {

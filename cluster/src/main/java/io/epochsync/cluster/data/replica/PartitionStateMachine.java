@@ -96,7 +96,11 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   /** Replaces the state with the content of the store. */
   public CompletableFuture<Void> loadState() {
     PartitionConfig config =
-        new PartitionConfig(replica.partition, context.view.getPartitionCount(), context.hashes);
+        new PartitionConfig(
+            replica.partition,
+            context.view.getPartitionCount(),
+            context.hashes,
+            context.config.contentSizes());
     BuildCache cache = context.builds.createView(replica);
     return store
         .runJob(

@@ -1,0 +1,23 @@
+package io.epochsync.core.patient;
+
+/**
+ * The sizes at which a patient's content is folded and split into pages. All nodes of a cluster
+ * must have the same, because a page's ID does not depend on them. Tests use small ones.
+ */
+public record ContentSizes(int recordPageBytes) {
+  public static final ContentSizes DEFAULT = new ContentSizes(256 << 10);
+
+  int getKeyPageBytes() {
+    return Math.ceilDiv(recordPageBytes, 32);
+  }
+
+  /** Returns the size above which a fold moves the older keys from the image row into pages. */
+  int getMaxRecentKeyBytes() {
+    return recordPageBytes / 2;
+  }
+
+  /** Returns the size up to which a journal is not folded. */
+  int getMinFoldBytes() {
+    return recordPageBytes / 8;
+  }
+}
