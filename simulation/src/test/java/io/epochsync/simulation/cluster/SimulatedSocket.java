@@ -11,6 +11,7 @@ import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.check.FenceChecker;
 import io.epochsync.simulation.check.ResponseChecker;
 import io.epochsync.simulation.check.Statistics;
+import io.epochsync.simulation.check.Violations;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -40,6 +41,9 @@ public final class SimulatedSocket implements ResponseChannel {
     public static final Speed STALLED = new Speed(0, 1);
   }
 
+  /** The server calls {@link #isOpen} for each attempt at a page, so more calls are a livelock. */
+  private static final int MAX_OPEN_CHECKS_PER_PAGE = 200;
+
   private static final class Transfer {
     final Transmission transmission;
     final GatedResponse response;
@@ -66,6 +70,7 @@ public final class SimulatedSocket implements ResponseChannel {
 
   private final Scheduler scheduler;
   private final Statistics statistics;
+  private final Violations violations;
   private final SimulatedNode node;
   private final SimulatedEventLoop loop;
   private final ResponseChecker checker;
@@ -73,6 +78,7 @@ public final class SimulatedSocket implements ResponseChannel {
   private final List<Transfer> transfers = new ArrayList<>();
   private Speed speed;
   private ApiException refusal;
+  private int openCheckCount;
   private int queuedBytes;
   private long deliveredBytes;
   private long lastProgressMillis;
@@ -91,6 +97,7 @@ public final class SimulatedSocket implements ResponseChannel {
     this.receiver = receiver;
     scheduler = checkers.violations().scheduler();
     statistics = checkers.statistics();
+    violations = checkers.violations();
     loop = node.getMachine().getLoop();
     node.getProcessExit().thenRun(this::resetConnection);
   }
@@ -122,6 +129,10 @@ public final class SimulatedSocket implements ResponseChannel {
 
   @Override
   public boolean isOpen() {
+    violations.require(
+        ++openCheckCount <= MAX_OPEN_CHECKS_PER_PAGE,
+        "a pull repeats its work without a page",
+        node);
     return isOpen;
   }
 
@@ -173,6 +184,7 @@ public final class SimulatedSocket implements ResponseChannel {
     queuedBytes += length;
     lastProgressMillis = scheduler.getTimeMillis();
     if (transfer.writtenBytes == transfer.byteCount) {
+      openCheckCount = 0;
       checker.recordWritten();
       transfer.transmission.onWritten();
     }
