@@ -6,6 +6,7 @@ import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.NodeEraser;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.replica.StalledDestinations;
 import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
@@ -78,6 +79,7 @@ public final class DataContext {
   public final AdmissionQueue smallExports;
 
   public final AdmissionQueue largeExports;
+  public final StalledDestinations stalledDestinations = new StalledDestinations();
   public final AdmissionQueue changePages;
   public final AdmissionQueue resyncPages;
   public final DeviceConfirmations devices;

@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -35,6 +36,9 @@ public final class HandoffSender {
   private static final long MAX_SMALL_EXPORT_BYTES = 1 << 20;
   private static final int MAX_CONCURRENT_RECIPIENTS = 4;
   private static final long RETRY_DELAY_MILLIS = 100;
+
+  /** A recipient that has not committed a chunk in this time is stalled. */
+  private static final long STALL_MILLIS = 2_000;
 
   private final DataContext context;
   private final PartitionReplica replica;
@@ -110,32 +114,52 @@ public final class HandoffSender {
           _ -> context.loop.schedule(RETRY_DELAY_MILLIS, this::runStep));
     }
 
-    /** The announcements come first, so a recipient without a leader occupies no export queue. */
+    /** A recipient that is stalled or lacks its announcement occupies no export queue. */
     private CompletableFuture<Void> serveRecipients(PatientCopy.Role role) {
-      return Futures.callAll(
-              listRecipients(role),
-              recipient ->
-                  shipper.awaitDelivery(
-                      new OutboxPosition(recipient.team().partition(), recipient.sequence())))
+      return Futures.callAll(listRecipients(role), this::awaitRecipient)
           .thenCompose(
               _ -> useSourceCopy(copy -> queueExport(role, ContentExport.estimateBytes(copy))));
+    }
+
+    private CompletableFuture<?> awaitRecipient(Handoff.Recipient recipient) {
+      int partition = recipient.team().partition();
+      return shipper
+          .awaitDelivery(new OutboxPosition(partition, recipient.sequence()))
+          .thenCompose(
+              _ ->
+                  context.stalledDestinations.awaitRecovery(
+                      partition, () -> stageChunk(recipient, null)));
     }
 
     private CompletableFuture<Void> queueExport(PatientCopy.Role role, long byteCount) {
       boolean isSmall = byteCount <= MAX_SMALL_EXPORT_BYTES;
       EventLoop.Priority priority =
           isSmall ? EventLoop.Priority.READ : EventLoop.Priority.MAINTENANCE;
-      return (isSmall ? context.smallExports : context.largeExports)
-          .submit(byteCount, () -> useSourceCopy(copy -> exportCopy(copy, role, priority)));
+      AdmissionQueue queue = isSmall ? context.smallExports : context.largeExports;
+      return queue.submit(
+          byteCount,
+          () ->
+              hasStalledRecipient(role)
+                  ? completedFuture(null)
+                  : useSourceCopy(copy -> exportCopy(copy, role, priority, queue)));
+    }
+
+    private boolean hasStalledRecipient(PatientCopy.Role role) {
+      return listRecipients(role).stream()
+          .anyMatch(
+              recipient -> context.stalledDestinations.contains(recipient.team().partition()));
     }
 
     private CompletableFuture<Void> exportCopy(
-        PatientCopy copy, PatientCopy.Role role, EventLoop.Priority priority) {
+        PatientCopy copy,
+        PatientCopy.Role role,
+        EventLoop.Priority priority,
+        AdmissionQueue queue) {
       ContentExport export = new ContentExport(copy, role);
       return replica
           .store
           .runJob(priority, store -> export.readChunks(store, chunkBytes))
-          .thenCompose(chunks -> sendExport(role, chunks));
+          .thenCompose(chunks -> sendExport(role, chunks, queue));
     }
 
     /** Skips {@code task} if a command of an earlier leader has ended the handoff. */
@@ -157,7 +181,8 @@ public final class HandoffSender {
               });
     }
 
-    private CompletableFuture<Void> sendExport(PatientCopy.Role role, List<ContentChunk> chunks) {
+    private CompletableFuture<Void> sendExport(
+        PatientCopy.Role role, List<ContentChunk> chunks, AdmissionQueue queue) {
       List<Handoff.Recipient> recipients =
           listRecipients(role).stream().limit(MAX_CONCURRENT_RECIPIENTS).toList();
       if (recipients.isEmpty() || chunks.isEmpty()) {
@@ -165,34 +190,88 @@ public final class HandoffSender {
       }
       return Futures.callAll(
               recipients,
-              recipient -> {
-                CompletableFuture<Void> adoption = new CompletableFuture<>();
-                sendChunk(recipient, chunks, 0, adoption);
-                return adoption.thenApply(_ -> remaining.remove(recipient));
-              })
-          .thenCompose(_ -> sendExport(role, chunks));
+              recipient ->
+                  new Transfer(recipient, chunks, queue)
+                      .start()
+                      .thenApply(_ -> remaining.remove(recipient)))
+          .thenCompose(_ -> sendExport(role, chunks, queue));
     }
 
-    private void sendChunk(
-        Handoff.Recipient recipient,
-        List<ContentChunk> chunks,
-        @Nullable Integer index,
-        CompletableFuture<Void> adoption) {
-      if (index == null) {
-        adoption.complete(null);
-      } else if (closure != null) {
-        adoption.completeExceptionally(closure);
-      } else {
-        HandoffKey key = new HandoffKey(replica.partition, id, recipient.team().name());
-        Futures.onComplete(
-            context.loop,
-            context.router.callLeader(
-                recipient.team().partition(),
-                PartitionLeader.EXECUTE,
-                new Command.StageChunk(key, chunks.get(index))),
-            result ->
-                sendChunk(recipient, chunks, ((CommandResult.Staged) result).nextIndex(), adoption),
-            adoption::completeExceptionally);
+    /**
+     * Without a {@code chunk}, the command stores nothing, and shows that the partition commits.
+     */
+    private CompletableFuture<CommandResult> stageChunk(
+        Handoff.Recipient recipient, @Nullable ContentChunk chunk) {
+      HandoffKey key = new HandoffKey(replica.partition, id, recipient.team().name());
+      return context.router.callLeader(
+          recipient.team().partition(),
+          PartitionLeader.EXECUTE,
+          new Command.StageChunk(key, chunk));
+    }
+
+    /**
+     * Sends an export to one recipient. If that stalls while other exports wait in {@code queue},
+     * the transfer fails and drops the rows. The next one continues after the committed chunks.
+     */
+    private final class Transfer {
+      private final Handoff.Recipient recipient;
+      private final AdmissionQueue queue;
+      private final CompletableFuture<Void> adoption = new CompletableFuture<>();
+      private List<ContentChunk> chunks;
+      private EventLoop.@Nullable Timer stallTimer;
+
+      Transfer(Handoff.Recipient recipient, List<ContentChunk> chunks, AdmissionQueue queue) {
+        this.recipient = recipient;
+        this.chunks = chunks;
+        this.queue = queue;
+      }
+
+      CompletableFuture<Void> start() {
+        sendChunk(0);
+        return adoption;
+      }
+
+      private void sendChunk(@Nullable Integer index) {
+        cancelStallTimer();
+        if (adoption.isDone()) {
+          return;
+        }
+        if (index == null) {
+          adoption.complete(null);
+        } else if (closure != null) {
+          adoption.completeExceptionally(closure);
+        } else {
+          stallTimer = context.loop.schedule(STALL_MILLIS, this::checkStall);
+          Futures.onComplete(
+              context.loop,
+              stageChunk(recipient, chunks.get(index)),
+              result -> sendChunk(((CommandResult.Staged) result).nextIndex()),
+              this::fail);
+        }
+      }
+
+      private void checkStall() {
+        if (queue.getQueuedWeight() > 0) {
+          fail(new UnavailableException("team " + recipient.team().name() + " commits no chunk"));
+        } else {
+          stallTimer = context.loop.schedule(RETRY_DELAY_MILLIS, this::checkStall);
+        }
+      }
+
+      private void fail(Throwable failure) {
+        cancelStallTimer();
+        if (!adoption.isDone()) {
+          chunks = List.of();
+          context.stalledDestinations.addPartition(recipient.team().partition());
+          adoption.completeExceptionally(failure);
+        }
+      }
+
+      private void cancelStallTimer() {
+        if (stallTimer != null) {
+          stallTimer.cancel();
+          stallTimer = null;
+        }
       }
     }
 
