@@ -98,7 +98,9 @@ final class Database implements AutoCloseable {
           directory, tuning, RocksDB.open(tuning.getOptions(), directory.toString()));
     } catch (RocksDBException e) {
       tuning.close();
-      throw translateError(directory, e);
+      throw isFileMissing(e)
+          ? new CorruptStoreException(directory + " lacks a file: " + e.getMessage(), e)
+          : translateError(directory, e);
     }
   }
 
@@ -112,6 +114,27 @@ final class Database implements AutoCloseable {
       runUntilSpaceIsAvailable(rocks::verifyChecksum);
       marker.toFile().delete();
     }
+  }
+
+  /**
+   * With a limit on open files, RocksDB opens only a few tables at the start, and fails when it
+   * first reads another one that is missing or truncated.
+   */
+  void verifyTableFiles() {
+    runUntilSpaceIsAvailable(rocks::disableFileDeletions);
+    for (var table : callOnce(rocks::getLiveFilesMetaData)) {
+      Path file = directory.resolve(Path.of(table.fileName()).toFile().getName());
+      if (Files.notExists(file)) {
+        throw new CorruptStoreException("the table file " + file + " is missing", null);
+      }
+      long byteCount = readFileSize(file);
+      if (byteCount != table.size()) {
+        throw new CorruptStoreException(
+            "the table file " + file + " has " + byteCount + " bytes instead of " + table.size(),
+            null);
+      }
+    }
+    runUntilSpaceIsAvailable(rocks::enableFileDeletions);
   }
 
   byte @Nullable [] get(byte[] key) {
@@ -379,6 +402,11 @@ final class Database implements AutoCloseable {
     return directory.toFile().getUsableSpace() > 2 * tableBytes + Tuning.MEMTABLE_BYTES;
   }
 
+  /** The Java API has no subcode for a missing path. */
+  private static boolean isFileMissing(RocksDBException error) {
+    return String.valueOf(error.getMessage()).contains("No such file or directory");
+  }
+
   private static RuntimeException translateError(Path directory, RocksDBException error) {
     Status status = error.getStatus();
     if (status != null && status.getCode() == Status.Code.Corruption) {
@@ -401,6 +429,14 @@ final class Database implements AutoCloseable {
    */
   private static boolean shouldFillCache() {
     return ThreadLocalRandom.current().nextInt(READS_PER_CACHE_FILL) == 0;
+  }
+
+  private static long readFileSize(Path file) {
+    try {
+      return Files.size(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the size of " + file, e);
+    }
   }
 
   private static Set<String> listTableFiles(Path directory) {

@@ -40,6 +40,7 @@ public final class RocksStoreProvider implements StoreProvider {
   public static RocksStoreProvider open(Path directory) {
     RocksStoreProvider provider = new RocksStoreProvider(Database.open(directory));
     try {
+      provider.database.verifyTableFiles();
       provider.database.verifyIfMarkedCorrupt();
       provider.deleteUnusedGenerations();
       provider.finishInterruptedDestroys();

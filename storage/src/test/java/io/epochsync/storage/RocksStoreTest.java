@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -196,6 +197,36 @@ class RocksStoreTest extends StoreContract {
       assertThatThrownBy(this::openProvider).isInstanceOf(CorruptStoreException.class);
       Files.write(file, content);
     }
+  }
+
+  @Test
+  void reportsAMissingManifest() throws IOException {
+    writeRows(store, "a", "1");
+    store.sync();
+    provider.close();
+    Files.delete(directory.resolve(Files.readString(directory.resolve("CURRENT")).strip()));
+    assertThatThrownBy(this::openProvider).isInstanceOf(CorruptStoreException.class);
+  }
+
+  @Test
+  void reportsEachMissingOrTruncatedTableAmongMany() throws IOException {
+    int groupCount = 40;
+    for (int group = 0; group < groupCount; group++) {
+      writeRows(provider.openStore(group), "a", "1");
+      provider.openStore(group).eraseDeletedRows();
+    }
+    provider.close();
+    List<Path> files = listFiles(".sst");
+    assertThat(files).hasSizeGreaterThanOrEqualTo(groupCount);
+    for (Path file : files) {
+      byte[] content = Files.readAllBytes(file);
+      Files.delete(file);
+      assertThatThrownBy(this::openProvider).isInstanceOf(CorruptStoreException.class);
+      Files.write(file, Arrays.copyOf(content, content.length - 1));
+      assertThatThrownBy(this::openProvider).isInstanceOf(CorruptStoreException.class);
+      Files.write(file, content);
+    }
+    openStore();
   }
 
   @Test
