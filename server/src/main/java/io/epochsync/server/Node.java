@@ -17,6 +17,7 @@ import io.epochsync.server.api.Services;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.NodeConfig;
 import io.epochsync.server.http.HttpServer;
+import io.epochsync.server.http.KernelCheck;
 import io.epochsync.server.tls.TlsContexts;
 import io.epochsync.storage.RocksStoreProvider;
 import io.micrometer.core.instrument.Gauge;
@@ -85,6 +86,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void startComponents(boolean createsCluster) throws IOException {
+    KernelCheck.checkSocketCalls();
     MemoryPool memory = config.limits().createMemoryPool(Runtime.getRuntime().maxMemory());
     ClusterNodeConfig clusterConfig = config.toClusterConfig(memory);
     lockDataDirectory();

@@ -17,12 +17,9 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
@@ -38,12 +35,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves a list of routes over HTTP/1.1. Any thread may call its methods. */
 public final class HttpServer implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
   private static final int ACCEPT_BACKLOG = 65_535;
 
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
@@ -103,9 +97,7 @@ public final class HttpServer implements AutoCloseable {
     int threadCount = config.threads().getHttpCount();
     eventLoops =
         new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory("http"),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            threadCount, new DefaultThreadFactory("http"), EpollIoHandler.newFactory());
     for (EventExecutor loop : eventLoops) {
       IoThread thread =
           new IoThread(loop, memory.getGrantedBytes(MemoryGrant.RESPONSES) / threadCount);
@@ -122,9 +114,14 @@ public final class HttpServer implements AutoCloseable {
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
+            .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_LINGER, 0)
+            .childOption(
+                EpollChannelOption.TCP_NOTSENT_LOWAT, (long) WriteLimit.BULK_WATERMARK_BYTES)
+            .childOption(
+                EpollChannelOption.TCP_USER_TIMEOUT, context.getAcknowledgementTimeoutMillis())
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -132,17 +129,6 @@ public final class HttpServer implements AutoCloseable {
                     initializeConnection(channel);
                   }
                 });
-    if (Epoll.isAvailable()) {
-      bootstrap
-          .channel(EpollServerSocketChannel.class)
-          .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) WriteLimit.BULK_WATERMARK_BYTES)
-          .childOption(
-              EpollChannelOption.TCP_USER_TIMEOUT, context.getAcknowledgementTimeoutMillis());
-    } else {
-      LOGGER.warn(
-          "epoll is unavailable, so revokes and purges do not wait for bytes in the kernel's send queues; use Linux in production");
-      bootstrap.channel(NioServerSocketChannel.class);
-    }
     ChannelFuture binding = bootstrap.bind(address.toSocketAddress()).awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new IOException(

@@ -1,6 +1,7 @@
 package io.epochsync.server.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Inspects the kernel's send queue of a TCP socket. */
 final class SendQueue {
+  static final int IPPROTO_TCP = 6;
+
   private static final long SIOCOUTQ = 0x5411;
-  private static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
   private static final int TCP_INFO_BYTES = 232;
   private static final int CA_STATE_OFFSET = 1;
@@ -56,8 +58,7 @@ final class SendQueue {
    * Fields of Linux's {@code tcp_info}.
    *
    * @param segmentCount the segments that were sent and are not acknowledged
-   * @param receiveWindowBytes how many bytes after {@code acknowledgedBytes} the peer accepts, or
-   *     {@link #UNKNOWN_WINDOW}
+   * @param receiveWindowBytes how many bytes after {@code acknowledgedBytes} the peer accepts
    */
   record Flight(
       int segmentCount,
@@ -68,8 +69,6 @@ final class SendQueue {
       int congestionWindowSegments,
       int segmentBytes,
       boolean isRetransmitting) {
-    static final int UNKNOWN_WINDOW = Integer.MAX_VALUE;
-
     boolean hasUnsentBytes() {
       return unsentBytes != 0;
     }
@@ -79,17 +78,14 @@ final class SendQueue {
 
   /** Returns the state of the socket's transmission, or null if it cannot be inspected. */
   static @Nullable Flight findFlight(Channel channel) {
-    if (!(channel instanceof UnixChannel socket) || !channel.isOpen()) {
-      return null;
-    }
+    return channel.isOpen() ? findFlight(((UnixChannel) channel).fd()) : null;
+  }
+
+  static @Nullable Flight findFlight(FileDescriptor socket) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment info = arena.allocate(TCP_INFO_BYTES, Long.BYTES);
-      // Linux before 5.4 does not write this field.
-      info.set(ValueLayout.JAVA_INT, SND_WND_OFFSET, Flight.UNKNOWN_WINDOW);
       MemorySegment length = arena.allocateFrom(ValueLayout.JAVA_INT, TCP_INFO_BYTES);
-      return (int)
-                  GETSOCKOPT.invokeExact(
-                      socket.fd().intValue(), IPPROTO_TCP, TCP_INFO, info, length)
+      return (int) GETSOCKOPT.invokeExact(socket.intValue(), IPPROTO_TCP, TCP_INFO, info, length)
               != 0
           ? null
           : new Flight(
@@ -106,22 +102,20 @@ final class SendQueue {
     }
   }
 
-  /**
-   * Returns the number of bytes that the kernel has accepted and the peer has not acknowledged.
-   * Without the epoll transport the queue cannot be inspected, and the result is 0.
-   */
   static int getUnacknowledgedBytes(Channel channel) throws IOException {
-    if (!(channel instanceof UnixChannel socket)) {
-      return 0;
-    }
+    return getUnacknowledgedBytes(((UnixChannel) channel).fd());
+  }
+
+  /** Returns the number of bytes that the kernel has accepted and the peer has not acknowledged. */
+  static int getUnacknowledgedBytes(FileDescriptor socket) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment byteCount = arena.allocate(ValueLayout.JAVA_INT);
-      if ((int) IOCTL.invokeExact(socket.fd().intValue(), SIOCOUTQ, byteCount) == 0) {
+      if ((int) IOCTL.invokeExact(socket.intValue(), SIOCOUTQ, byteCount) == 0) {
         return byteCount.get(ValueLayout.JAVA_INT, 0);
       }
     } catch (Throwable error) {
       throw new IOException("cannot call ioctl(SIOCOUTQ)", error);
     }
-    throw new IOException("ioctl(SIOCOUTQ) failed on " + channel);
+    throw new IOException("ioctl(SIOCOUTQ) fails");
   }
 }

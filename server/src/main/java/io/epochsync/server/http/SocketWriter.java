@@ -144,11 +144,11 @@ final class SocketWriter extends ChannelOutboundHandlerAdapter {
     }
 
     /** Returns how many bytes to write, and makes the socket unwritable until more may follow. */
-    private int applyWriteLimit() {
+    private int applyWriteLimit() throws IOException {
       int remainingBytes = write.buffer.readableBytes();
       SendQueue.Flight flight = SendQueue.findFlight(channel);
-      if (flight == null || flight.receiveWindowBytes() == SendQueue.Flight.UNKNOWN_WINDOW) {
-        return remainingBytes;
+      if (flight == null) {
+        throw new IOException("getsockopt(TCP_INFO) fails");
       }
       WriteLimit limit = WriteLimit.compute(flight, writtenBytes, remainingBytes, write.hasTail);
       if (limit.lowWatermarkBytes() != lowWatermarkBytes) {
