@@ -42,4 +42,6 @@ public interface RaftGroup {
    * Returns the monotonic time at which this replica started or last saw its configuration change.
    */
   long getConfigurationChangeMillis();
+
+  ReplicaStatus getStatus();
 }

@@ -9,8 +9,6 @@ import java.util.concurrent.CompletableFuture;
 public interface RaftReplica extends RaftGroup {
   Member getMember();
 
-  ReplicaStatus getStatus();
-
   /** Adds {@code member} without a vote. A group has at most two learners. */
   CompletableFuture<Void> addLearner(Member member);
 

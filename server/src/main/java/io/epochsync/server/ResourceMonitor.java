@@ -1,6 +1,8 @@
 package io.epochsync.server;
 
 import io.epochsync.cluster.MemoryPool;
+import io.epochsync.cluster.data.Shortage;
+import io.epochsync.consensus.ConsensusConfig;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.GarbageCollectorMXBean;
@@ -25,7 +27,7 @@ final class ResourceMonitor {
   private static final int MAX_LIVE_HEAP_PERCENT = 85;
 
   private final long minFreeDiskBytes;
-  private final Map<String, String> shortagesByResource = new ConcurrentSkipListMap<>();
+  private final Map<String, Shortage> shortagesByResource = new ConcurrentSkipListMap<>();
   private long fullCollectionCount;
   private boolean isHeapExhausted;
 
@@ -64,8 +66,8 @@ final class ResourceMonitor {
     }
   }
 
-  /** Returns a description, such as "lacks disk (...)", of a current shortage. */
-  Optional<String> findShortage() {
+  /** Returns a current shortage, that of the disk first. */
+  Optional<Shortage> findShortage() {
     return shortagesByResource.values().stream().findFirst();
   }
 
@@ -75,9 +77,12 @@ final class ResourceMonitor {
         sample.oldGenerationPercent > MAX_LIVE_HEAP_PERCENT
             && (isHeapExhausted || sample.fullCollectionCount > fullCollectionCount);
     fullCollectionCount = sample.fullCollectionCount;
-    updateShortage(MEMORY, findMemoryShortage(sample));
+    updateShortage(MEMORY, Shortage.Kind.MEMORY, findMemoryShortage(sample));
     updateShortage(
         DISK,
+        sample.freeDiskBytes < (minFreeDiskBytes + ConsensusConfig.DEFAULT.minFreeDiskBytes()) / 2
+            ? Shortage.Kind.DISK_RESERVE
+            : Shortage.Kind.DISK,
         sample.freeDiskBytes < minFreeDiskBytes
             ? (sample.freeDiskBytes >> 20)
                 + " MiB are free, and limits.minFreeDiskMegabytes is "
@@ -94,10 +99,10 @@ final class ResourceMonitor {
         : null;
   }
 
-  private void updateShortage(String resource, @Nullable String cause) {
+  private void updateShortage(String resource, Shortage.Kind kind, @Nullable String cause) {
     if (cause != null) {
       String description = "lacks " + resource + " (" + cause + ")";
-      if (shortagesByResource.put(resource, description) == null) {
+      if (shortagesByResource.put(resource, new Shortage(kind, description)) == null) {
         LOGGER.error("This node {}.", description);
       }
     } else if (shortagesByResource.remove(resource) != null) {

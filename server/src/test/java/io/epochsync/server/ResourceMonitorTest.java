@@ -2,6 +2,7 @@ package io.epochsync.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.data.Shortage;
 import io.epochsync.server.ResourceMonitor.Sample;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import org.junit.jupiter.api.Test;
@@ -17,8 +18,14 @@ final class ResourceMonitorTest {
     monitor.recordSample(new Sample(900 << 20, 0, 50, 0));
 
     assertThat(monitor.findShortage())
-        .hasValue("lacks disk (900 MiB are free, and limits.minFreeDiskMegabytes is 1024)");
+        .hasValue(
+            new Shortage(
+                Shortage.Kind.DISK,
+                "lacks disk (900 MiB are free, and limits.minFreeDiskMegabytes is 1024)"));
     assertThat(registry.get("epochsync.shortage").tag("resource", "disk").gauge().value()).isOne();
+
+    monitor.recordSample(new Sample(600 << 20, 0, 50, 0));
+    assertThat(monitor.findShortage().map(Shortage::kind)).hasValue(Shortage.Kind.DISK_RESERVE);
 
     monitor.recordSample(new Sample(MIN_FREE_BYTES, 0, 50, 0));
     assertThat(monitor.findShortage()).isEmpty();
@@ -31,7 +38,8 @@ final class ResourceMonitorTest {
 
     monitor.recordSample(new Sample(MIN_FREE_BYTES, 0, 90, 1));
     monitor.recordSample(new Sample(MIN_FREE_BYTES, 0, 91, 1));
-    assertThat(monitor.findShortage().orElseThrow()).startsWith("lacks memory (91% of the heap");
+    assertThat(monitor.findShortage().orElseThrow().description())
+        .startsWith("lacks memory (91% of the heap");
 
     monitor.recordSample(new Sample(MIN_FREE_BYTES, 0, 70, 1));
     assertThat(monitor.findShortage()).isEmpty();
@@ -42,6 +50,8 @@ final class ResourceMonitorTest {
     monitor.recordSample(new Sample(MIN_FREE_BYTES, -5, 70, 0));
 
     assertThat(monitor.findShortage())
-        .hasValue("lacks memory (the memory pool is exceeded by 5 bytes)");
+        .hasValue(
+            new Shortage(
+                Shortage.Kind.MEMORY, "lacks memory (the memory pool is exceeded by 5 bytes)"));
   }
 }

@@ -3,6 +3,7 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsync.cluster.data.Shortage;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Reason;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** What a cluster refuses when it lacks a resource, or when a device has used a quota. */
 final class RefusalTest {
+  private static final Shortage DISK_SHORTAGE = new Shortage(Shortage.Kind.DISK, "lacks disk");
+
   private final Scenario scenario = new Scenario(1);
   private int keyCount;
 
@@ -30,7 +33,7 @@ final class RefusalTest {
 
   @Test
   void shortageOfAMinorityRefusesNothing() {
-    setShortage("lacks disk", scenario.leader);
+    setShortage(DISK_SHORTAGE, scenario.leader);
 
     assertThat(pushMutations(List.of(createWrite("p1"))))
         .extracting(MutationResult::status)
@@ -39,7 +42,7 @@ final class RefusalTest {
 
   @Test
   void shortageOfAMajorityRefusesOnlyNewData() {
-    setShortage("lacks disk", scenario.leader, scenario.otherNode);
+    setShortage(DISK_SHORTAGE, scenario.leader, scenario.otherNode);
 
     assertThatThrownBy(() -> pushMutations(List.of(createWrite("p1"))))
         .hasMessageContainingAll(
@@ -55,6 +58,23 @@ final class RefusalTest {
     assertThat(pushMutations(List.of(createWrite("p1"))))
         .extracting(MutationResult::reason)
         .containsExactly(Reason.DEVICE_REVOKED);
+  }
+
+  @Test
+  void diskShortageRefusesNewDataWhileAnotherReplicaIsDown() {
+    SimulatedNode thirdNode = scenario.cluster.getNodes().get((scenario.otherNode.getId() + 1) % 3);
+    thirdNode.killProcess();
+    setShortage(DISK_SHORTAGE, scenario.otherNode);
+
+    assertThatThrownBy(() -> pushMutations(List.of(createWrite("p1"))))
+        .hasMessageContaining("lacks disk, and a partition has no majority without it");
+    scenario.awaitResult(scenario.administrator.purgePatient("p2", List.of()));
+
+    thirdNode.startProcess();
+    scenario.scheduler.runFor(15_000);
+    assertThat(pushMutations(List.of(createWrite("p1"))))
+        .extracting(MutationResult::status)
+        .containsExactly(Status.APPLIED);
   }
 
   @Test
@@ -92,8 +112,8 @@ final class RefusalTest {
             Reason.RECORD_NOT_FOUND, Reason.HELD_WRITE_QUOTA, Reason.HELD_WRITE_QUOTA, null);
   }
 
-  private void setShortage(String description, SimulatedNode... nodes) {
-    List.of(nodes).forEach(node -> node.setShortage(description));
+  private void setShortage(Shortage shortage, SimulatedNode... nodes) {
+    List.of(nodes).forEach(node -> node.setShortage(shortage));
     scenario.scheduler.runFor(3_000);
   }
 

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * @param leaseMillis the length of a serving lease, which must be the same on every node
  * @param requestTimeoutMillis how long a request is retried inside the cluster
  * @param retentionMillis how long feeds keep their changes
- * @param shortage describes the resource that the node lacks, if any; it must not block
+ * @param shortage returns the resource that the node lacks, if any; it must not block
  */
 public record DataPlaneConfig(
     long leaseMillis,
@@ -22,7 +22,7 @@ public record DataPlaneConfig(
     MemoryPool memory,
     ContentSizes contentSizes,
     Quotas quotas,
-    Supplier<Optional<String>> shortage) {
+    Supplier<Optional<Shortage>> shortage) {
   /** The limits of the {@link DeviceQuota}s. */
   public record Quotas(int createdPatientCount, int heldWriteCount) {
     public static final Quotas DEFAULT = new Quotas(10_000, 50_000);
@@ -50,7 +50,7 @@ public record DataPlaneConfig(
         leaseMillis, requestTimeoutMillis, retentionMillis, memory, sizes, quotas, shortage);
   }
 
-  public DataPlaneConfig withLimits(Quotas newQuotas, Supplier<Optional<String>> newShortage) {
+  public DataPlaneConfig withLimits(Quotas newQuotas, Supplier<Optional<Shortage>> newShortage) {
     return new DataPlaneConfig(
         leaseMillis,
         requestTimeoutMillis,

@@ -3,58 +3,100 @@ package io.epochsync.cluster.data;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.ReplicaStatus;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses new data for a partition unless a majority of its replicas has the memory and the disk
- * for it, so that what remains is left for removals. A node with a shortage announces it to every
- * node until it ends. Owned by the event loop.
+ * Refuses new data, so that the remaining memory and disk are left for removals. A node with a
+ * shortage announces it to every node until it ends, and learns from their responses whether it is
+ * required: whether some partition has no working majority without it. Owned by the event loop.
+ *
+ * <p>A partition accepts no new data if a majority of its voters has a shortage, or if it has a
+ * replica on a required node that lacks disk. Mirrors and handoffs still bring that node the data
+ * of other partitions, so those stop too when half of its reserve is used.
  */
 public final class ShortageGuard {
   private static final long INTERVAL_MILLIS = 500;
   private static final long ANNOUNCEMENT_LIFETIME_MILLIS = 4 * INTERVAL_MILLIS;
 
-  private final DataContext context;
-  private final Map<Integer, Announcement> announcementsByNode = new HashMap<>();
+  private static final RecordCodec<Announcement> ANNOUNCEMENT_CODEC =
+      RecordCodec.of(Announcement.class);
+  private static final RecordCodec<Response> RESPONSE_CODEC = RecordCodec.of(Response.class);
 
-  private record Announcement(String description, long receivedMillis) {}
+  private final DataContext context;
+  private final Map<Integer, NodeShortage> shortagesByNode = new TreeMap<>();
+
+  /** The nodes whose latest response says that a partition which they lead requires this node. */
+  private final Set<Integer> requiringNodes = new HashSet<>();
+
+  private boolean hasAnnouncedShortage;
+
+  /** {@code shortage} is null if it has ended. */
+  private record Announcement(@Nullable Shortage shortage, boolean isRequired) {}
+
+  private record Response(boolean isRequired) {}
+
+  private record NodeShortage(
+      int node, Shortage shortage, boolean isRequired, long receivedMillis) {
+    boolean blocksPartition(List<Integer> replicaNodes) {
+      return isRequired
+          && (shortage.kind() == Shortage.Kind.DISK_RESERVE || replicaNodes.contains(node));
+    }
+
+    String describe() {
+      return "node "
+          + node
+          + " "
+          + shortage.description()
+          + (isRequired ? ", and a partition has no majority without it" : "");
+    }
+  }
 
   ShortageGuard(DataContext context) {
     this.context = context;
     context.rpc.registerHandler(
         RpcTypes.ANNOUNCE_SHORTAGE,
         (node, bytes) -> {
-          String description = "node " + node + " " + new String(bytes, StandardCharsets.UTF_8);
-          announcementsByNode.put(
-              node, new Announcement(description, context.loop.getMonotonicMillis()));
-          return completedFuture(new byte[0]);
+          recordAnnouncement(node, ANNOUNCEMENT_CODEC.decode(bytes));
+          return completedFuture(RESPONSE_CODEC.encode(new Response(requiresNode(node))));
         });
   }
 
   /** Returns the error for new data in {@code partition}, or null if it is accepted. */
   public @Nullable ApiException findRefusal(int partition) {
-    if (announcementsByNode.isEmpty()) {
+    if (shortagesByNode.isEmpty()) {
       return null;
     }
     List<Integer> voters = context.view.getVoterNodes(partition);
-    List<String> shortages =
-        voters.stream()
-            .map(announcementsByNode::get)
-            .filter(Objects::nonNull)
-            .map(Announcement::description)
-            .toList();
-    return 2 * shortages.size() < voters.size()
+    List<NodeShortage> causes =
+        voters.stream().map(shortagesByNode::get).filter(Objects::nonNull).toList();
+    if (2 * causes.size() < voters.size()) {
+      List<Integer> replicaNodes = context.view.getReplicaNodes(partition);
+      causes =
+          shortagesByNode.values().stream()
+              .filter(shortage -> shortage.blocksPartition(replicaNodes))
+              .toList();
+    }
+    return causes.isEmpty()
         ? null
         : new ApiException(
             ErrorCode.OVERLOADED,
-            "partition " + partition + " accepts no new data: " + String.join("; ", shortages));
+            "partition "
+                + partition
+                + " accepts no new data: "
+                + causes.stream().map(NodeShortage::describe).collect(Collectors.joining("; ")));
   }
 
   void schedule() {
@@ -62,16 +104,77 @@ public final class ShortageGuard {
         INTERVAL_MILLIS,
         () -> {
           long expiryMillis = context.loop.getMonotonicMillis() - ANNOUNCEMENT_LIFETIME_MILLIS;
-          announcementsByNode.values().removeIf(latest -> latest.receivedMillis < expiryMillis);
-          context.config.shortage().get().ifPresent(this::announceShortage);
+          shortagesByNode.values().removeIf(latest -> latest.receivedMillis < expiryMillis);
+          Shortage shortage = context.config.shortage().get().orElse(null);
+          if (shortage != null || hasAnnouncedShortage) {
+            announceShortage(shortage);
+          }
+          hasAnnouncedShortage = shortage != null;
           schedule();
         });
   }
 
-  private void announceShortage(String description) {
-    byte[] request = description.getBytes(StandardCharsets.UTF_8);
+  private void recordAnnouncement(int node, Announcement announcement) {
+    if (announcement.shortage == null) {
+      shortagesByNode.remove(node);
+    } else {
+      shortagesByNode.put(
+          node,
+          new NodeShortage(
+              node,
+              announcement.shortage,
+              announcement.isRequired,
+              context.loop.getMonotonicMillis()));
+    }
+  }
+
+  /** Returns whether a partition that this node leads needs {@code node} for a majority. */
+  private boolean requiresNode(int node) {
+    return context.replicas.values().stream()
+        .filter(PartitionReplica::isLeader)
+        .map(replica -> replica.getGroup().getStatus())
+        .filter(status -> status.voters().stream().anyMatch(voter -> voter.node() == node))
+        .anyMatch(status -> 2 * countWorkingVoters(status) <= status.voters().size());
+  }
+
+  /** Counts the voters that keep up with the log and have the disk space to continue. */
+  private long countWorkingVoters(ReplicaStatus status) {
+    return status.voters().stream()
+        .filter(voter -> !lacksDisk(voter.node()))
+        .filter(
+            voter -> {
+              ReplicaStatus.Progress progress = status.followers().get(voter);
+              return progress == null ? voter.equals(status.member()) : progress.isCaughtUp();
+            })
+        .count();
+  }
+
+  private boolean lacksDisk(int node) {
+    NodeShortage latest = shortagesByNode.get(node);
+    return latest != null && latest.shortage.kind() != Shortage.Kind.MEMORY;
+  }
+
+  /** A full disk takes no entries, so a refusal would save nothing. */
+  private void announceShortage(@Nullable Shortage shortage) {
+    boolean isRequired =
+        shortage != null
+            && shortage.kind() != Shortage.Kind.MEMORY
+            && !requiringNodes.isEmpty()
+            && !context.host.getLogStatus().isDiskFull();
+    byte[] request = ANNOUNCEMENT_CODEC.encode(new Announcement(shortage, isRequired));
+    requiringNodes.retainAll(context.view.getNodes());
     for (int node : context.view.getNodes()) {
-      var _ = context.rpc.call(node, RpcTypes.ANNOUNCE_SHORTAGE, request, INTERVAL_MILLIS);
+      Futures.onComplete(
+          context.loop,
+          context.rpc.call(node, RpcTypes.ANNOUNCE_SHORTAGE, request, INTERVAL_MILLIS),
+          response -> {
+            if (RESPONSE_CODEC.decode(response).isRequired) {
+              requiringNodes.add(node);
+            } else {
+              requiringNodes.remove(node);
+            }
+          },
+          _ -> requiringNodes.remove(node));
     }
   }
 }

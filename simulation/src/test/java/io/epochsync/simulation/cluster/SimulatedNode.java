@@ -5,6 +5,7 @@ import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.NodeDataPlane;
+import io.epochsync.cluster.data.Shortage;
 import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicaStatus;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -43,7 +44,7 @@ public final class SimulatedNode {
   private long skippedMillis;
   private long clockErrorMillis;
   private boolean isExemptFromErasure;
-  private String shortage;
+  private Shortage shortage;
 
   SimulatedNode(
       ClusterNodeConfig config, ClusterShape shape, SimulatedMachine machine, Checkers checkers) {
@@ -89,8 +90,8 @@ public final class SimulatedNode {
   }
 
   /** Sets the resource that the node lacks, or null for none. */
-  public void setShortage(String description) {
-    shortage = description;
+  public void setShortage(Shortage shortage) {
+    this.shortage = shortage;
   }
 
   public void killProcess() {
