@@ -1,5 +1,6 @@
 // Runs in Node.js and in Chromium.
 import { SyncClient } from '@epochsync/client';
+import { createUnsignedToken } from '../test/support/responses.js';
 import { createPageResponse } from '../test/support/responses.js';
 
 export { openIndexedDbStore } from '@epochsync/client';
@@ -19,7 +20,7 @@ export async function replayStages(stages, openStore) {
   const openClient = async () =>
     SyncClient.open({
       baseUrls: ['http://127.0.0.1'],
-      getToken: () => '',
+      getToken: () => createUnsignedToken(),
       store: await openStore(),
       fetch: async (url) =>
         url.endsWith('/pull')

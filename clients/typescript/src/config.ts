@@ -1,4 +1,9 @@
-import { DEFAULT_PAGE_BYTES, MAX_PAGE_BYTES, MIN_PAGE_BYTES } from './protocol/limits.js';
+import {
+  checkIdentifier,
+  DEFAULT_PAGE_BYTES,
+  MAX_PAGE_BYTES,
+  MIN_PAGE_BYTES,
+} from './protocol/limits.js';
 import { checkNoMembers } from './protocol/mutation.js';
 import { STORE_TIMEOUT_MILLIS } from './store/store.js';
 import type { Store } from './store/store.js';
@@ -35,6 +40,11 @@ export interface ClientConfig extends Readonly<typeof DEFAULTS> {
   readonly baseUrls: readonly string[];
   /** Returns the device's JWT. It is called before each request, so it should cache the token. */
   readonly getToken: () => string | Promise<string>;
+  /**
+   * The user whom the store belongs to. A store without an owner takes this one without proof, and a
+   * store of another user is refused. The default is the user of the first token.
+   */
+  readonly user: string | undefined;
   /** The client closes the store when it is closed or fails to open. */
   readonly store: Store;
   readonly fetch: (url: string, request: RequestInit) => Promise<Response>;
@@ -49,6 +59,7 @@ export function createConfig(options: ClientOptions): ClientConfig {
   const {
     baseUrls,
     getToken,
+    user,
     store,
     fetch = globalThis.fetch.bind(globalThis),
     getNowMillis = Date.now,
@@ -66,6 +77,9 @@ export function createConfig(options: ClientOptions): ClientConfig {
   if (typeof getToken !== 'function') {
     throw new TypeError('getToken must be a function that returns a JWT');
   }
+  if (user !== undefined) {
+    checkIdentifier('user', user);
+  }
   const config = { ...DEFAULTS };
   for (const name of Object.keys(DEFAULTS) as (keyof typeof DEFAULTS)[]) {
     const value = limits[name] ?? DEFAULTS[name];
@@ -81,6 +95,7 @@ export function createConfig(options: ClientOptions): ClientConfig {
     ...config,
     baseUrls: baseUrls.map((url) => url.replace(/\/$/, '')),
     getToken,
+    user,
     store,
     fetch,
     getNowMillis,

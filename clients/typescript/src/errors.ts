@@ -1,4 +1,4 @@
-import type { Identity } from './protocol/identity.js';
+import type { Owner } from './protocol/identity.js';
 
 /** A response or a stored row does not have the expected format. */
 export class MalformedDataError extends Error {
@@ -82,17 +82,30 @@ export class TokenError extends Error {
   override readonly name = 'TokenError';
 }
 
-/** The token is not that of the store's user and device. No request was sent with it. */
+/**
+ * The token or the `user` option is not that of the store's owner. Reads and writes throw it from
+ * such a token until the owner's is seen again.
+ */
 export class IdentityError extends Error {
   override readonly name = 'IdentityError';
 
+  /** @param owner undefined if only the cursors of a migrated store know their user */
   constructor(
-    readonly owner: Identity,
-    tokenIdentity: Identity | undefined,
+    readonly owner: Owner | undefined,
+    otherIdentity: Owner | undefined,
   ) {
     super(
-      `the store belongs to ${formatIdentity(owner)}, but the token names ${formatIdentity(tokenIdentity)}`,
+      `the store belongs to ${owner ? formatIdentity(owner) : 'the user of its cursors'}, but the client got ${otherIdentity ? formatIdentity(otherIdentity) : 'a token without a user'}`,
     );
+  }
+}
+
+/** A migrated store does not know its user, so it sends no write. */
+export class OwnerUnknownError extends Error {
+  override readonly name = 'OwnerUnknownError';
+
+  constructor() {
+    super('the store of an earlier release does not prove its owner; open it with the option user');
   }
 }
 
@@ -130,6 +143,15 @@ export function isRequestRefused(error: unknown): boolean {
   return error instanceof ApiError && (error.status === 400 || error.status === 413);
 }
 
+/** Returns whether a request failed for lack of a valid token of the store's owner. */
+export function isTokenMissing(error: unknown): boolean {
+  return error instanceof TokenError || error instanceof IdentityError || isUnauthenticated(error);
+}
+
+export function isUnauthenticated(error: unknown): boolean {
+  return error instanceof ApiError && error.status === 401;
+}
+
 /** Returns whether repeating the request can succeed. */
 export function isTransient(error: unknown): boolean {
   if (error instanceof ApiError) {
@@ -142,6 +164,6 @@ export function isTransient(error: unknown): boolean {
   );
 }
 
-function formatIdentity(identity: Identity | undefined): string {
-  return identity ? `user ${identity.user} on device ${identity.device ?? '(none)'}` : 'no user';
+function formatIdentity({ user, device }: Owner): string {
+  return device === undefined ? `user ${user}` : `user ${user} on device ${device ?? '(none)'}`;
 }

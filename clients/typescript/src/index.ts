@@ -6,6 +6,7 @@ export {
   IdentityError,
   MalformedDataError,
   NetworkError,
+  OwnerUnknownError,
   QuotaError,
   StoreError,
   TokenError,
@@ -15,7 +16,7 @@ export type { ClientEvents, SyncProgress } from './listeners.js';
 export type { PatientView } from './local/local-state.js';
 export type { QueuedMutation } from './local/upload-queue.js';
 export type { Notice, RemoveReason, ResyncReason } from './protocol/events.js';
-export type { Identity } from './protocol/identity.js';
+export type { Identity, Owner } from './protocol/identity.js';
 export { JsonText } from './protocol/json-text.js';
 export type { JsonInput } from './protocol/json-text.js';
 export type { Edit, Mutation, MutationResult, OperationInput } from './protocol/mutation.js';

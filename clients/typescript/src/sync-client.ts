@@ -1,10 +1,10 @@
 import { createConfig } from './config.js';
 import type { ClientConfig, ClientOptions } from './config.js';
-import { ClientClosedError } from './errors.js';
+import { ClientClosedError, IdentityError } from './errors.js';
 import { Listeners } from './listeners.js';
 import type { ClientEvents } from './listeners.js';
 import { LocalDatabase } from './local/local-database.js';
-import type { PatientView } from './local/local-state.js';
+import type { LocalState, PatientView } from './local/local-state.js';
 import type { QueuedMutation } from './local/upload-queue.js';
 import { validateEdit } from './protocol/mutation.js';
 import type { Edit } from './protocol/mutation.js';
@@ -56,7 +56,7 @@ export class SyncClient {
     let client: SyncClient | undefined;
     try {
       client = new SyncClient(createConfig(options));
-      await client.database.open();
+      await client.database.open(client.config.user);
       return client;
     } catch (error) {
       await (client ?? options.store).close();
@@ -114,21 +114,21 @@ export class SyncClient {
    */
   async write(edit: Edit): Promise<string> {
     const content = validateEdit(edit);
-    const { hasOwner, key } = await this.database.transact((state) => {
+    const { hasOwner, key } = await this.runAsOwner('transact', (state) => {
       const key = state.device.createNextKey(this.config.getNowMillis());
       state.enqueue({ key, ...content });
       return { hasOwner: state.device.owner !== undefined, key };
     });
     this.followingSession?.notifyWrite();
     if (!hasOwner) {
-      await this.context.tokens.bindStore();
+      await this.context.tokens.refreshIdentity();
     }
     return key;
   }
 
   /** Returns the teams that have synced within `maxOfflineDurationMillis`, in ascending order. */
   listTeams(): Promise<string[]> {
-    return this.database.read((state) =>
+    return this.runAsOwner('read', (state) =>
       state
         .listVisibleTeams()
         .map(({ id }) => id)
@@ -138,7 +138,7 @@ export class SyncClient {
 
   /** Returns the patient IDs of `team`, or of all visible teams, in ascending order. */
   listPatients(team?: string): Promise<string[]> {
-    return this.database.read((state) =>
+    return this.runAsOwner('read', (state) =>
       state.listPatients(
         state.listVisibleTeams().filter(({ id }) => team === undefined || id === team),
       ),
@@ -147,22 +147,22 @@ export class SyncClient {
 
   /** Returns the patient, with this device's edits, if one of the visible teams has it. */
   getPatient(patient: string): Promise<PatientView | undefined> {
-    return this.database.read((state) => state.readPatient(patient));
+    return this.runAsOwner('read', (state) => state.readPatient(patient));
   }
 
   /** Returns the queued, held and rejected writes in the order in which they were made. */
   listWrites(): Promise<QueuedMutation[]> {
-    return this.database.read(({ queue }) => queue.listUnapplied());
+    return this.runAsOwner('read', ({ queue }) => queue.listUnapplied());
   }
 
   /** Returns the held writes of `patient`, which its chart does not show, oldest first. */
   listHeldWrites(patient: string): Promise<QueuedMutation[]> {
-    return this.database.read(({ queue }) => queue.listHeld(patient));
+    return this.runAsOwner('read', ({ queue }) => queue.listHeld(patient));
   }
 
   /** Deletes a held or rejected write from this device, and returns whether there was one. */
   dismissWrite(key: string): Promise<boolean> {
-    return this.database.transact((state) => state.writes.dismissMutation(key));
+    return this.runAsOwner('transact', (state) => state.writes.dismissMutation(key));
   }
 
   /**
@@ -191,6 +191,27 @@ export class SyncClient {
     this.context.tokens.close();
     await Promise.all([this.stopFollowing(), this.syncSession?.stop(new ClientClosedError())]);
     await this.database.close();
+  }
+
+  /** Runs `action` unless the last token was another identity's, and the current one still is. */
+  private async runAsOwner<T>(
+    method: 'read' | 'transact',
+    action: (state: LocalState) => T | Promise<T>,
+  ): Promise<T> {
+    const runAction = (): Promise<T> =>
+      this.database[method]((state) => {
+        state.device.checkAccess();
+        return action(state);
+      });
+    try {
+      return await runAction();
+    } catch (error) {
+      if (!(error instanceof IdentityError)) {
+        throw error;
+      }
+      await this.context.tokens.refreshIdentity();
+      return runAction();
+    }
   }
 
   private async updateFollowingSession(): Promise<void> {

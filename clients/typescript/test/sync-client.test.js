@@ -125,32 +125,6 @@ it('pushes the writes of other patients past one that is always refused', async 
   );
 });
 
-it('sends nothing under another identity, even before the first sync, until a wipe', async (context) => {
-  let claims = { sub: 'first', device: 'tablet' };
-  const fetch = context.mock.fn((url, request) => DEFAULT_HANDLERS[url.split('/').at(-1)](request));
-  const client = await openClient(
-    context,
-    {},
-    { fetch, getToken: () => createUnsignedToken(claims) },
-  );
-  await client.write(createEdit(PATIENT, 'visit', {}));
-
-  for (claims of [{}, { sub: 'first', device: 'other' }, { sub: 'second', device: 'tablet' }]) {
-    await assert.rejects(client.sync(), {
-      name: 'IdentityError',
-      message: /user first on device tablet/,
-    });
-  }
-  await assert.rejects(client.wipe(), { name: 'UnsentWritesError', writeCount: 1 });
-  assert.equal(fetch.mock.callCount(), 0);
-  assert.equal((await client.listWrites()).length, 1);
-
-  await client.wipe({ force: true });
-  assert.deepEqual(await client.listWrites(), []);
-  await client.sync();
-  assert.deepEqual(await client.listTeams(), [FIRST_PAGE.team]);
-});
-
 it('needs force to wipe a rejected write, unless the server keeps it', async (context) => {
   const results = [
     { status: 'rejected', reason: 'future_reason', futureMember: 1 },

@@ -1,9 +1,10 @@
 import { IdentityError } from '../errors.js';
-import type { Identity } from '../protocol/identity.js';
+import type { Identity, Owner } from '../protocol/identity.js';
 import { createKey, getKeyMillis } from '../protocol/keys.js';
 import type { WriteBatch } from '../store/store.js';
 
 const OWNER_KEY = 'owner';
+const FOREIGN_IDENTITY_KEY = 'foreignIdentity';
 const LAST_KEY_MILLIS_KEY = 'lastKeyMillis';
 
 /**
@@ -11,8 +12,10 @@ const LAST_KEY_MILLIS_KEY = 'lastKeyMillis';
  * change memory at once and add their writes to `batch`.
  */
 export class DeviceRecord {
-  owner: Identity | undefined;
-  private lastKeyMillis: number;
+  owner: Owner | undefined;
+  /** The identity of the last token, if that was not the owner's. */
+  foreignIdentity: Identity | undefined;
+  lastKeyMillis: number;
 
   /** @param storedKeys the keys in the queue, which are all that a store of release 0.1.0 has */
   constructor(
@@ -20,27 +23,53 @@ export class DeviceRecord {
     metadata: ReadonlyMap<string, string>,
     storedKeys: readonly string[],
   ) {
-    const ownerJson = metadata.get(OWNER_KEY);
-    this.owner = ownerJson ? (JSON.parse(ownerJson) as Identity) : undefined;
+    this.owner = parseRow(metadata.get(OWNER_KEY));
+    this.foreignIdentity = parseRow(metadata.get(FOREIGN_IDENTITY_KEY));
     this.lastKeyMillis = storedKeys.reduce(
       (maxMillis, key) => Math.max(maxMillis, getKeyMillis(key)),
       Number(metadata.get(LAST_KEY_MILLIS_KEY) ?? 0),
     );
   }
 
-  /** Makes `identity` the owner, unless the store has one. */
-  bindOwner(identity: Identity | undefined): void {
-    if (identity && !this.owner) {
+  /** Makes `identity` the owner, unless the store has one. Adds the device to a named user. */
+  bindOwner(identity: Owner | undefined): void {
+    if (identity && this.canBind(identity)) {
       this.owner = identity;
       this.batch.metadata.set(OWNER_KEY, JSON.stringify(identity));
+      this.setForeignIdentity(undefined);
+    }
+  }
+
+  /** Returns whether `recordToken` would change anything. */
+  isTokenNew(identity: Identity): boolean {
+    return this.canBind(identity) || this.isOwner(identity) !== !this.foreignIdentity;
+  }
+
+  /** Binds the store to the identity of a token, or else records whether that is the owner. */
+  recordToken(identity: Identity): void {
+    this.bindOwner(identity);
+    this.setForeignIdentity(this.isOwner(identity) ? undefined : identity);
+  }
+
+  setForeignIdentity(identity: Identity | undefined): void {
+    if (identity ?? this.foreignIdentity) {
+      this.foreignIdentity = identity;
+      this.batch.metadata.set(FOREIGN_IDENTITY_KEY, identity ? JSON.stringify(identity) : null);
+      this.batch.hidesData ||= identity !== undefined;
     }
   }
 
   /** Throws an `IdentityError` if the store has an owner other than `identity`. */
-  checkOwner(identity: Identity | undefined): void {
-    const { owner } = this;
-    if (owner && (owner.user !== identity?.user || owner.device !== identity.device)) {
-      throw new IdentityError(owner, identity);
+  checkOwner(identity: Owner | undefined): void {
+    if (this.owner && !(identity && this.isOwner(identity))) {
+      throw new IdentityError(this.owner, identity);
+    }
+  }
+
+  /** Throws an `IdentityError` if the last token was not the owner's. */
+  checkAccess(): void {
+    if (this.foreignIdentity) {
+      throw new IdentityError(this.owner, this.foreignIdentity);
     }
   }
 
@@ -57,4 +86,17 @@ export class DeviceRecord {
   writeLastKeyMillis(): void {
     this.batch.metadata.set(LAST_KEY_MILLIS_KEY, String(this.lastKeyMillis));
   }
+
+  private canBind({ user, device }: Owner): boolean {
+    const { owner } = this;
+    return !owner || (owner.user === user && owner.device === undefined && device !== undefined);
+  }
+
+  private isOwner({ user, device }: Owner): boolean {
+    return this.owner?.user === user && (device === undefined || this.owner.device === device);
+  }
+}
+
+function parseRow(json: string | undefined): Identity | undefined {
+  return json ? (JSON.parse(json) as Identity) : undefined;
 }

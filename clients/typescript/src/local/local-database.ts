@@ -44,16 +44,24 @@ export class LocalDatabase {
     );
   }
 
-  /** Reads the store, and continues an interrupted erasure. Call it before any other method. */
-  async open(): Promise<void> {
-    await this.runExclusive(async () => {
-      await this.loadState();
+  /**
+   * Reads the store, and continues an interrupted erasure. Call it before any other method.
+   *
+   * @param user the owner that the application names
+   */
+  open(user?: string): Promise<void> {
+    return this.runExclusive(async () => {
+      const { device } = await this.loadState();
+      const owner = user === undefined ? undefined : { user };
+      if (owner) {
+        device.checkOwner(owner);
+      }
       if (await this.marker.readInitialValue()) {
         this.deferredActions.push((state) => state.hideTeams(state.replica.teams.keys()));
       }
       this.state = this.createState();
+      await this.runDeferrable((state) => state.device.bindOwner(owner));
     });
-    await this.flush();
   }
 
   /** Runs `action`, which must change nothing. */
@@ -81,7 +89,10 @@ export class LocalDatabase {
    *
    * @param fallback is deferred if the transaction fails
    */
-  transact<T>(action: (state: LocalState) => T, fallback?: DeferrableAction): Promise<T> {
+  transact<T>(
+    action: (state: LocalState) => T | Promise<T>,
+    fallback?: DeferrableAction,
+  ): Promise<T> {
     return this.runExclusive(() => this.runTransaction(action, fallback));
   }
 
@@ -151,7 +162,7 @@ export class LocalDatabase {
   }
 
   private async runTransaction<T>(
-    action: (state: LocalState) => T,
+    action: (state: LocalState) => T | Promise<T>,
     fallback?: DeferrableAction,
   ): Promise<T> {
     try {
@@ -178,9 +189,9 @@ export class LocalDatabase {
     }
   }
 
-  private async commitAction<T>(action: (state: LocalState) => T): Promise<T> {
+  private async commitAction<T>(action: (state: LocalState) => T | Promise<T>): Promise<T> {
     const state = this.state && !this.needsReload ? this.state : await this.loadState();
-    const result = action(state);
+    const result = await action(state);
     await state.replica.flush();
     addFormatVersion(state.batch, this.metadata);
     // An empty batch lets the store finish an erasure for which it had no space.

@@ -128,6 +128,11 @@ export class LocalState {
     };
   }
 
+  /** Returns whether an earlier release has left data here without recording its user. */
+  isOwnerUnproven(): boolean {
+    return !this.device.owner && (this.replica.teams.size > 0 || this.queue.hasLegacyMutations);
+  }
+
   enqueue(mutation: Mutation): void {
     this.device.recordKey(mutation.key);
     this.writes.enqueue(mutation, this.listVisibleTeams());
@@ -175,6 +180,7 @@ export class LocalState {
   /** Copies the owner and the unapplied writes of `source` into this empty state. */
   restoreWrites(source: LocalState): void {
     this.device.bindOwner(source.device.owner);
+    this.device.setForeignIdentity(source.device.foreignIdentity);
     this.device.recordKey(source.device.createNextKey(0));
     source.queue.listUnapplied().forEach((mutation) => this.queue.put(mutation));
   }
@@ -213,7 +219,7 @@ export class LocalState {
   }
 
   private getVisibleTeamIds(): Set<string> {
-    return new Set(this.listVisibleTeams().map(({ id }) => id));
+    return new Set(this.device.foreignIdentity ? [] : this.listVisibleTeams().map(({ id }) => id));
   }
 
   private reconcileWrites(team: string, notices: readonly Notice[], endsResync: boolean): void {

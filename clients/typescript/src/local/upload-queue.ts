@@ -39,6 +39,8 @@ export class UploadQueue {
   >();
   private readonly mutationsByPatient = new Map<string, Map<string, QueuedMutation>>();
   private nextSequenceNumber = 0;
+  /** Whether the store had a mutation of release 0.1.0 or 0.2.0 when it was read. */
+  readonly hasLegacyMutations: boolean;
 
   constructor(
     private readonly batch: WriteBatch,
@@ -52,6 +54,7 @@ export class UploadQueue {
       this.indexMutation(sequenceNumber, parseMutation(json));
       this.nextSequenceNumber = sequenceNumber + 1;
     }
+    this.hasLegacyMutations = this.listAll().some(({ isSuperseded }) => isSuperseded === undefined);
   }
 
   get(key: string): QueuedMutation | undefined {

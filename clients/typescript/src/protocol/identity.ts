@@ -7,6 +7,9 @@ export interface Identity {
   readonly device: string | null;
 }
 
+/** The identity of a store. `device` is absent while only the application has named the user. */
+export type Owner = Pick<Identity, 'user'> & Partial<Identity>;
+
 /** Returns the identity that `token` claims, or undefined if it is not a JWT with `sub`. */
 export function parseIdentity(token: string): Identity | undefined {
   let payload: string;

@@ -1,7 +1,8 @@
-import { ApiError, NetworkError, StoreError } from '../errors.js';
+import { ApiError, isTokenMissing, NetworkError, StoreError } from '../errors.js';
 import type { SyncProgress } from '../listeners.js';
 import type { Page } from '../protocol/events.js';
 import type { Attempt } from './attempt.js';
+import { pullRemovals } from './cursor-authentication.js';
 import { PageWriter } from './page-writer.js';
 import { SizeLimit } from './size-limit.js';
 
@@ -125,6 +126,12 @@ export async function pullTeam(
     ) {
       await writer.storeBatches([[NOT_A_MEMBER_PAGE]]).next();
       return 'removed';
+    }
+    if (isTokenMissing(error) && requestCursor !== null) {
+      await pullRemovals(attempt, team);
+      if (await database.read(({ replica }) => !replica.teams.has(team))) {
+        return 'removed';
+      }
     }
     const isTruncated = error instanceof NetworkError && error.isResponseTruncated;
     if (error instanceof StoreError || (isTruncated && !lastPage)) {

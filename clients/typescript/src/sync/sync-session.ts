@@ -1,5 +1,6 @@
 import { isRemoval } from '../protocol/events.js';
 import { Semaphore } from '../semaphore.js';
+import { proveOwner } from './cursor-authentication.js';
 import { PullScheduler } from './pull-scheduler.js';
 import { listPushTeams, pushMutations } from './pusher.js';
 import { StatusCheck } from './status-check.js';
@@ -48,6 +49,9 @@ export class SyncSession {
   /** Starts the tasks. A following session runs them until `stop`. */
   start(): void {
     this.runner.startTask('list', undefined, async ({ transport, route }) => {
+      if (await this.startOwnerProofs()) {
+        return 'finished';
+      }
       try {
         this.context.topology.updateTeams(await transport.listTeams(route.selectBaseUrl()));
         route.recordProgress();
@@ -78,6 +82,23 @@ export class SyncSession {
   stop(reason?: unknown): Promise<void> {
     this.removeListener();
     return this.runner.stop(reason);
+  }
+
+  /** Returns whether the session must wait for a cursor to prove the owner, and then start again. */
+  private async startOwnerProofs(): Promise<boolean> {
+    const teams = await this.context.database.read((state) =>
+      state.isOwnerUnproven()
+        ? [...state.replica.teams.values()].filter(({ header }) => header.cursor !== null)
+        : [],
+    );
+    for (const { id } of teams) {
+      this.runner.startTask(`owner/${id}`, id, async (attempt) => {
+        await proveOwner(attempt, id);
+        this.start();
+        return 'finished';
+      });
+    }
+    return teams.length > 0;
   }
 
   /** Pulls every stored team and every listed one. */

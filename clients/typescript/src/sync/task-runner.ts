@@ -1,4 +1,4 @@
-import { ApiError, IdentityError, isTransient, QuotaError, TokenError } from '../errors.js';
+import { ApiError, isTransient, QuotaError } from '../errors.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
 import { Route } from './route.js';
 import type { SyncContext } from './sync-context.js';
@@ -128,11 +128,7 @@ export class TaskRunner {
   /** Returns whether the tasks that wait for a connection would only repeat the failure in turn. */
   private affectsAllTasks(error: unknown): boolean {
     const { config, topology } = this.context;
-    return (
-      error instanceof TokenError ||
-      error instanceof IdentityError ||
-      (isTransient(error) && topology.getMillisWithoutAnswer() >= config.retryTimeoutMillis)
-    );
+    return isTransient(error) && topology.getMillisWithoutAnswer() >= config.retryTimeoutMillis;
   }
 
   private isStopped(): boolean {

@@ -1,11 +1,11 @@
 import type { ClientConfig } from '../config.js';
-import { TokenError } from '../errors.js';
+import { OwnerUnknownError, TokenError } from '../errors.js';
 import type { Listeners } from '../listeners.js';
 import type { LocalDatabase } from '../local/local-database.js';
 import { awaitWithTimeout, runAsPromise } from '../promises.js';
 import { parseIdentity } from '../protocol/identity.js';
 
-/** The timeout of a callback whose last call has not returned, if an earlier token can replace it. */
+/** The timeout of a callback whose last call has not returned, if the caller need not wait for it. */
 const BLOCKED_TIMEOUT_MILLIS = 100;
 
 /**
@@ -15,8 +15,8 @@ const BLOCKED_TIMEOUT_MILLIS = 100;
 export class TokenSource {
   private lastToken: string | undefined;
   private isBlocked = false;
-  private binding: Promise<unknown> | undefined;
-  private readonly bindingController = new AbortController();
+  private refresh: Promise<unknown> | undefined;
+  private readonly refreshController = new AbortController();
 
   constructor(
     private readonly config: ClientConfig,
@@ -24,48 +24,63 @@ export class TokenSource {
     private readonly listeners: Listeners,
   ) {}
 
-  /** Binds a store without an owner to the token's identity. Throws `IdentityError` for another one. */
-  async getToken(signal: AbortSignal): Promise<string> {
-    const token = await this.callApplication(signal).catch((error: unknown) => {
+  /**
+   * Returns a token of the store's owner, and binds a new store to its identity. Throws
+   * `IdentityError` for another one, and `OwnerUnknownError` if the owner must be proven first.
+   *
+   * @param hasTimedOut whether the caller has already waited for the callback in vain
+   */
+  async getToken(signal: AbortSignal, hasTimedOut = false): Promise<string> {
+    const token = await this.getUncheckedToken(signal, hasTimedOut);
+    const identity = parseIdentity(token);
+    const isTokenNew = await this.database.read((state) => {
+      if (state.isOwnerUnproven()) {
+        throw new OwnerUnknownError();
+      }
+      return identity && state.device.isTokenNew(identity);
+    });
+    if (identity && isTokenNew) {
+      signal.throwIfAborted();
+      await this.database.transactOrDefer(({ device }) => device.recordToken(identity));
+    }
+    await this.database.read(({ device }) => device.checkOwner(identity));
+    return token;
+  }
+
+  getUncheckedToken(signal: AbortSignal, hasTimedOut = false): Promise<string> {
+    return this.callApplication(signal, hasTimedOut).catch((error: unknown) => {
       if (this.lastToken === undefined || signal.aborted) {
         throw error;
       }
       this.listeners.emit('error', error);
       return this.lastToken;
     });
-    const identity = parseIdentity(token);
-    if (identity && (await this.database.read(({ device }) => !device.owner))) {
-      signal.throwIfAborted();
-      await this.database.transactOrDefer(({ device }) => device.bindOwner(identity));
-    }
-    await this.database.read(({ device }) => device.checkOwner(identity));
-    return token;
   }
 
   /**
-   * Binds a store that has never synced to the author of its first write. Waits only briefly, and
-   * never fails, because a write needs no token.
+   * Lets the store see the current token: to bind a new store to the author of its first write, or
+   * to find that the owner is back. Waits only briefly and never fails, because that needs no token.
    */
-  async bindStore(): Promise<void> {
-    if (!this.binding) {
-      this.binding = this.getToken(this.bindingController.signal).finally(
-        () => (this.binding = undefined),
-      );
-      await awaitWithTimeout(this.binding, BLOCKED_TIMEOUT_MILLIS, () => new TokenError()).catch(
-        () => undefined,
-      );
+  async refreshIdentity(): Promise<void> {
+    if (!this.refresh) {
+      const promise = this.getToken(this.refreshController.signal)
+        .catch(() => undefined)
+        .finally(() => (this.refresh = undefined));
+      const delay = awaitWithTimeout(promise, BLOCKED_TIMEOUT_MILLIS, () => new TokenError());
+      this.refresh = delay.catch(() => undefined);
     }
+    await this.refresh;
   }
 
-  /** Ends a `bindStore` that still waits for the callback. */
+  /** Ends a `refreshIdentity` that still waits for the callback. */
   close(): void {
-    this.bindingController.abort();
+    this.refreshController.abort();
   }
 
-  private callApplication(signal: AbortSignal): Promise<string> {
+  private callApplication(signal: AbortSignal, hasTimedOut: boolean): Promise<string> {
     const { getToken, tokenTimeoutMillis } = this.config;
     const timeoutMillis =
-      this.isBlocked && this.lastToken !== undefined
+      this.isBlocked && (hasTimedOut || this.lastToken !== undefined)
         ? Math.min(BLOCKED_TIMEOUT_MILLIS, tokenTimeoutMillis)
         : tokenTimeoutMillis;
     const result = runAsPromise<unknown>(getToken).then(

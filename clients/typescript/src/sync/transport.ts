@@ -1,9 +1,10 @@
 import { isSecureUrl } from '../config.js';
-import { ApiError, MalformedDataError, NetworkError } from '../errors.js';
+import { ApiError, MalformedDataError, NetworkError, TokenError } from '../errors.js';
 import type { QueuedMutation } from '../local/upload-queue.js';
 import { awaitWithTimeout, runAsPromise } from '../promises.js';
 import { ByteWriter } from '../protocol/bytes.js';
 import type { Page } from '../protocol/events.js';
+import type { Identity } from '../protocol/identity.js';
 import { isPlainObject, parseObject } from '../protocol/json-text.js';
 import type { MutationResult, WriteStatus } from '../protocol/mutation.js';
 import { PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
@@ -25,11 +26,19 @@ interface Answer<Result> {
   readonly result: Result;
 }
 
+interface PullBody extends Partial<Identity> {
+  readonly cursor: string | null;
+  readonly maxBytes: number;
+  readonly follow: boolean;
+}
+
 interface ApiRequest {
   readonly baseUrl: string;
   readonly path: string;
   readonly mediaType?: string;
   readonly body?: string;
+  /** Replaces the owner's token. With null, the request has none. */
+  readonly token?: string | null | undefined;
   /** Added to the timeout for the response's headers. */
   readonly uploadMillis?: number;
 }
@@ -37,6 +46,7 @@ interface ApiRequest {
 /** Makes single attempts at the tablet API's requests, until `signal` aborts. */
 export class Transport {
   private readonly controllers = new Set<AbortController>();
+  private hasTokenFailed = false;
 
   constructor(
     private readonly context: SyncContext,
@@ -69,12 +79,13 @@ export class Transport {
   async *pull(
     baseUrl: string,
     team: string,
-    request: { cursor: string | null; maxBytes: number; follow: boolean },
+    request: PullBody,
+    token?: string | null,
   ): AsyncGenerator<Page[]> {
     const path = `teams/${encodeURIComponent(team)}/pull`;
     const controller = new AbortController();
     const chunks = this.send(
-      { baseUrl, path, mediaType: PAGES_MEDIA_TYPE, body: JSON.stringify(request) },
+      { baseUrl, path, mediaType: PAGES_MEDIA_TYPE, body: JSON.stringify(request), token },
       controller,
     );
     try {
@@ -89,6 +100,23 @@ export class Transport {
     } finally {
       // batchPages can leave a read pending, which would keep the connection.
       controller.abort();
+    }
+  }
+
+  /** Returns the application's token, whoever it belongs to. */
+  getUncheckedToken(): Promise<string> {
+    return this.context.tokens.getUncheckedToken(this.signal);
+  }
+
+  /** After one failure, a blocked callback does not delay each team's removals in turn. */
+  private async getOwnerToken(signal: AbortSignal): Promise<string> {
+    try {
+      const token = await this.context.tokens.getToken(signal, this.hasTokenFailed);
+      this.hasTokenFailed = false;
+      return token;
+    } catch (error) {
+      this.hasTokenFailed ||= error instanceof TokenError;
+      throw error;
     }
   }
 
@@ -122,10 +150,10 @@ export class Transport {
    * end it, and the body is cancelled through its reader.
    */
   private async *send(
-    { baseUrl, path, mediaType = JSON_MEDIA_TYPE, body, uploadMillis = 0 }: ApiRequest,
+    { baseUrl, path, mediaType = JSON_MEDIA_TYPE, body, token, uploadMillis = 0 }: ApiRequest,
     controller = new AbortController(),
   ): AsyncGenerator<Uint8Array> {
-    const { config, tokens, topology } = this.context;
+    const { config, topology } = this.context;
     const { signal } = controller;
     const url = `${baseUrl}/v1/${path}`;
     let reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
@@ -159,7 +187,9 @@ export class Transport {
     this.controllers.add(controller);
     try {
       const headers = {
-        Authorization: `Bearer ${await tokens.getToken(signal)}`,
+        ...(token !== null && {
+          Authorization: `Bearer ${token ?? (await this.getOwnerToken(signal))}`,
+        }),
         Accept: mediaType,
         ...(body && { 'Content-Type': JSON_MEDIA_TYPE }),
       };

@@ -30,6 +30,9 @@ export async function inspectStore(store) {
     store,
     fetch: async (url, request) => {
       const [name, body] = [url.split('/').at(-1), JSON.parse(request.body)];
+      if (!request.headers.Authorization) {
+        return Response.json({ code: 'unauthenticated' }, { status: 401 });
+      }
       requests[name].push(body);
       if (name === 'pull') {
         return createPageResponse(encodePage({ cursor: body.cursor }));

@@ -1,9 +1,9 @@
 import { ByteWriter } from '../../dist/protocol/bytes.js';
-import { REMOVE_REASONS } from '../../dist/protocol/events.js';
+import { REMOVE_REASONS, RESYNC_REASONS } from '../../dist/protocol/events.js';
 import { PAGES_MEDIA_TYPE } from '../../dist/protocol/page-reader.js';
 
 const [NOTICES_FRAME, PAGE_END_FRAME] = [0, 3];
-const REMOVE_PATIENT_TAG = 1;
+const [REMOVE_TEAM_TAG, REMOVE_PATIENT_TAG, RESYNC_TAG] = [0, 1, 3];
 
 export function createPageResponse(body) {
   return new Response(body, { headers: { 'Content-Type': PAGES_MEDIA_TYPE } });
@@ -17,9 +17,21 @@ export function decodeBase64(text) {
   return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
 }
 
-/** Returns the binary form of a page without data that removes `removedPatients`. */
-export function encodePage({ cursor, hasMore = false, removedPatients = [] }) {
-  const notices = new ByteWriter().writeVarint(removedPatients.length);
+/**
+ * Returns the binary form of a page without data. It removes `removedPatients`, and resyncs the team
+ * if it has a `resyncReason`. Without `cursor`, it removes the team.
+ */
+export function encodePage({ cursor = '', hasMore = false, removedPatients = [], resyncReason }) {
+  const notices = new ByteWriter().writeVarint(
+    removedPatients.length + Number(!cursor) + Number(Boolean(resyncReason)),
+  );
+  if (!cursor) {
+    notices.writeVarint(REMOVE_TEAM_TAG).writeVarint(REMOVE_REASONS.indexOf('membership_revoked'));
+  }
+  if (resyncReason) {
+    notices.writeVarint(RESYNC_TAG).writeVarint(RESYNC_REASONS.indexOf(resyncReason));
+    notices.writeString('').writeString('detail');
+  }
   for (const patient of removedPatients) {
     notices
       .writeVarint(REMOVE_PATIENT_TAG)

@@ -9,6 +9,7 @@ export const PATIENT = FIRST_PAGE.events.find(({ patient }) => patient).patient;
 export const DEFAULT_HANDLERS = {
   teams: () => Response.json({ teams: [{ team: FIRST_PAGE.team, replicas: [] }] }),
   pull: () => createPageResponse(Buffer.from(FIRST_PAGE.binary, 'base64')),
+  tokenless: () => Response.json({ code: 'unauthenticated' }, { status: 401 }),
   push: ({ body }) =>
     Response.json({
       results: JSON.parse(body).mutations.map(({ key }) => ({
@@ -25,14 +26,16 @@ export const DEFAULT_HANDLERS = {
 
 /**
  * Opens a client whose requests go to the member of `handlers` that the URL's last segment names, as
- * `(request, url)`. A test can change `handlers` later.
+ * `(request, url)`, or else to `tokenless`. A test can change `handlers` later.
  */
 export async function openClient(context, handlers = {}, options = {}) {
   const client = await SyncClient.open({
     baseUrls: ['http://127.0.0.1'],
     getToken: () => createUnsignedToken(),
-    fetch: async (url, request) =>
-      ({ ...DEFAULT_HANDLERS, ...handlers })[url.split('/').at(-1)](request, url),
+    fetch: async (url, request) => {
+      const name = request.headers.Authorization ? url.split('/').at(-1) : 'tokenless';
+      return { ...DEFAULT_HANDLERS, ...handlers }[name](request, url);
+    },
     initialDelayMillis: 1,
     ...options,
     store: options.store ?? (await openSqliteStore(':memory:')),
