@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class CachedImage extends Cache.Item {
   private final PatientCopy copy;
   private final PatientStorage storage;
+  private final PatientImage.Scope scope;
 
   /** The entries by which the image is ahead of the copy. */
   private final Supplier<Collection<JournalEntry>> pendingEntries;
@@ -35,9 +36,18 @@ final class CachedImage extends Cache.Item {
 
   CachedImage(
       PatientCopy copy, PatientStorage storage, Supplier<Collection<JournalEntry>> pendingEntries) {
+    this(copy, storage, PatientImage.Scope.RECORDS_AND_LEDGER, pendingEntries);
+  }
+
+  CachedImage(
+      PatientCopy copy,
+      PatientStorage storage,
+      PatientImage.Scope scope,
+      Supplier<Collection<JournalEntry>> pendingEntries) {
     super(storage.store, storage.store.caches.images());
     this.copy = copy;
     this.storage = storage;
+    this.scope = scope;
     this.pendingEntries = pendingEntries;
   }
 
@@ -97,7 +107,7 @@ final class CachedImage extends Cache.Item {
         this,
         copy.content.estimateLoadBytes(),
         (snapshot, store) -> {
-          PatientImage loaded = snapshot.loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER);
+          PatientImage loaded = snapshot.loadImage(store, scope);
           if (loaded == null) {
             return null;
           }

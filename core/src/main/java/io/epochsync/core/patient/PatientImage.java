@@ -48,6 +48,9 @@ public final class PatientImage {
     RECORDS,
     RECORDS_AND_LEDGER,
 
+    /** What answers a repeated key. The records of such an image must not be read. */
+    LEDGER,
+
     /** What a {@link PatientIndex} is built from. Such an image takes no entries. */
     INDEX;
 
@@ -73,6 +76,7 @@ public final class PatientImage {
     this.rows = rows;
     pageLoader = pages -> pages.forEach(page -> page.createLoad().apply(rows).run());
     records = new RecordSet(scope, hashes, rows);
+    int skippedBytes = 0;
     if (LegacyImage.hasFormat(bytes)) {
       LegacyImage legacy = LegacyImage.decode(bytes);
       version = legacy.version();
@@ -81,12 +85,14 @@ public final class PatientImage {
       ByteReader reader = new ByteReader(bytes);
       version = readVersion(reader);
       records.read(reader);
+      skippedBytes = scope == Scope.LEDGER ? reader.getPosition() : 0;
       if (scope.hasLedger()) {
         ledger.read(reader, scope.hasValues());
       }
     }
     decodedBytes =
-        2L * bytes.length + (records.findPage("").isLoaded() ? 2 * records.getBytesBound() : 0);
+        2L * (bytes.length - skippedBytes)
+            + (records.findPage("").isLoaded() ? 2 * records.getBytesBound() : 0);
   }
 
   /** Returns the image of a new patient that has {@code creations}. It has no pages. */
@@ -212,7 +218,7 @@ public final class PatientImage {
     version = entry.version();
     entryCount++;
     decodedBytes += entry.estimateDecodedBytes();
-    if (entry.kind() != JournalEntry.Kind.HELD) {
+    if (entry.kind() != JournalEntry.Kind.HELD && scope != Scope.LEDGER) {
       records.applyEntry(entry);
     }
   }

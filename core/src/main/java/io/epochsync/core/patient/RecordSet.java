@@ -54,8 +54,13 @@ public final class RecordSet {
     if (pages.isEmpty()) {
       RecordPage.Header header = RecordPage.Header.read(reader);
       int length = reader.readCount();
+      int offset = reader.skip(length);
+      if (scope == PatientImage.Scope.LEDGER) {
+        setUnpaged(new RecordRange());
+        return;
+      }
       RecordRange range =
-          RecordRange.decode(new ByteReader(reader.getArray(), reader.skip(length), length), scope);
+          RecordRange.decode(new ByteReader(reader.getArray(), offset, length), scope);
       range.byteCount = header.byteCount();
       range.largestRecordBytes = header.largestRecordBytes();
       setUnpaged(range);

@@ -21,6 +21,9 @@ public final class WriteView extends Cache.Item {
   private final PatientIndex index;
   private @Nullable CachedImage image;
 
+  /** Answers repeated keys while {@link #image} is not loaded, without decoding a record. */
+  private @Nullable CachedImage ledgerImage;
+
   private int firstPendingSlot = PendingEntries.NO_SLOT;
   private int lastPendingSlot = PendingEntries.NO_SLOT;
   private int pendingCount;
@@ -73,19 +76,22 @@ public final class WriteView extends Cache.Item {
       return null;
     }
     KeyOutcome outcome =
-        (image == null || !image.isLoaded())
+        !isLoaded(image)
+                && !isLoaded(ledgerImage)
                 && index.containsKey(keyHash, keyMillis)
                 && !isBeforeKeyHorizon(keyMillis)
             ? findRecentOutcome(key)
             : null;
-    return outcome == null ? getImage().findOutcome(key, copy.getKeyHorizonMillis()) : outcome;
+    return outcome == null
+        ? getLedgerImage().findOutcome(key, copy.getKeyHorizonMillis())
+        : outcome;
   }
 
   /** Returns whether an unknown key with the timestamp {@code keyMillis} may have been applied. */
   public boolean mayHaveExpired(long keyMillis, long authorHash) {
     return keyMillis < copy.getKeyHorizonMillis()
         || (isBeforeKeyHorizon(keyMillis)
-            && getImage().getLedger().getKeyTable().mayHaveExpired(keyMillis, authorHash));
+            && getLedgerImage().getLedger().getKeyTable().mayHaveExpired(keyMillis, authorHash));
   }
 
   /**
@@ -129,6 +135,7 @@ public final class WriteView extends Cache.Item {
       removePendingEntry();
     }
     CachedImage.close(image);
+    CachedImage.close(ledgerImage);
     chargeBytes(0);
     copy.view = null;
   }
@@ -152,6 +159,25 @@ public final class WriteView extends Cache.Item {
     if (image != null) {
       image.applyEntry(entry);
     }
+    if (ledgerImage != null) {
+      ledgerImage.applyEntry(entry);
+    }
+  }
+
+  /** Returns an image that has at least the ledger. */
+  private PatientImage getLedgerImage() {
+    if (isLoaded(image)) {
+      return getImage();
+    }
+    if (ledgerImage == null) {
+      ledgerImage =
+          new CachedImage(copy, storage, PatientImage.Scope.LEDGER, this::listPendingEntries);
+    }
+    return ledgerImage.getImage();
+  }
+
+  private static boolean isLoaded(@Nullable CachedImage cached) {
+    return cached != null && cached.isLoaded();
   }
 
   private @Nullable KeyOutcome findRecentOutcome(String key) {
