@@ -72,8 +72,7 @@ public final class ClusterNode {
 
   public CompletableFuture<NodeStatistics> collectStatistics() {
     return CompletableFuture.supplyAsync(
-        () ->
-            joinedNode == null ? new NodeStatistics(0, 0, 0, 0, 0) : joinedNode.collectStatistics(),
+        () -> joinedNode == null ? NodeStatistics.EMPTY : joinedNode.collectStatistics(),
         loop::execute);
   }
 

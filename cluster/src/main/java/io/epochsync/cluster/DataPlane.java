@@ -9,6 +9,7 @@ import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.core.store.Store;
 import io.epochsync.protocol.MalformedDataException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,10 @@ public interface DataPlane {
 
   /** Any thread may call this method. */
   HeldWriteService getHeldWriteService();
+
+  default List<QueueStatistics> collectQueueStatistics() {
+    return List.of();
+  }
 
   /** Returns the age of the oldest purge in this node's directories that is not erased, or 0. */
   long getOldestUnerasedPurgeAgeMillis();

@@ -1,5 +1,7 @@
 package io.epochsync.cluster;
 
+import java.util.List;
+
 /**
  * The condition of one node's replicas, for metrics.
  *
@@ -16,4 +18,8 @@ public record NodeStatistics(
     int waitingVoterCount,
     int stoppedReplicaCount,
     int digestMismatchCount,
-    long oldestUnerasedPurgeAgeMillis) {}
+    long oldestUnerasedPurgeAgeMillis,
+    List<QueueStatistics> queues) {
+  /** The statistics of a node that has not joined a cluster. */
+  public static final NodeStatistics EMPTY = new NodeStatistics(0, 0, 0, 0, 0, List.of());
+}

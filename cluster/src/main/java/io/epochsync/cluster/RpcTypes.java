@@ -27,6 +27,7 @@ public final class RpcTypes {
   public static final int READ_PURGE = 41;
   public static final int OFFER_READER = 42;
   public static final int READ_WRITE_STATUSES = 48;
+  public static final int EXECUTE_PUSH = 56;
 
   // Erasure and reports.
   public static final int READ_PURGE_BACKLOG = 64;

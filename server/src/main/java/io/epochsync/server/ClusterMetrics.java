@@ -2,13 +2,19 @@ package io.epochsync.server;
 
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.NodeStatistics;
+import io.epochsync.cluster.QueueStatistics;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.ToDoubleFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,13 +31,16 @@ final class ClusterMetrics implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("metrics").daemon().factory());
   private final ClusterNode node;
-  private volatile NodeStatistics statistics = new NodeStatistics(0, 0, 0, 0, 0);
+  private final MeterRegistry registry;
+  private final Map<String, QueueStatistics> queuesByName = new ConcurrentHashMap<>();
+  private volatile NodeStatistics statistics = NodeStatistics.EMPTY;
 
   /** Returns how long the latest sample waited for the state thread, or has waited so far. */
   private volatile LongSupplier delayNanos = () -> 0;
 
   ClusterMetrics(MeterRegistry registry, ClusterNode node) {
     this.node = node;
+    this.registry = registry;
     Gauge.builder("epochsync.ready", () -> node.getReadiness().isReady() ? 1 : 0)
         .register(registry);
     Gauge.builder("epochsync.replicas", () -> statistics.voterCount()).register(registry);
@@ -76,5 +85,31 @@ final class ClusterMetrics implements AutoCloseable {
     statistics = node.collectStatistics().join();
     long elapsedNanos = System.nanoTime() - startNanos;
     delayNanos = () -> elapsedNanos;
+    for (QueueStatistics queue : statistics.queues()) {
+      if (queuesByName.put(queue.name(), queue) == null) {
+        registerQueue(queue.name());
+      }
+    }
+  }
+
+  private void registerQueue(String name) {
+    Map<String, ToDoubleFunction<QueueStatistics>> gauges =
+        Map.of(
+            "epochsync.queue.window", QueueStatistics::window,
+            "epochsync.queue.running", QueueStatistics::runningWeight,
+            "epochsync.queue.waiting", QueueStatistics::queuedWeight,
+            "epochsync.queue.wait.seconds", queue -> queue.waitMillis() / 1e3);
+    String label = name.replace(' ', '_');
+    gauges.forEach(
+        (meter, reader) ->
+            Gauge.builder(meter, () -> reader.applyAsDouble(queuesByName.get(name)))
+                .tag("queue", label)
+                .register(registry));
+    FunctionCounter.builder(
+            "epochsync.queue.refusals",
+            queuesByName,
+            queues -> Objects.requireNonNull(queues.get(name)).refusedCount())
+        .tag("queue", label)
+        .register(registry);
   }
 }

@@ -53,6 +53,7 @@ final class OverloadInjector {
                 .getSyncService()
                 .admitBulkPush(
                     BODY_BYTES,
+                    process.getSyncService().createPushDeadline(() -> false),
                     () -> {
                       loop.setBulkDelayMicros(bulkDelayMicros);
                       CompletableFuture<Void> end = new CompletableFuture<>();

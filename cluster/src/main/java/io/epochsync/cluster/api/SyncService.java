@@ -8,6 +8,7 @@ import io.epochsync.protocol.PullRequest;
 import io.epochsync.protocol.TeamRoute;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -29,19 +30,23 @@ public interface SyncService {
 
   CompletableFuture<List<TeamRoute>> listTeams(Caller caller);
 
+  /** Returns the deadline of a push that arrives now. */
+  RequestDeadline createPushDeadline(BooleanSupplier isAbandoned);
+
   /** Returns one result for each mutation, in order. */
-  CompletableFuture<List<MutationResult>> push(Caller caller, List<Mutation> mutations);
+  CompletableFuture<List<MutationResult>> push(
+      Caller caller, List<Mutation> mutations, RequestDeadline deadline);
 
   /** Returns one status for each write, in order. */
   CompletableFuture<List<WriteStatus>> readWriteStatuses(Caller caller, List<WriteQuery> writes);
 
   /**
-   * Starts {@code parseAndPush}, which must not block, when the node has capacity for a bulk push
-   * whose request has {@code bodyBytes}. A parsed push is hundreds of objects that the collector
-   * would copy while it waits.
+   * Starts {@code parse}, which must not block, when the node has capacity for a bulk push whose
+   * request has {@code bodyBytes}. A parsed push is hundreds of objects that the collector would
+   * copy while it waits.
    */
   <T> CompletableFuture<T> admitBulkPush(
-      int bodyBytes, Supplier<CompletableFuture<T>> parseAndPush);
+      int bodyBytes, RequestDeadline deadline, Supplier<CompletableFuture<T>> parse);
 
   /** Sends {@link GatedResponse.Frames} to {@code channel}, or fails it. */
   void pull(Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel);

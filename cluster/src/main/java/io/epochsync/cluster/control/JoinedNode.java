@@ -90,7 +90,8 @@ public final class JoinedNode {
         voters.waitReasons().size(),
         replicas.countStoppedReplicas(),
         replicas.countDigestMismatches(),
-        dataPlane.getOldestUnerasedPurgeAgeMillis());
+        dataPlane.getOldestUnerasedPurgeAgeMillis(),
+        dataPlane.collectQueueStatistics());
   }
 
   /** Hands over leadership, and closes the replicas and the log. Call it once. */

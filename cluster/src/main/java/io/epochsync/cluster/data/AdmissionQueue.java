@@ -2,11 +2,14 @@ package io.epochsync.cluster.data;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.QueueStatistics;
+import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ApiException;
-import io.epochsync.protocol.ErrorCode;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -15,28 +18,52 @@ import java.util.function.Supplier;
 
 /**
  * Starts tasks, oldest first, while the weight of the running ones is below a window, so that bulk
- * work waits here and not ahead of urgent work. A task that is slow, for example because its
- * partition has no quorum, stops counting after {@code maxHoldMillis}. Owned by the event loop.
+ * work waits here and not ahead of urgent work. A task whose deadline passes never starts. A task
+ * that is slow, for example because its partition has no quorum, stops counting after {@code
+ * maxHoldMillis}. Owned by the event loop.
  */
 public final class AdmissionQueue {
+  /** The {@code maxHoldMillis} of a queue whose tasks count until they end. */
+  static final long NO_HOLD_LIMIT = Long.MAX_VALUE;
+
   private static final long RECENT_MILLIS = 1_000;
+  private static final long EXPIRY_INTERVAL_MILLIS = 500;
+
+  /**
+   * The rate at the start of a storm, when handshakes and cold caches dominate, predicts little.
+   */
+  private static final long MIN_BUSY_MILLIS_TO_REFUSE = 5_000;
 
   private final EventLoop loop;
   private final String name;
   private final LongSupplier window;
   private final long maxQueuedWeight;
   private final long maxHoldMillis;
-  private final Queue<Waiter> queue =
+  private final Queue<Waiter<?>> queue =
       new PriorityQueue<>(
-          Comparator.comparingLong(Waiter::sinceMillis).thenComparingLong(Waiter::sequence));
+          Comparator.<Waiter<?>>comparingLong(waiter -> waiter.deadline.arrivalMillis())
+              .thenComparingLong(Waiter::sequence));
+  private final DrainRate drainRate = new DrainRate(RECENT_MILLIS);
+
+  /** Keeps a short stall, such as one for a checkpoint, from causing refusals. */
+  private final DrainRate averageDrainRate = new DrainRate(MIN_BUSY_MILLIS_TO_REFUSE);
+
   private long lastSequence;
   private long runningWeight;
   private long queuedWeight;
+  private long refusedCount;
+  private long busySinceMillis;
   private long lastBusyMillis = Long.MIN_VALUE / 2;
   private boolean isPaused;
   private boolean isDrainScheduled;
+  private boolean isExpiryScheduled;
 
-  private record Waiter(long sinceMillis, long sequence, Runnable start) {}
+  private record Waiter<T>(
+      long weight,
+      RequestDeadline deadline,
+      long sequence,
+      Supplier<CompletableFuture<T>> task,
+      CompletableFuture<T> result) {}
 
   AdmissionQueue(
       EventLoop loop, String name, LongSupplier window, long maxQueuedWeight, long maxHoldMillis) {
@@ -73,6 +100,24 @@ public final class AdmissionQueue {
     scheduleDrain();
   }
 
+  /** Returns the age of the first waiting task, or 0. */
+  long getWaitMillis() {
+    Waiter<?> first = queue.peek();
+    return first == null
+        ? 0
+        : loop.getMonotonicMillis() - Math.max(busySinceMillis, first.deadline.arrivalMillis());
+  }
+
+  /** Returns how long the waiting tasks will take to start, at the recent rate. */
+  long estimateDrainMillis() {
+    return queue.isEmpty() ? 0 : drainRate.estimateMillis(loop.getMonotonicMillis(), queuedWeight);
+  }
+
+  QueueStatistics collectStatistics() {
+    return new QueueStatistics(
+        name, window.getAsLong(), runningWeight, queuedWeight, getWaitMillis(), refusedCount);
+  }
+
   /** Returns the result of {@code task}, or fails with {@code OVERLOADED} if the queue is full. */
   public <T> CompletableFuture<T> submit(long weight, Supplier<CompletableFuture<T>> task) {
     return submit(weight, loop.getMonotonicMillis(), task);
@@ -81,25 +126,50 @@ public final class AdmissionQueue {
   /** Queues {@code task} as if it had waited since {@code sinceMillis} on the monotonic clock. */
   public <T> CompletableFuture<T> submit(
       long weight, long sinceMillis, Supplier<CompletableFuture<T>> task) {
+    return submit(weight, RequestDeadline.createUnlimited(sinceMillis), task);
+  }
+
+  /**
+   * Queues {@code task} by the arrival of its request. Fails with {@code OVERLOADED} if it does not
+   * start before {@code deadline}, and does so at once if that is predictable.
+   */
+  public <T> CompletableFuture<T> submit(
+      long weight, RequestDeadline deadline, Supplier<CompletableFuture<T>> task) {
     if (!isBusy()) {
       return start(weight, task);
     }
+    long nowMillis = loop.getMonotonicMillis();
     if (queuedWeight > maxQueuedWeight) {
-      return failedFuture(
-          new ApiException(ErrorCode.OVERLOADED, "the node's queue of " + name + " is full"));
+      return failedFuture(createRefusal("is full", 0));
     }
-    CompletableFuture<T> result = new CompletableFuture<>();
+    if (queue.isEmpty()) {
+      busySinceMillis = nowMillis;
+      drainRate.restart(nowMillis);
+      averageDrainRate.restart(nowMillis);
+    } else if (nowMillis - busySinceMillis >= MIN_BUSY_MILLIS_TO_REFUSE && isLast(deadline)) {
+      long drainMillis =
+          Math.min(estimateDrainMillis(), averageDrainRate.estimateMillis(nowMillis, queuedWeight));
+      if (nowMillis + drainMillis > deadline.expiryMillis()) {
+        return failedFuture(
+            createRefusal(
+                "needs about " + drainMillis + " ms, which exceeds the request's deadline",
+                nowMillis + drainMillis - deadline.expiryMillis()));
+      }
+    }
+    Waiter<T> waiter =
+        new Waiter<>(weight, deadline, ++lastSequence, task, new CompletableFuture<>());
     queuedWeight += weight;
-    lastBusyMillis = loop.getMonotonicMillis();
-    queue.add(
-        new Waiter(
-            sinceMillis,
-            ++lastSequence,
-            () -> {
-              queuedWeight -= weight;
-              Futures.forwardResult(loop, start(weight, task), result);
-            }));
-    return result;
+    lastBusyMillis = nowMillis;
+    queue.add(waiter);
+    if (deadline.expiryMillis() != Long.MAX_VALUE) {
+      scheduleExpiry();
+    }
+    return waiter.result;
+  }
+
+  /** The next step of a request that has already waited goes ahead of most of the queue. */
+  private boolean isLast(RequestDeadline deadline) {
+    return loop.getMonotonicMillis() - deadline.arrivalMillis() < getWaitMillis() / 2;
   }
 
   private <T> CompletableFuture<T> start(long weight, Supplier<CompletableFuture<T>> task) {
@@ -111,7 +181,8 @@ public final class AdmissionQueue {
           scheduleDrain();
         };
     runningWeight += weight;
-    EventLoop.Timer timer = loop.schedule(maxHoldMillis, release);
+    EventLoop.Timer timer =
+        maxHoldMillis == NO_HOLD_LIMIT ? () -> {} : loop.schedule(maxHoldMillis, release);
     return task.get()
         .whenComplete(
             (_, _) -> {
@@ -120,16 +191,59 @@ public final class AdmissionQueue {
             });
   }
 
-  private void scheduleDrain() {
+  /** Starts the tasks that fit. The owner of the window calls it when the window grows. */
+  void scheduleDrain() {
     if (!isDrainScheduled && !queue.isEmpty()) {
       isDrainScheduled = true;
       loop.execute(
           () -> {
             isDrainScheduled = false;
             while (!isPaused && runningWeight < window.getAsLong() && !queue.isEmpty()) {
-              queue.remove().start.run();
+              startWaiter(queue.remove());
             }
           });
     }
+  }
+
+  private <T> void startWaiter(Waiter<T> waiter) {
+    long nowMillis = loop.getMonotonicMillis();
+    if (waiter.deadline.hasPassed(nowMillis)) {
+      cancelWaiter(waiter);
+      return;
+    }
+    queuedWeight -= waiter.weight;
+    drainRate.recordStart(nowMillis, waiter.weight);
+    averageDrainRate.recordStart(nowMillis, waiter.weight);
+    Futures.forwardResult(loop, start(waiter.weight, waiter.task), waiter.result);
+  }
+
+  /** Answers expired tasks and releases their memory, also while the queue does not move. */
+  private void scheduleExpiry() {
+    if (isExpiryScheduled || queue.isEmpty()) {
+      return;
+    }
+    isExpiryScheduled = true;
+    loop.schedule(
+        EXPIRY_INTERVAL_MILLIS,
+        () -> {
+          isExpiryScheduled = false;
+          long nowMillis = loop.getMonotonicMillis();
+          List<Waiter<?>> expired = new ArrayList<>();
+          queue.removeIf(waiter -> waiter.deadline.hasPassed(nowMillis) && expired.add(waiter));
+          expired.forEach(this::cancelWaiter);
+          scheduleExpiry();
+        });
+  }
+
+  private void cancelWaiter(Waiter<?> waiter) {
+    queuedWeight -= waiter.weight;
+    waiter.result.completeExceptionally(
+        createRefusal("did not start the request before its deadline", 0));
+  }
+
+  private ApiException createRefusal(String cause, long retryAfterMillis) {
+    refusedCount++;
+    return ApiException.createOverload(
+        "the node's queue of " + name + " " + cause, retryAfterMillis);
   }
 }

@@ -2,6 +2,7 @@ package io.epochsync.cluster.data;
 
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.MemoryGrant;
+import io.epochsync.cluster.QueueStatistics;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.NodeEraser;
 import io.epochsync.cluster.data.fence.PageMemory;
@@ -10,6 +11,7 @@ import io.epochsync.cluster.data.replica.StalledDestinations;
 import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.data.routing.PushRouter;
 import io.epochsync.cluster.data.sync.SharedBuilds;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
@@ -24,6 +26,7 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** What all partitions and requests of one node share. Owned by the event loop. */
 public final class DataContext {
@@ -31,6 +34,16 @@ public final class DataContext {
   private static final long MAX_HOLD_MILLIS = 500;
   private static final int MAX_WAITING_PURGES = 1_024;
   private static final int MAX_WAITING_PATIENTS = 50_000;
+
+  /** A purge costs several commits and fences, so a batch of them would delay live writes. */
+  private static final int SHARED_PURGE_WINDOW = 1;
+
+  private static final int EXCLUSIVE_PURGE_WINDOW = 256;
+
+  /** The creation of a patient costs three commits, however small the patient is. */
+  private static final int SHARED_CREATION_WINDOW = 256;
+
+  private static final int EXCLUSIVE_CREATION_WINDOW = 4_096;
 
   /** Each node starts at least 40 waiting purges per second, however slow they are. */
   private static final long MAX_PURGE_HOLD_MILLIS = 25;
@@ -46,21 +59,13 @@ public final class DataContext {
   public final Hashes hashes;
   public final CursorCodec cursors;
   public final PartitionRouter router;
+  public final PushRouter pushRouter;
   public final AdminRouter adminRouter;
   public final Directories directories;
   public final SharedBuilds builds;
   public final StateCaches caches;
   public final PageMemory pageMemory;
-  public final WriteWindows windows;
-
-  /** Where bulk pushes wait before they are parsed, as one array each. */
-  public final AdmissionQueue bulkPushes;
-
-  /** Where bulk pushes for a leader on another node wait. */
-  public final AdmissionQueue forwardedPushes;
-
-  /** Where bulk commands wait, at their leader. */
-  public final AdmissionQueue bulkWrites;
+  public final BulkWriteScheduler bulkWrites;
 
   /** Where purges wait, at the leader of the patient's directory. */
   public final AdmissionQueue purges;
@@ -115,19 +120,21 @@ public final class DataContext {
             getGrantedBytes(MemoryGrant.IMAGES));
     pageMemory =
         new PageMemory(loop, getGrantedBytes(MemoryGrant.PAGES), config.requestTimeoutMillis());
-    windows = new WriteWindows(loop::getMonotonicMillis);
-    bulkPushes =
-        new AdmissionQueue(
+    bulkWrites = new BulkWriteScheduler(loop, getGrantedBytes(MemoryGrant.REQUESTS));
+    pushRouter =
+        new PushRouter(
             loop,
-            "pushes",
-            windows::getParsedWindowBytes,
-            getGrantedBytes(MemoryGrant.REQUESTS),
-            MAX_PUSH_HOLD_MILLIS);
-    forwardedPushes = createWriteQueue("forwarded pushes");
-    bulkWrites = createWriteQueue("writes");
+            router,
+            view.getPartitionCount(),
+            config.requestTimeoutMillis(),
+            getGrantedBytes(MemoryGrant.PUSHES) / 16);
     purges =
         new AdmissionQueue(
-            loop, "purges", windows::getPurgeWindow, MAX_WAITING_PURGES, MAX_PURGE_HOLD_MILLIS);
+            loop,
+            "purges",
+            () -> bulkWrites.hasLivePushes() ? SHARED_PURGE_WINDOW : EXCLUSIVE_PURGE_WINDOW,
+            MAX_WAITING_PURGES,
+            MAX_PURGE_HOLD_MILLIS);
     smallExports = createExportQueue("small handoffs");
     largeExports = createExportQueue("large handoffs");
     importedPatients = createPatientQueue("imported patients");
@@ -158,15 +165,12 @@ public final class DataContext {
 
   /** Returns whether bulk writes or pages have recently had to wait, so that other work should. */
   public boolean isUnderBulkLoad() {
-    return hasWaitingCatchUps()
-        || forwardedPushes.wasRecentlyBusy()
-        || bulkWrites.wasRecentlyBusy()
-        || resyncPages.wasRecentlyBusy();
+    return hasWaitingCatchUps() || bulkWrites.wasRecentlyBusy() || resyncPages.wasRecentlyBusy();
   }
 
   /** Returns whether the pushes or changes of returning tablets have recently had to wait. */
   public boolean hasWaitingCatchUps() {
-    return bulkPushes.wasRecentlyBusy() || changePages.wasRecentlyBusy();
+    return bulkWrites.hasPushBacklog() || changePages.wasRecentlyBusy();
   }
 
   /** Returns the number of pages that wait to be built or written. */
@@ -176,14 +180,12 @@ public final class DataContext {
         + resyncPages.getQueuedWeight();
   }
 
-  /** A waiting command holds the data of a request, which the receiving node has admitted. */
-  private AdmissionQueue createWriteQueue(String name) {
-    return new AdmissionQueue(
-        loop,
-        name,
-        windows::getWriteWindowBytes,
-        getGrantedBytes(MemoryGrant.REQUESTS),
-        MAX_HOLD_MILLIS);
+  List<QueueStatistics> collectQueueStatistics() {
+    return Stream.concat(
+            Stream.of(bulkWrites.collectStatistics()),
+            Stream.of(purges, importedPatients, pushedPatients, changePages, resyncPages)
+                .map(AdmissionQueue::collectStatistics))
+        .toList();
   }
 
   /**
@@ -200,7 +202,11 @@ public final class DataContext {
 
   private AdmissionQueue createPatientQueue(String name) {
     return new AdmissionQueue(
-        loop, name, windows::getCreationWindow, MAX_WAITING_PATIENTS, MAX_PUSH_HOLD_MILLIS);
+        loop,
+        name,
+        () -> bulkWrites.hasLivePushes() ? SHARED_CREATION_WINDOW : EXCLUSIVE_CREATION_WINDOW,
+        MAX_WAITING_PATIENTS,
+        MAX_PUSH_HOLD_MILLIS);
   }
 
   private AdmissionQueue createPageQueue(String name) {

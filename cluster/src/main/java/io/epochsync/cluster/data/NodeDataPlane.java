@@ -2,6 +2,7 @@ package io.epochsync.cluster.data;
 
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.QueueStatistics;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
@@ -31,6 +32,7 @@ import io.epochsync.cluster.data.replica.StoreJobs;
 import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PushRouter;
 import io.epochsync.cluster.data.sync.NodeSyncService;
 import io.epochsync.cluster.data.sync.StatusJob;
 import io.epochsync.consensus.RaftHost;
@@ -47,6 +49,7 @@ public final class NodeDataPlane implements DataPlane {
       List.of(
           PartitionLeader.EXECUTE,
           PartitionLeader.EXECUTE_BEFORE,
+          PushRouter.EXECUTE,
           AccessDriver.RUN_OPERATION,
           AccessDriver.RUN_CALL,
           AdminRouter.READ_CLOCK,
@@ -131,6 +134,11 @@ public final class NodeDataPlane implements DataPlane {
   @Override
   public HeldWriteService getHeldWriteService() {
     return heldWriteService;
+  }
+
+  @Override
+  public List<QueueStatistics> collectQueueStatistics() {
+    return context.collectQueueStatistics();
   }
 
   @Override

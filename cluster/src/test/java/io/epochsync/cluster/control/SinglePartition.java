@@ -73,7 +73,10 @@ final class SinglePartition {
     MutationResult result =
         cluster
             .awaitResult(
-                service.push(new Caller("admin", "", true, Long.MAX_VALUE), List.of(mutation)))
+                service.push(
+                    new Caller("admin", "", true, Long.MAX_VALUE),
+                    List.of(mutation),
+                    service.createPushDeadline(() -> false)))
             .getFirst();
     assertThat(result.version()).as("%s", result).isEqualTo(writeCount);
   }

@@ -2,7 +2,9 @@ package io.epochsync.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -17,13 +19,9 @@ final class AdmissionQueueTest {
   private static final int MAX_HOLD_MILLIS = 500;
 
   private final Scheduler scheduler = new Scheduler(1);
+  private final EventLoop loop = TestLoops.startLoop(scheduler);
   private final AdmissionQueue queue =
-      new AdmissionQueue(
-          TestLoops.startLoop(scheduler),
-          "pages",
-          () -> WINDOW,
-          MAX_QUEUED_WEIGHT,
-          MAX_HOLD_MILLIS);
+      new AdmissionQueue(loop, "pages", () -> WINDOW, MAX_QUEUED_WEIGHT, MAX_HOLD_MILLIS);
   private final Map<String, CompletableFuture<String>> startedTasks = new LinkedHashMap<>();
 
   @Test
@@ -98,6 +96,54 @@ final class AdmissionQueueTest {
     assertThat(queue.wasRecentlyBusy()).isTrue();
     scheduler.runFor(1_000);
     assertThat(queue.wasRecentlyBusy()).isFalse();
+  }
+
+  @Test
+  void expiredAndAbandonedTasksNeverStart() {
+    queue.setPaused(true);
+    long nowMillis = loop.getMonotonicMillis();
+    var expired =
+        submitTask("expired", new RequestDeadline(nowMillis, nowMillis + 900, () -> false));
+    var abandoned =
+        submitTask("abandoned", new RequestDeadline(nowMillis, nowMillis + 9_000, () -> true));
+    submitTask("awaited", new RequestDeadline(nowMillis, nowMillis + 9_000, () -> false));
+    scheduler.runFor(1_500);
+    assertThat(expired.exceptionNow()).hasMessageContaining("deadline");
+    assertThat(abandoned.exceptionNow()).hasMessageContaining("deadline");
+    assertThat(queue.getQueuedWeight()).isEqualTo(1);
+
+    submitTask("just abandoned", new RequestDeadline(nowMillis, nowMillis + 9_000, () -> true));
+    queue.setPaused(false);
+    assertStarted("awaited");
+  }
+
+  @Test
+  void taskThatCannotMeetItsDeadlineIsRefusedAtOnce() {
+    AdmissionQueue slowQueue = new AdmissionQueue(loop, "writes", () -> 1, 1_000, 100);
+    for (int count = 0; count < 160; count++) {
+      var _ = slowQueue.submit(1, CompletableFuture::new);
+    }
+    scheduler.runFor(6_000);
+    // The remaining 100 tasks take 10 s.
+    long nowMillis = loop.getMonotonicMillis();
+    var refused =
+        slowQueue.submit(
+            1,
+            new RequestDeadline(nowMillis, nowMillis + 5_000, () -> false),
+            CompletableFuture::new);
+    var accepted =
+        slowQueue.submit(
+            1,
+            new RequestDeadline(nowMillis, nowMillis + 12_000, () -> false),
+            CompletableFuture::new);
+
+    assertThat(((ApiException) refused.exceptionNow()).getRetryAfterSeconds()).isBetween(4, 6);
+    assertThat(accepted).isNotDone();
+  }
+
+  private CompletableFuture<String> submitTask(String name, RequestDeadline deadline) {
+    return queue.submit(
+        1, deadline, () -> startedTasks.computeIfAbsent(name, _ -> new CompletableFuture<>()));
   }
 
   private CompletableFuture<String> submitTask(String name, long weight) {

@@ -1,5 +1,6 @@
 package io.epochsync.core.partition;
 
+import static io.epochsync.core.testing.TestCluster.NURSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.command.Authority;

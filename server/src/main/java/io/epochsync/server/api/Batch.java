@@ -83,7 +83,8 @@ final class Batch {
                     request.principal(),
                     false,
                     element.getJson("body"),
-                    request.getCall().createPart(index))));
+                    request.getCall().createPart(index),
+                    request.isAbandoned())));
       } catch (ApiException error) {
         batch.responses[index] =
             Response.createProblem(

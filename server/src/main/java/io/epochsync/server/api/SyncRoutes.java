@@ -2,6 +2,7 @@ package io.epochsync.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.api.SyncService.WriteQuery;
@@ -64,30 +65,36 @@ final class SyncRoutes {
   }
 
   private CompletableFuture<Response> pushMutations(Request request) {
+    RequestDeadline deadline = service.get().createPushDeadline(request.isAbandoned());
     if (request.body().length > WriteCost.MAX_LIVE_BODY_BYTES) {
-      return pushInBulk(request);
+      return pushInBulk(request, deadline);
     }
     return PushParser.parseIfShort(request.body(), WriteCost.MAX_LIVE_MUTATIONS)
         .filter(push -> !WriteCost.of(push.mutations()).isBulk())
-        .map(push -> executePush(request, push))
-        .orElseGet(() -> pushInBulk(request));
+        .map(push -> executePush(request, push, deadline))
+        .orElseGet(() -> pushInBulk(request, deadline));
   }
 
-  private CompletableFuture<Response> pushInBulk(Request request) {
+  private CompletableFuture<Response> pushInBulk(Request request, RequestDeadline deadline) {
+    // The worker also starts the push, which walks the mutations while they are in its cache.
     return service
         .get()
         .admitBulkPush(
             request.body().length,
+            deadline,
             () ->
-                CompletableFuture.supplyAsync(() -> PushParser.parse(request.body()), workers)
-                    .thenCompose(push -> executePush(request, push)));
+                CompletableFuture.supplyAsync(
+                    () -> executePush(request, PushParser.parse(request.body()), deadline),
+                    workers))
+        .thenCompose(response -> response);
   }
 
-  private CompletableFuture<Response> executePush(Request request, Push push) {
+  private CompletableFuture<Response> executePush(
+      Request request, Push push, RequestDeadline deadline) {
     CompletableFuture<List<MutationResult>> call =
         push.mutations().isEmpty()
             ? completedFuture(List.of())
-            : service.get().push(request.getCaller(), push.mutations());
+            : service.get().push(request.getCaller(), push.mutations(), deadline);
     return call.thenApply(
         results ->
             Response.createJson(

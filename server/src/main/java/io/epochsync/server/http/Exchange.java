@@ -243,7 +243,8 @@ final class Exchange {
               admitted.principal,
               admitted.acceptsFrames,
               receivedBytes == body.length ? body : Arrays.copyOf(body, (int) receivedBytes),
-              null);
+              null,
+              () -> !connection.isOpen());
       body = NO_BYTES;
       dispatchRequest(request);
     }

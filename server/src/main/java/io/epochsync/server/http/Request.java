@@ -9,6 +9,7 @@ import io.epochsync.protocol.ErrorCode;
 import io.epochsync.server.auth.Principal;
 import io.epochsync.server.json.Parameters;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param principal null exactly if the route needs no token
  * @param acceptsFrames whether the {@code Accept} header asks for the binary stream
  * @param call null unless the route is an administrator's change
+ * @param isAbandoned returns, on any thread, whether the client has closed the connection
  */
 public record Request(
     Router.Match match,
     @Nullable Principal principal,
     boolean acceptsFrames,
     byte[] body,
-    @Nullable AdminCall call) {
+    @Nullable AdminCall call,
+    BooleanSupplier isAbandoned) {
   private static final int DEFAULT_LIMIT = 1000;
   private static final int MAX_LIMIT = 10_000;
 
@@ -36,7 +39,7 @@ public record Request(
   }
 
   Request withCall(AdminCall newCall) {
-    return new Request(match, principal, acceptsFrames, body, newCall);
+    return new Request(match, principal, acceptsFrames, body, newCall, isAbandoned);
   }
 
   /** Returns the subject of the token. */

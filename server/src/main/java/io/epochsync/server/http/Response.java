@@ -45,7 +45,7 @@ public record Response(int status, String contentType, String headers, Supplier<
     String headers =
         switch (status) {
           case 401 -> "www-authenticate: Bearer\r\n";
-          case 503 -> "retry-after: 1\r\n";
+          case 503 -> "retry-after: " + error.getRetryAfterSeconds() + "\r\n";
           default -> "";
         };
     return new Response(status, PROBLEM_JSON, headers, () -> Documents.encodeProblem(error));

@@ -57,7 +57,8 @@ class BatchTest {
                 new Caller("admin", "", false, Long.MAX_VALUE), Set.of(Permission.ACCESS), 0),
             false,
             Documents.encode(Map.of("requests", calls)),
-            AdminCall.of("admin"));
+            AdminCall.of("admin"),
+            () -> false);
 
     Response response = ((Route.Handler) batch.action()).handleRequest(request).join();
 

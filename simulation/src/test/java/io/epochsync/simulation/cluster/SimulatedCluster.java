@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -242,22 +243,26 @@ public final class SimulatedCluster {
   private CompletableFuture<List<MutationResult>> submitPush(
       SimulatedNode node, Caller caller, List<Mutation> mutations) {
     SyncService service = node.getProcess().getSyncService();
+    RequestDeadline deadline = service.createPushDeadline(() -> false);
     if (!WriteCost.of(mutations).isBulk()) {
-      return service.push(caller, mutations);
+      return service.push(caller, mutations, deadline);
     }
     long arrivalMillis = scheduler.getTimeMillis();
-    return service.admitBulkPush(
-        mutations.stream().mapToInt(mutation -> mutation.operations().getByteCount()).sum(),
-        () -> {
-          if (scheduler.getTimeMillis() > arrivalMillis + 1) {
-            checkers.statistics().countEvent("bulk pushes that waited for admission");
-          }
-          CompletableFuture<List<Mutation>> parsed = new CompletableFuture<>();
-          node.getMachine()
-              .getLoop()
-              .runInBackground(EventLoop.Priority.READ, () -> mutations, parsed::complete);
-          return parsed.thenCompose(_ -> service.push(caller, mutations));
-        });
+    return service
+        .admitBulkPush(
+            mutations.stream().mapToInt(mutation -> mutation.operations().getByteCount()).sum(),
+            deadline,
+            () -> {
+              if (scheduler.getTimeMillis() > arrivalMillis + 1) {
+                checkers.statistics().countEvent("bulk pushes that waited for admission");
+              }
+              CompletableFuture<List<Mutation>> parsed = new CompletableFuture<>();
+              node.getMachine()
+                  .getLoop()
+                  .runInBackground(EventLoop.Priority.READ, () -> mutations, parsed::complete);
+              return parsed;
+            })
+        .thenCompose(_ -> service.push(caller, mutations, deadline));
   }
 
   private SimulatedSocket openSocket(

@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.replica;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.api.CommandDeadline;
+import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.consensus.UnavailableException;
@@ -33,6 +34,9 @@ public final class CommandQueue {
 
   /** The typical size of the IDs and the key that accompany record data. */
   private static final int IDENTIFIER_BYTES = 50;
+
+  /** The creation of an empty patient, as a push requests it, weighs less. */
+  private static final int MIN_IMPORT_WEIGHT = 256;
 
   /** A larger held write counts several times toward the quota of its device. */
   private static final int HELD_WRITE_UNIT_BYTES = 4 << 10;
@@ -66,17 +70,33 @@ public final class CommandQueue {
 
   /** Fails without effect unless {@code command} enters the log before {@code deadline}. */
   public CompletableFuture<CommandResult> commit(Command command, CommandDeadline deadline) {
+    long bulkWeight =
+        command instanceof Command.StageChunk stage
+            ? countBulkBytes(stage.chunk())
+            : estimateBulkWeight(command);
+    // An access change or a push that has started waits for these, so they go first.
+    boolean isAwaited = command instanceof Command.StageChunk || bulkWeight < MIN_IMPORT_WEIGHT;
+    long sinceMillis = isAwaited ? Long.MIN_VALUE / 2 : context.loop.getMonotonicMillis();
+    return admitCommand(
+        command, deadline, bulkWeight, RequestDeadline.createUnlimited(sinceMillis));
+  }
+
+  /** Fails without effect if {@code request} passes while the push waits for admission. */
+  CompletableFuture<CommandResult> commitPush(
+      Command.Push push, long bulkWeight, RequestDeadline request) {
+    return admitCommand(push, CommandDeadline.NONE, bulkWeight, request);
+  }
+
+  private CompletableFuture<CommandResult> admitCommand(
+      Command command, CommandDeadline deadline, long bulkWeight, RequestDeadline request) {
     ApiException refusal =
         addsData(command) ? context.shortages.findRefusal(replica.partition) : null;
     if (refusal != null) {
       return failedFuture(refusal);
     }
-    long bulkWeight =
-        command instanceof Command.StageChunk stage
-            ? countBulkBytes(stage.chunk())
-            : estimateBulkWeight(command);
     return bulkWeight > 0
-        ? context.bulkWrites.submit(bulkWeight, () -> enqueue(command, deadline, bulkWeight))
+        ? context.bulkWrites.submitCommand(
+            replica.partition, bulkWeight, request, () -> enqueue(command, deadline, bulkWeight))
         : enqueue(command, deadline, 0);
   }
 
@@ -91,7 +111,7 @@ public final class CommandQueue {
    * Returns the weight of a bulk command, as in {@link WriteCost#getEquivalentBytes}, and 0 for any
    * other.
    */
-  public static long estimateBulkWeight(Command command) {
+  private static long estimateBulkWeight(Command command) {
     return switch (command) {
       case Command.Push push -> {
         WriteCost cost = WriteCost.of(push.mutations());
@@ -197,12 +217,10 @@ public final class CommandQueue {
       return;
     }
     uncommittedEntries++;
-    long proposalMillis = context.loop.getMonotonicMillis();
     Futures.onComplete(
         context.loop,
         replica.getGroup().propose(LogEntry.encode(replica.getWriteLevel(), timeMillis, commands)),
         results -> {
-          context.windows.recordCommit(proposalMillis);
           finishEntry();
           for (int index = 0; index < futures.size(); index++) {
             futures.get(index).complete((CommandResult) ((List<?>) results).get(index));

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.CommandDeadline;
+import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
@@ -37,6 +38,7 @@ public final class PartitionLeader {
   public record ExpiringCommand(Command command, CommandDeadline deadline) {}
 
   public final CommandQueue commands;
+  public final RunningPushes pushes;
   public final OutboxShipper shipper;
   public final HandoffSender handoffs;
   public final LeaseGrantor leases;
@@ -48,6 +50,7 @@ public final class PartitionLeader {
   PartitionLeader(DataContext context, PartitionReplica replica) {
     this.replica = replica;
     commands = new CommandQueue(context, replica);
+    pushes = new RunningPushes(context.loop, this::executePush);
     shipper = new OutboxShipper(context, replica.partition, commands);
     handoffs = new HandoffSender(context, replica, commands, shipper);
     leases = new LeaseGrantor(context, replica);
@@ -71,11 +74,14 @@ public final class PartitionLeader {
     }
   }
 
-  /** A mirror only checks the author's membership, for which a current state is enough. */
-  private CompletableFuture<CommandResult> execute(Command command, CommandDeadline deadline) {
-    if (!(command instanceof Command.Push push)
-        || replica.getState().previewForwards(push) == null) {
-      return commitCommand(command, deadline);
+  /**
+   * Commits {@code push}, unless this team only mirrors its patients. A mirror checks the author's
+   * membership, for which a current state is enough.
+   */
+  public CompletableFuture<CommandResult> executePush(
+      Command.Push push, long bulkWeight, RequestDeadline deadline) {
+    if (replica.getState().previewForwards(push) == null) {
+      return awaitMirrors(commands.commitPush(push, bulkWeight, deadline));
     }
     return replica
         .getGroup()
@@ -83,19 +89,22 @@ public final class PartitionLeader {
         .thenCompose(
             _ -> {
               CommandResult result = replica.getState().previewForwards(push);
-              return result == null ? commitCommand(push, deadline) : completedFuture(result);
+              return result == null
+                  ? awaitMirrors(commands.commitPush(push, bulkWeight, deadline))
+                  : completedFuture(result);
             });
   }
 
-  private CompletableFuture<CommandResult> commitCommand(
-      Command command, CommandDeadline deadline) {
-    return commands
-        .commit(command, deadline)
-        .thenCompose(
-            result ->
-                result instanceof CommandResult.Written written && !written.dependencies().isEmpty()
-                    ? Futures.callAll(written.dependencies(), shipper::awaitDelivery)
-                        .thenApply(_ -> result)
-                    : completedFuture(result));
+  private CompletableFuture<CommandResult> execute(Command command, CommandDeadline deadline) {
+    return awaitMirrors(commands.commit(command, deadline));
+  }
+
+  private CompletableFuture<CommandResult> awaitMirrors(CompletableFuture<CommandResult> commit) {
+    return commit.thenCompose(
+        result ->
+            result instanceof CommandResult.Written written && !written.dependencies().isEmpty()
+                ? Futures.callAll(written.dependencies(), shipper::awaitDelivery)
+                    .thenApply(_ -> result)
+                : completedFuture(result));
   }
 }

@@ -127,10 +127,6 @@ public final class PartitionRouter {
     return nodes.contains(leader) ? Lists.union(List.of(leader), nodes) : nodes;
   }
 
-  public boolean isLeaderLocal(int partition) {
-    return findLocalLeader(partition) != null;
-  }
-
   /**
    * Returns the response for an overload, which the caller does not retry. Throws for any other
    * error.
@@ -140,10 +136,14 @@ public final class PartitionRouter {
     if (error.getCode() != ErrorCode.OVERLOADED) {
       throw new UnavailableException(detail);
     }
-    return new ByteWriter().writeEnum(Status.OVERLOADED).writeString(detail).toByteArray();
+    return new ByteWriter()
+        .writeEnum(Status.OVERLOADED)
+        .writeString(detail)
+        .writeVarint(error.getRetryAfterSeconds())
+        .toByteArray();
   }
 
-  private @Nullable PartitionReplica findLocalLeader(int partition) {
+  @Nullable PartitionReplica findLocalLeader(int partition) {
     PartitionReplica replica = replicas.get(partition);
     return replica != null && replica.isServingLeader() ? replica : null;
   }
@@ -218,7 +218,8 @@ public final class PartitionRouter {
         leaderHints[partition] = node;
         result.complete(call.responseCodec().read(reader));
       } else if (status == Status.OVERLOADED) {
-        retryUnknownOutcome(new ApiException(ErrorCode.OVERLOADED, reader.readString()));
+        retryUnknownOutcome(
+            ApiException.createOverload(reader.readString(), 1_000 * reader.readVarint()));
       } else {
         leaderHints[partition] = (int) reader.readSignedVarint();
         retry(new UnavailableException("partition " + partition + " has no reachable leader"));

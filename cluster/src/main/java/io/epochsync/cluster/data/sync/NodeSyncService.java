@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.api.WriteCost;
@@ -21,14 +22,16 @@ import io.epochsync.protocol.TeamRoute;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Moves the calls of tablets onto the event loop, and bounds the memory of unanswered pushes. */
 public final class NodeSyncService implements SyncService {
   private static final int MUTATION_OVERHEAD_BYTES = 300;
 
   /** Less than the 20 s after which a client repeats an unanswered request. */
-  private static final long MAX_ADMISSION_WAIT_MILLIS = 19_500;
+  private static final long PUSH_TIMEOUT_MILLIS = 19_000;
 
   private final DataContext context;
   private final ReaderSpill spill;
@@ -62,26 +65,34 @@ public final class NodeSyncService implements SyncService {
   }
 
   @Override
-  public CompletableFuture<List<MutationResult>> push(Caller caller, List<Mutation> mutations) {
+  public RequestDeadline createPushDeadline(BooleanSupplier isAbandoned) {
+    long nowMillis = context.loop.getMonotonicMillis();
+    return new RequestDeadline(nowMillis, nowMillis + PUSH_TIMEOUT_MILLIS, isAbandoned);
+  }
+
+  @Override
+  public CompletableFuture<List<MutationResult>> push(
+      Caller caller, List<Mutation> mutations, RequestDeadline deadline) {
     long byteCount = estimateBytes(mutations);
     boolean isBulk = WriteCost.of(mutations).isBulk();
-    // Live writes are still accepted when bulk pushes have used their budget.
-    long budgetBytes = context.getGrantedBytes(MemoryGrant.PUSHES) * (isBulk ? 4 : 5) / 5;
     return ApiCalls.runOnLoop(
         context.loop,
         () -> {
-          if (pendingPushBytes > budgetBytes) {
-            throw new ApiException(
-                ErrorCode.OVERLOADED,
-                "the node has " + pendingPushBytes + " bytes of unanswered pushes");
+          ApiException refusal = findMemoryRefusal(isBulk);
+          if (refusal != null) {
+            throw refusal;
           }
           pendingPushBytes += byteCount;
-          if (!isBulk) {
-            context.windows.recordLivePush();
-          }
-          return new PushJob(context, caller, mutations, isBulk)
+          return new PushJob(context, caller, mutations, isBulk, deadline)
               .run()
-              .whenComplete((_, _) -> pendingPushBytes -= byteCount);
+              .whenComplete(
+                  (_, _) -> {
+                    pendingPushBytes -= byteCount;
+                    if (!isBulk) {
+                      context.bulkWrites.recordLivePush(
+                          context.loop.getMonotonicMillis() - deadline.arrivalMillis());
+                    }
+                  });
         });
   }
 
@@ -93,29 +104,30 @@ public final class NodeSyncService implements SyncService {
 
   @Override
   public <T> CompletableFuture<T> admitBulkPush(
-      int bodyBytes, Supplier<CompletableFuture<T>> parseAndPush) {
-    long queuedMillis = context.loop.getMonotonicMillis();
+      int bodyBytes, RequestDeadline deadline, Supplier<CompletableFuture<T>> parse) {
     return ApiCalls.runOnLoop(
         context.loop,
-        () ->
-            context.bulkPushes.submit(
-                bodyBytes, () -> startBulkPush(queuedMillis, bodyBytes, parseAndPush)));
+        () -> context.bulkWrites.submitParse(bodyBytes, deadline, () -> startParse(parse)));
   }
 
-  private <T> CompletableFuture<T> startBulkPush(
-      long queuedMillis, int bodyBytes, Supplier<CompletableFuture<T>> parseAndPush) {
-    long waitMillis = context.loop.getMonotonicMillis() - queuedMillis;
-    context.windows.recordBulkPush(waitMillis, bodyBytes, context.bulkPushes.getQueuedWeight());
-    if (waitMillis > MAX_ADMISSION_WAIT_MILLIS) {
-      return failedFuture(
-          new ApiException(
-              ErrorCode.OVERLOADED, "the push waited " + waitMillis + " ms for admission"));
+  private <T> CompletableFuture<T> startParse(Supplier<CompletableFuture<T>> parse) {
+    ApiException refusal = findMemoryRefusal(true);
+    if (refusal != null) {
+      return failedFuture(refusal);
     }
-    // A push that the parser refuses ends on the parser's thread.
     CompletableFuture<T> result = new CompletableFuture<>();
     Futures.continueOnLoop(
-        context.loop, parseAndPush.get(), result::complete, result::completeExceptionally);
+        context.loop, parse.get(), result::complete, result::completeExceptionally);
     return result;
+  }
+
+  /** Live writes are still accepted when bulk pushes have used their budget. */
+  private @Nullable ApiException findMemoryRefusal(boolean isBulk) {
+    return pendingPushBytes > context.getGrantedBytes(MemoryGrant.PUSHES) * (isBulk ? 4 : 5) / 5
+        ? new ApiException(
+            ErrorCode.OVERLOADED,
+            "the node has " + pendingPushBytes + " bytes of unanswered pushes")
+        : null;
   }
 
   @Override

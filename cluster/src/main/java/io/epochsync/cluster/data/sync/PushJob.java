@@ -4,10 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.cluster.data.DataContext;
-import io.epochsync.cluster.data.replica.CommandQueue;
-import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Authority;
@@ -60,16 +59,20 @@ final class PushJob {
   private final Author author;
   private final List<Mutation> mutations;
   private final boolean isBulk;
+  private final RequestDeadline deadline;
   private final MutationResult[] results;
 
   /** For each mutation, the index of its patient's next one, or -1. */
   private final int[] nextIndexes;
 
   /** Counted from the first rerouting, because a push can wait long for admission before it. */
-  private long deadlineMillis = Long.MAX_VALUE;
+  private long rerouteEndMillis = Long.MAX_VALUE;
 
   private final CompletableFuture<List<MutationResult>> completion = new CompletableFuture<>();
   private int undecidedCount;
+
+  /** Why a step was refused. The push fails with it unless it has a final result to report. */
+  private @Nullable ApiException overload;
 
   /** The undecided mutations of one patient. */
   private static final class PatientQueue {
@@ -93,12 +96,18 @@ final class PushJob {
     }
   }
 
-  PushJob(DataContext context, Caller caller, List<Mutation> mutations, boolean isBulk) {
+  PushJob(
+      DataContext context,
+      Caller caller,
+      List<Mutation> mutations,
+      boolean isBulk,
+      RequestDeadline deadline) {
     this.context = context;
     this.caller = caller;
     author = new Author(caller.user(), caller.device());
     this.mutations = mutations;
     this.isBulk = isBulk;
+    this.deadline = deadline;
     results = new MutationResult[mutations.size()];
     nextIndexes = new int[mutations.size()];
     undecidedCount = mutations.size();
@@ -150,7 +159,13 @@ final class PushJob {
 
   private void dispatch(Collection<PatientQueue> queues) {
     if (undecidedCount == 0) {
-      completion.complete(Arrays.asList(results));
+      if (overload != null
+          && Arrays.stream(results)
+              .allMatch(result -> result.status() == MutationResult.Status.RETRY)) {
+        completion.completeExceptionally(overload);
+      } else {
+        completion.complete(Arrays.asList(results));
+      }
       return;
     }
     Map<WriteRoute.ToTeam, List<PatientQueue>> byRoute = new LinkedHashMap<>();
@@ -196,34 +211,21 @@ final class PushJob {
       }
     }
     List<PatientQueue> sent = queues.subList(start, end);
-    Command push = new Command.Push(route.team().name(), author, route.authority(), batch);
+    Command.Push push = new Command.Push(route.team().name(), author, route.authority(), batch);
     continueWith(
         sent,
-        executeCommand(route.team().partition(), push, sent),
+        context.pushRouter.executePush(
+            route.team().partition(),
+            push,
+            cost.isBulk() ? cost.getEquivalentBytes() : 0,
+            deadline,
+            () -> sent.forEach(queue -> queue.hasUnknownOutcome = true)),
         result -> {
           Iterator<WriteOutcome> outcomes = ((CommandResult.Written) result).outcomes().iterator();
           sent.forEach(queue -> receiveOutcomes(queue, outcomes));
           dispatch(sent);
         });
     return end;
-  }
-
-  /**
-   * Delays a bulk command for a remote leader until this node admits it. A long wait at that leader
-   * would instead make the router time out and queue further copies there.
-   */
-  private CompletableFuture<CommandResult> executeCommand(
-      int partition, Command push, List<PatientQueue> queues) {
-    Supplier<CompletableFuture<CommandResult>> call =
-        () ->
-            context.router.callLeader(
-                partition,
-                PartitionLeader.EXECUTE,
-                push,
-                () -> queues.forEach(queue -> queue.hasUnknownOutcome = true));
-    long bulkWeight =
-        context.router.isLeaderLocal(partition) ? 0 : CommandQueue.estimateBulkWeight(push);
-    return bulkWeight == 0 ? call.get() : context.forwardedPushes.submit(bulkWeight, call);
   }
 
   private void receiveOutcomes(PatientQueue queue, Iterator<WriteOutcome> outcomes) {
@@ -249,8 +251,9 @@ final class PushJob {
 
   private void reroute(List<PatientQueue> queues) {
     long nowMillis = context.loop.getMonotonicMillis();
-    deadlineMillis = Math.min(deadlineMillis, nowMillis + context.config.requestTimeoutMillis());
-    if (nowMillis >= deadlineMillis) {
+    rerouteEndMillis =
+        Math.min(rerouteEndMillis, nowMillis + context.config.requestTimeoutMillis());
+    if (nowMillis >= rerouteEndMillis || deadline.hasPassed(nowMillis)) {
       answerWithRetry(queues);
       return;
     }
@@ -348,7 +351,7 @@ final class PushJob {
             context.directories.runOperation(
                 Target.ofPatient(queue.patient), caller.user(), admission);
     CompletableFuture<AccessOutcome> outcome =
-        isBulk ? context.pushedPatients.submit(1, call) : call.get();
+        isBulk ? context.pushedPatients.submit(1, deadline, call) : call.get();
     // Otherwise the retries during an outage would use up the quota.
     Futures.onComplete(
         context.loop, outcome, _ -> {}, _ -> context.createdPatientQuota.releaseOne(author));
@@ -386,7 +389,7 @@ final class PushJob {
         failure -> {
           ApiException refusal = ApiCalls.toApiException(failure);
           if (refusal.getCode() == ErrorCode.OVERLOADED) {
-            completion.completeExceptionally(refusal);
+            overload = refusal;
           }
           answerWithRetry(queues);
         });

@@ -1,0 +1,15 @@
+package io.epochsync.cluster;
+
+/**
+ * The condition of one admission queue, for metrics. Weights are in the queue's own unit.
+ *
+ * @param waitMillis the age of the first waiting task, or 0
+ * @param refusedCount the tasks that were refused or canceled since the node started
+ */
+public record QueueStatistics(
+    String name,
+    long window,
+    long runningWeight,
+    long queuedWeight,
+    long waitMillis,
+    long refusedCount) {}

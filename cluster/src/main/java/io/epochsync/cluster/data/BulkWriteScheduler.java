@@ -1,0 +1,129 @@
+package io.epochsync.cluster.data;
+
+import io.epochsync.cluster.QueueStatistics;
+import io.epochsync.cluster.api.RequestDeadline;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.model.PartitionTable;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Admits a node's bulk writes under one {@link BulkLimit}. Unparsed pushes and the commands of its
+ * leaders wait in one queue, by the arrival of their requests, so a push is parsed just before its
+ * commands can start. Nothing counts while it waits for another node's queue or for a mirror.
+ *
+ * <p>A slow command stops counting for the node, so that its partition blocks no other. It counts
+ * for its partition until it ends, so a slow partition gets no more work. Owned by the event loop.
+ */
+public final class BulkWriteScheduler {
+  private static final long ADJUSTMENT_INTERVAL_MILLIS = 100;
+  private static final long MAX_HOLD_MILLIS = 500;
+  private static final long RECENT_MILLIS = 1_000;
+
+  /** The JSON of ordinary mutations is about this much larger than the weight of their command. */
+  private static final int BODY_BYTES_PER_WEIGHT = 3;
+
+  private final EventLoop loop;
+  private final long maxQueuedBytes;
+  private final BulkLimit limit = new BulkLimit();
+  private final AdmissionQueue nodeQueue;
+  private final PartitionTable<AdmissionQueue> partitionQueues = new PartitionTable<>();
+  private long unparsedBytes;
+  private long lastBacklogMillis = Long.MIN_VALUE / 2;
+
+  BulkWriteScheduler(EventLoop loop, long maxQueuedBytes) {
+    this.loop = loop;
+    this.maxQueuedBytes = maxQueuedBytes;
+    nodeQueue =
+        new AdmissionQueue(loop, "writes", limit::getBytes, maxQueuedBytes, MAX_HOLD_MILLIS);
+    loop.schedule(ADJUSTMENT_INTERVAL_MILLIS, this::adjustLimit);
+  }
+
+  /** Starts {@code parse} for a push whose request has {@code bodyBytes}. */
+  public <T> CompletableFuture<T> submitParse(
+      int bodyBytes, RequestDeadline deadline, Supplier<CompletableFuture<T>> parse) {
+    unparsedBytes += bodyBytes;
+    return nodeQueue
+        .submit(Math.ceilDiv(bodyBytes, BODY_BYTES_PER_WEIGHT), deadline, parse)
+        .whenComplete((_, _) -> unparsedBytes -= bodyBytes);
+  }
+
+  /** Starts {@code commit} for a command of {@code partition}, which this node leads. */
+  public <T> CompletableFuture<T> submitCommand(
+      int partition, long weight, RequestDeadline deadline, Supplier<CompletableFuture<T>> commit) {
+    return partitionQueues
+        .computeIfAbsent(partition, this::createPartitionQueue)
+        .submit(weight, deadline, () -> nodeQueue.submit(weight, deadline, commit));
+  }
+
+  /** Records a live push that was answered {@code delayMillis} after its arrival. */
+  public void recordLivePush(long delayMillis) {
+    limit.recordLivePush(loop.getMonotonicMillis(), delayMillis);
+  }
+
+  public boolean isPaused() {
+    return nodeQueue.isPaused();
+  }
+
+  public void setPaused(boolean isPaused) {
+    nodeQueue.setPaused(isPaused);
+  }
+
+  boolean hasLivePushes() {
+    return limit.hasLivePushes();
+  }
+
+  boolean wasRecentlyBusy() {
+    return nodeQueue.wasRecentlyBusy();
+  }
+
+  /** Returns whether more than a few pushes have recently waited to be parsed. */
+  boolean hasPushBacklog() {
+    return unparsedBytes > BulkLimit.MAX_BYTES
+        || loop.getMonotonicMillis() - lastBacklogMillis < RECENT_MILLIS;
+  }
+
+  /** Includes what waits for a single partition. */
+  QueueStatistics collectStatistics() {
+    QueueStatistics node = nodeQueue.collectStatistics();
+    List<QueueStatistics> partitions =
+        partitionQueues.values().stream().map(AdmissionQueue::collectStatistics).toList();
+    return new QueueStatistics(
+        node.name(),
+        node.window(),
+        node.runningWeight(),
+        node.queuedWeight() + partitions.stream().mapToLong(QueueStatistics::queuedWeight).sum(),
+        partitions.stream()
+            .mapToLong(QueueStatistics::waitMillis)
+            .reduce(node.waitMillis(), Math::max),
+        node.refusedCount() + partitions.stream().mapToLong(QueueStatistics::refusedCount).sum());
+  }
+
+  private AdmissionQueue createPartitionQueue(int partition) {
+    return new AdmissionQueue(
+        loop,
+        "writes to partition " + partition,
+        limit::getBytes,
+        maxQueuedBytes,
+        AdmissionQueue.NO_HOLD_LIMIT);
+  }
+
+  private void adjustLimit() {
+    long nowMillis = loop.getMonotonicMillis();
+    if (unparsedBytes > BulkLimit.MAX_BYTES) {
+      lastBacklogMillis = nowMillis;
+    }
+    long waitMillis = nodeQueue.getWaitMillis();
+    long drainMillis = nodeQueue.estimateDrainMillis();
+    for (AdmissionQueue queue : partitionQueues.values()) {
+      waitMillis = Math.max(waitMillis, queue.getWaitMillis());
+      drainMillis = Math.max(drainMillis, queue.estimateDrainMillis());
+      queue.scheduleDrain();
+    }
+    // A larger limit would only start a burst when the pause ends.
+    limit.adjustLimit(nowMillis, waitMillis, isPaused() ? 0 : drainMillis);
+    nodeQueue.scheduleDrain();
+    loop.schedule(ADJUSTMENT_INTERVAL_MILLIS, this::adjustLimit);
+  }
+}

@@ -1,0 +1,56 @@
+package io.epochsync.cluster.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.cluster.api.RequestDeadline;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.simulated.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class BulkWriteSchedulerTest {
+  private final Scheduler scheduler = new Scheduler(1);
+  private final EventLoop loop = TestLoops.startLoop(scheduler);
+  private final BulkWriteScheduler writes = new BulkWriteScheduler(loop, Long.MAX_VALUE);
+  private final List<String> startedNames = new ArrayList<>();
+
+  @Test
+  void stalledPartitionGetsNoMoreWorkAndBlocksNoOther() {
+    for (int index = 0; index < 10; index++) {
+      submitCommand(0, "stalled" + index, 0, new CompletableFuture<>());
+    }
+    submitCommand(1, "healthy", 1, CompletableFuture.completedFuture(true));
+    scheduler.runFor(10_000);
+    assertThat(startedNames).containsExactly("stalled0", "healthy");
+  }
+
+  @Test
+  void commandOfAnOlderPushOvertakesUnparsedPushes() {
+    CompletableFuture<Boolean> running = new CompletableFuture<>();
+    submitCommand(0, "running", 0, running);
+    var _ =
+        writes.submitParse(
+            1_000,
+            RequestDeadline.createUnlimited(2),
+            () -> CompletableFuture.completedFuture(startedNames.add("parse")));
+    submitCommand(1, "command", 1, CompletableFuture.completedFuture(true));
+    running.complete(true);
+    scheduler.runFor(50);
+    assertThat(startedNames).containsExactly("running", "command", "parse");
+  }
+
+  private void submitCommand(
+      int partition, String name, long arrivalMillis, CompletableFuture<Boolean> result) {
+    var _ =
+        writes.submitCommand(
+            partition,
+            BulkLimit.MAX_BYTES,
+            RequestDeadline.createUnlimited(arrivalMillis),
+            () -> {
+              startedNames.add(name);
+              return result;
+            });
+  }
+}
