@@ -61,6 +61,14 @@ describe('readPages', () => {
     it(`refuses: ${description}`, () => assert.rejects(decodePages(binary), MalformedDataError));
   }
 
+  it('decodes a reference with an escape code', async () => {
+    const [{ events }] = await decodePages(
+      'AgAAAAAAAAAAAAAAOwIBNwACAAABAQEEAQUBAAEBARACcDEBAAABCAF1AQAAAQgBcgEAAAEIAWYBAAABCAFhAgD/BAAAAAIAAwAAAAAAAAAAAAAABAEBYwA=',
+    );
+    const { bytes, start, tag } = events[0].operations.decode()[0].set.get('f');
+    assert.equal(new TextDecoder().decode(bytes.subarray(start, start + (tag >> 1))), 'a a');
+  });
+
   it('decodes the same pages from chunks of any length', async () => {
     assert.notEqual(streams.length, 0);
     for (const stream of streams) {

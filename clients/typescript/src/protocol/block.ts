@@ -1,5 +1,6 @@
 import { MalformedDataError } from '../errors.js';
-import { ByteReader, ByteWriter } from './bytes.js';
+import { ByteWriter } from './bytes.js';
+import type { ByteReader } from './bytes.js';
 import type { ChangeEvent } from './events.js';
 import { MAX_FRAME_BYTES } from './limits.js';
 import {
@@ -9,138 +10,147 @@ import {
   MAX_INT32,
   SET_COUNT_SHIFT,
 } from './operations.js';
+import { SymbolReader } from './symbols.js';
 
-const MAX_SHORT_VALUE_BYTES = 32;
+export const BLOCK_FORMAT_VERSION = 2;
+
 const TYPICAL_STRUCTURE_BYTES = 32;
-
-/** A sequence of names. The reference 0 is the next unread name, and others are an index plus 1. */
-class NameReader<Name> {
-  private readonly table: Name[] = [];
-
-  constructor(
-    private readonly references: ByteReader,
-    private readonly readNewName: () => Name,
-  ) {}
-
-  readName(): Name {
-    const reference =
-      this.references.readVarint(this.table.length) || this.table.push(this.readNewName());
-    return this.table[reference - 1] as Name;
-  }
-}
-
-interface ByteRange {
-  readonly bytes: Uint8Array;
-  readonly start: number;
-  readonly end: number;
-}
-
-function skipString(reader: ByteReader): ByteRange {
-  return { bytes: reader.bytes, start: reader.skip(reader.readCount()), end: reader.position };
-}
+const TYPICAL_VALUE_BYTES = 64;
+const FIELD_COUNT_SHIFT = 2;
+const KIND_MASK = 3;
+const UNSET_TAG = 0;
+const SPACE = 0x20;
+const DIGIT_PLACEHOLDER = 0x30;
 
 /** The order of the properties is part of the binary format. */
 function readColumns(content: ByteReader) {
-  const readColumn = () =>
-    new ByteReader(content.bytes, content.skip(content.readCount()), content.position);
   return {
-    gaps: readColumn(),
-    commitTimes: readColumn(),
-    firstVersions: readColumn(),
-    headers: readColumn(),
-    valueTags: readColumn(),
-    patientReferences: readColumn(),
-    userReferences: readColumn(),
-    recordReferences: readColumn(),
-    fieldReferences: readColumn(),
-    patientNames: readColumn(),
-    userNames: readColumn(),
-    recordNames: readColumn(),
-    fieldNames: readColumn(),
-    shortValues: readColumn(),
-    longValues: readColumn(),
+    gaps: content.readSlice(),
+    operationCounts: content.readSlice(),
+    headers: content.readSlice(),
+    tags: content.readSlice(),
+    commitTimes: content.readSlice(),
+    firstVersions: content.readSlice(),
+    patients: new SymbolReader(content),
+    users: new SymbolReader(content),
+    records: new SymbolReader(content),
+    fields: new SymbolReader(content),
+    words: new SymbolReader(content),
+    digits: content.readSlice(),
   };
+}
+
+/** Returns whether `byte` is one of `,.:;`. */
+function isPunctuation(byte: number | undefined): boolean {
+  return byte === 0x2c || byte === 0x2e || byte === 0x3a || byte === 0x3b;
+}
+
+/** What the next change of a patient is predicted from. */
+interface PatientHistory {
+  version: number;
+  userId: number;
+  recordId: number;
 }
 
 /** Converts the columns of a block to lists of operations, which share their buffers. */
 class OperationsReader {
-  private readonly records: NameReader<ByteRange>;
-  private readonly fields: NameReader<ByteRange>;
   private readonly structure: ByteWriter;
-  private readonly mergedValues = new ByteWriter();
-  private nameByteCount = 0;
+  private readonly values: ByteWriter;
+  private readonly setTags: number[] = [];
+  private expandedByteCount = 0;
 
   constructor(
     private readonly columns: ReturnType<typeof readColumns>,
     changeCount: number,
   ) {
     this.structure = new ByteWriter(changeCount * TYPICAL_STRUCTURE_BYTES);
-    const { recordReferences, recordNames, fieldReferences, fieldNames } = columns;
-    this.records = new NameReader(recordReferences, () => skipString(recordNames));
-    this.fields = new NameReader(fieldReferences, () => skipString(fieldNames));
+    this.values = new ByteWriter(changeCount * TYPICAL_VALUE_BYTES);
   }
 
-  readOperations(): EncodedOperations {
-    const { structure } = this;
-    const { valueTags, shortValues, longValues } = this.columns;
+  readOperations(history: PatientHistory): EncodedOperations {
+    const { structure, values } = this;
     const structureStart = structure.size;
-    const tagsStart = valueTags.position;
-    let shortByteCount = 0;
-    let byteCount = 0;
-    for (let remaining = this.copyHeader(); remaining > 0; remaining--) {
-      const header = this.copyHeader();
-      getKind(header);
-      this.expandName(this.records);
-      for (let setCount = header >> SET_COUNT_SHIFT; setCount > 0; setCount--) {
-        this.expandName(this.fields);
-        const tag = valueTags.readVarint(MAX_INT32);
-        structure.writeVarint(tag);
-        byteCount += tag >> 1;
-        shortByteCount += tag >> 1 <= MAX_SHORT_VALUE_BYTES ? tag >> 1 : 0;
-      }
-      for (let count = header & HAS_UNSET_FLAG ? this.copyHeader() : 0; count > 0; count--) {
-        this.expandName(this.fields);
-      }
-    }
-    // Values that are all in one column are adjacent there, and need no copy.
-    let values = shortByteCount === 0 ? longValues : shortValues;
-    if (shortByteCount > 0 && shortByteCount < byteCount) {
-      values = this.mergeValues(new ByteReader(valueTags.bytes, tagsStart, valueTags.position));
+    const valuesStart = values.size;
+    const operationCount = this.columns.operationCounts.readVarint(MAX_INT32);
+    structure.writeVarint(operationCount);
+    for (let index = 0; index < operationCount; index++) {
+      this.expandOperation(history);
     }
     return new EncodedOperations(
       structure.buffer,
       structureStart,
       structure.size,
-      values.bytes,
-      values.skip(byteCount),
-      values.position,
+      values.buffer,
+      valuesStart,
+      values.size,
     );
   }
 
-  private copyHeader(): number {
-    const header = this.columns.headers.readVarint(MAX_INT32);
-    this.structure.writeVarint(header);
-    return header;
+  private expandOperation(history: PatientHistory): void {
+    const { structure, setTags } = this;
+    const { headers, tags, records, fields } = this.columns;
+    const header = headers.readVarint(MAX_INT32);
+    getKind(header);
+    const fieldCount = header >> FIELD_COUNT_SHIFT;
+    let setCount = 0;
+    for (let index = 0; index < fieldCount; index++) {
+      const tag = tags.readVarint(MAX_INT32);
+      if (tag !== UNSET_TAG) {
+        if (setCount < index || tag >> 1 === 0) {
+          throw new MalformedDataError(`set field ${index} has no words or follows an unset field`);
+        }
+        setTags[setCount++] = tag;
+      }
+    }
+    const unsetFlag = setCount < fieldCount ? HAS_UNSET_FLAG : 0;
+    structure.writeVarint((header & KIND_MASK) | unsetFlag | (setCount << SET_COUNT_SHIFT));
+    history.recordId = records.readId(history.recordId);
+    this.countExpansion(records.copyName(history.recordId, structure));
+    for (let index = 0; index < fieldCount; index++) {
+      if (index === setCount) {
+        structure.writeVarint(fieldCount - setCount);
+      }
+      this.countExpansion(fields.copyName(fields.readId(), structure));
+      if (index < setCount) {
+        const tag = setTags[index] ?? 0;
+        structure.writeVarint((this.expandValue(tag >> 1) << 1) | (tag & 1));
+      }
+    }
   }
 
-  private mergeValues(tags: ByteReader): ByteReader {
-    const { mergedValues, columns } = this;
-    const start = mergedValues.size;
-    while (tags.hasRemaining()) {
-      const length = tags.readVarint() >> 1;
-      const column = length <= MAX_SHORT_VALUE_BYTES ? columns.shortValues : columns.longValues;
-      mergedValues.writeRaw(column.bytes, column.skip(length), column.position);
+  /** Appends the value that has the next `wordCount` words, and returns its length. */
+  private expandValue(wordCount: number): number {
+    const { values } = this;
+    const { words, digits } = this.columns;
+    const { bytes } = words;
+    const valueStart = values.size;
+    for (let index = 0; index < wordCount; index++) {
+      const id = words.readId();
+      const start = words.getStart(id);
+      const end = words.getStart(id + 1);
+      this.countExpansion(end - start);
+      values.reserve(1 + end - start);
+      const { buffer } = values;
+      let { size } = values;
+      if (index > 0 && (start === end || !isPunctuation(bytes[start]))) {
+        buffer[size++] = SPACE;
+      }
+      for (let position = start; position < end; position++) {
+        const byte = bytes[position] ?? 0;
+        buffer[size++] = byte === DIGIT_PLACEHOLDER ? digits.readByte() : byte;
+      }
+      values.size = size;
     }
-    return new ByteReader(mergedValues.buffer, start, mergedValues.size);
+    return values.size - valueStart;
   }
 
-  private expandName(names: NameReader<ByteRange>): void {
-    const { bytes, start, end } = names.readName();
-    this.nameByteCount += end - start;
-    if (this.nameByteCount > MAX_FRAME_BYTES) {
-      throw new MalformedDataError(`names of a block expand to more than ${MAX_FRAME_BYTES} bytes`);
+  private countExpansion(byteCount: number): void {
+    this.expandedByteCount += byteCount;
+    if (this.expandedByteCount > MAX_FRAME_BYTES) {
+      throw new MalformedDataError(
+        `operations of a block expand to more than ${MAX_FRAME_BYTES} bytes`,
+      );
     }
-    this.structure.writeVarint(end - start).writeRaw(bytes, start, end);
   }
 }
 
@@ -151,28 +161,28 @@ export function readChanges(
   fromOffset: number,
 ): ChangeEvent[] {
   const columns = readColumns(content);
+  const { gaps, commitTimes, firstVersions, patients, users } = columns;
   const operations = new OperationsReader(columns, changeCount);
-  const users = new NameReader(columns.userReferences, () => columns.userNames.readString());
-  const patients = new NameReader(columns.patientReferences, () => ({
-    id: columns.patientNames.readString(),
-    version: columns.firstVersions.readVarint(),
-    changeCount: 0,
-  }));
+  const histories: PatientHistory[] = [];
   const changes: ChangeEvent[] = [];
   for (let index = 0, offset = -1, committedAtMillis = 0; index < changeCount; index++) {
-    offset += 1 + columns.gaps.readVarint();
-    committedAtMillis += columns.commitTimes.readSignedVarint();
-    const patient = patients.readName();
-    if (patient.changeCount++ > 0) {
-      patient.version += 1 + columns.gaps.readSignedVarint();
-    }
+    offset += 1 + gaps.readVarint();
+    committedAtMillis += commitTimes.readSignedVarint();
+    const patientId = patients.readId();
+    const history = (histories[patientId] ??= {
+      version: firstVersions.readVarint() - 1,
+      userId: 0,
+      recordId: 0,
+    });
+    history.version += 1 + gaps.readSignedVarint();
+    history.userId = users.readId(history.userId);
     const change: ChangeEvent = {
       type: 'change',
-      patient: patient.id,
-      version: patient.version,
-      user: users.readName(),
+      patient: patients.decodeName(patientId),
+      version: history.version,
+      user: users.decodeName(history.userId),
       committedAtMillis,
-      operations: operations.readOperations(),
+      operations: operations.readOperations(history),
     };
     if (offset >= fromOffset) {
       changes.push(change);

@@ -82,6 +82,11 @@ export class ByteReader {
     return this.bytes.subarray(this.skip(length), this.position);
   }
 
+  /** Reads a length, and returns a reader of that many following bytes. */
+  readSlice(): ByteReader {
+    return new ByteReader(this.bytes, this.skip(this.readCount()), this.position);
+  }
+
   readString(): string {
     return decodeName(this.bytes, this.skip(this.readCount()), this.position);
   }
@@ -157,7 +162,8 @@ export class ByteWriter {
     return this.buffer.slice(0, this.size);
   }
 
-  private reserve(length: number): void {
+  /** Makes room in `buffer` for `length` more bytes. */
+  reserve(length: number): void {
     if (this.buffer.length - this.size < length) {
       const previous = this.buffer;
       this.buffer = new Uint8Array(Math.max(previous.length * 2, this.size + length));

@@ -1,13 +1,13 @@
 import { ZSTDDecoder } from 'zstddec';
 import { MalformedDataError } from '../errors.js';
-import { readChanges } from './block.js';
+import { BLOCK_FORMAT_VERSION, readChanges } from './block.js';
 import { ByteReader } from './bytes.js';
 import { REMOVE_REASONS, RESYNC_REASONS } from './events.js';
 import type { ChangeEvent, Notice, Page, PageEvent, StateEvent } from './events.js';
 import { MAX_CHANGES_PER_BLOCK, MAX_FRAME_BYTES } from './limits.js';
 import { EncodedOperations } from './operations.js';
 
-export const PAGES_MEDIA_TYPE = 'application/vnd.epochsync.pages';
+export const PAGES_MEDIA_TYPE = 'application/vnd.epochsync.pages.v2';
 
 const FORMAT_VERSION = 1;
 const HEADER_BYTES = 13;
@@ -54,7 +54,10 @@ export async function* readPages(
         continue;
       }
       const reader = new ByteReader(buffer);
-      reader.readFormatVersion('frame', FORMAT_VERSION);
+      reader.readFormatVersion(
+        `${header.type} frame`,
+        header.type === 'changes' ? BLOCK_FORMAT_VERSION : FORMAT_VERSION,
+      );
       if (header.type === 'page_end') {
         yield {
           events,

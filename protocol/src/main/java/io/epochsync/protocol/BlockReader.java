@@ -1,172 +1,90 @@
 package io.epochsync.protocol;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntFunction;
 
-/**
- * Reads the changes of a block in offset order. After each {@link #nextChange}, the caller consumes
- * the operations with {@link #readChange} or {@link BlockWriter#copyChange}. Not thread-safe.
- */
+/** Reads a block into {@link BlockContent}, and checks that its columns agree with each other. */
 final class BlockReader {
-  final ByteReader headers;
-  final ByteReader valueTags;
-  final NameReader patients;
-  final NameReader users;
-  final NameReader records;
-  final NameReader fields;
+  private BlockReader() {}
 
-  private final ByteReader[] columns = new ByteReader[BlockColumn.COUNT];
-  private final List<String> decodedPatients = new ArrayList<>();
-  private final List<String> decodedUsers = new ArrayList<>();
-  private final ByteWriter structure = new ByteWriter();
-  private final ByteWriter values = new ByteWriter();
-  private long[] versions = new long[16];
-  private int remainingChanges;
-  private int remainingNameBytes = Limits.MAX_FRAME_BYTES;
-  private long offset = -1;
-  private long commitMillis;
-  private int patientIndex;
-  private int userIndex;
-
-  BlockReader(byte[] payload, IntFunction<byte[]> contentAllocator) {
+  /** Replaces {@code content} with the changes of {@code payload}. */
+  static void readBlock(byte[] payload, IntFunction<byte[]> allocator, BlockContent content) {
     ByteReader reader = new ByteReader(payload);
     reader.readFormatVersion("block", ChangeBlock.FORMAT_VERSION);
-    remainingChanges = reader.readBoundedInt(ChangeBlock.MAX_CHANGE_COUNT);
-    ByteReader content = Compression.readSection(reader, Limits.MAX_FRAME_BYTES, contentAllocator);
-    for (int index = 0; index < columns.length; index++) {
-      int length = content.readCount();
-      columns[index] = new ByteReader(content.getArray(), content.skip(length), length);
-    }
-    headers = getColumn(BlockColumn.HEADERS);
-    valueTags = getColumn(BlockColumn.VALUE_TAGS);
-    patients = createNameReader(BlockColumn.PATIENT_REFERENCES, BlockColumn.PATIENT_NAMES);
-    users = createNameReader(BlockColumn.USER_REFERENCES, BlockColumn.USER_NAMES);
-    records = createNameReader(BlockColumn.RECORD_REFERENCES, BlockColumn.RECORD_NAMES);
-    fields = createNameReader(BlockColumn.FIELD_REFERENCES, BlockColumn.FIELD_NAMES);
+    int changeCount = reader.readBoundedInt(ChangeBlock.MAX_CHANGE_COUNT);
+    ByteReader columns = Compression.readSection(reader, Limits.MAX_FRAME_BYTES, allocator);
+    ByteReader gaps = columns.readSlice();
+    content.operationCounts.readVarints(columns.readSlice());
+    content.headers.readVarints(columns.readSlice());
+    content.tags.readVarints(columns.readSlice());
+    ByteReader commitTimes = columns.readSlice();
+    ByteReader firstVersions = columns.readSlice();
+    content.patients.readColumns(columns, false);
+    content.users.readColumns(columns, true);
+    content.records.readColumns(columns, true);
+    content.fields.readColumns(columns, false);
+    content.values.readColumns(columns);
+    validateCounts(content, changeCount);
+    content.changeCount = 0;
+    content.reserveChanges(changeCount);
+    content.changeCount = changeCount;
+    readScalars(gaps, commitTimes, firstVersions, content);
+    resolvePredictions(content);
   }
 
-  /** Reads the next change up to its operations. Returns false at the end. */
-  boolean nextChange() {
-    if (remainingChanges == 0) {
-      return false;
+  private static void validateCounts(BlockContent content, int changeCount) {
+    SymbolSequence.requireEqual("patients", content.patients.ids.size, changeCount);
+    SymbolSequence.requireEqual("users", content.users.ids.size, changeCount);
+    SymbolSequence.requireEqual("operation counts", content.operationCounts.size, changeCount);
+    long operationCount = content.operationCounts.sumRange(0, changeCount, 0);
+    SymbolSequence.requireEqual("operation headers", content.headers.size, operationCount);
+    SymbolSequence.requireEqual("records", content.records.ids.size, operationCount);
+    long fieldCount =
+        content.headers.sumRange(0, content.headers.size, BlockContent.FIELD_COUNT_SHIFT);
+    SymbolSequence.requireEqual("value tags", content.tags.size, fieldCount);
+    SymbolSequence.requireEqual("fields", content.fields.ids.size, fieldCount);
+    long wordCount = content.tags.sumRange(0, content.tags.size, BlockContent.WORD_COUNT_SHIFT);
+    SymbolSequence.requireEqual("words", content.values.words.ids.size, wordCount);
+  }
+
+  private static void readScalars(
+      ByteReader gaps, ByteReader commitTimes, ByteReader firstVersions, BlockContent content) {
+    long[] lastVersions = new long[content.patients.table.getIdLimit()];
+    for (int id = 1; id < lastVersions.length; id++) {
+      lastVersions[id] = firstVersions.readVarint() - 1;
     }
-    remainingChanges--;
-    ByteReader gaps = getColumn(BlockColumn.GAPS);
-    long previousOffset = offset;
-    offset += 1 + gaps.readVarint();
-    if (offset <= previousOffset) {
-      throw new MalformedDataException("offset after " + previousOffset + " exceeds 63 bits");
-    }
-    commitMillis += getColumn(BlockColumn.COMMIT_TIMES).readSignedVarint();
-    patientIndex = patients.readIndex();
-    if (patientIndex < decodedPatients.size()) {
-      versions[patientIndex] += 1 + gaps.readSignedVarint();
-    } else {
-      decodedPatients.add(patients.decodeName(patientIndex));
-      if (patientIndex == versions.length) {
-        versions = Arrays.copyOf(versions, 2 * patientIndex);
+    int[] patients = content.patients.ids.values;
+    long offset = -1;
+    long commitMillis = 0;
+    for (int index = 0; index < content.changeCount; index++) {
+      long previousOffset = offset;
+      offset += 1 + gaps.readVarint();
+      if (offset <= previousOffset) {
+        throw new MalformedDataException("offset after " + previousOffset + " exceeds 63 bits");
       }
-      versions[patientIndex] = getColumn(BlockColumn.FIRST_VERSIONS).readVarint();
+      commitMillis += commitTimes.readSignedVarint();
+      lastVersions[patients[index]] += 1 + gaps.readSignedVarint();
+      content.offsets[index] = offset;
+      content.commitTimes[index] = commitMillis;
+      content.versions[index] = lastVersions[patients[index]];
     }
-    userIndex = users.readIndex();
-    if (userIndex == decodedUsers.size()) {
-      decodedUsers.add(users.decodeName(userIndex));
-    }
-    return true;
   }
 
-  long getOffset() {
-    return offset;
-  }
-
-  long getCommitMillis() {
-    return commitMillis;
-  }
-
-  long getVersion() {
-    return versions[patientIndex];
-  }
-
-  String getPatient() {
-    return decodedPatients.get(patientIndex);
-  }
-
-  int getPatientIndex() {
-    return patientIndex;
-  }
-
-  int getUserIndex() {
-    return userIndex;
-  }
-
-  Event.Change readChange() {
-    return new Event.Change(
-        getPatient(),
-        getVersion(),
-        decodedUsers.get(userIndex),
-        commitMillis,
-        readOperations(),
-        offset);
-  }
-
-  /** Appends the next value, whose tag is {@code tag}, to {@code output}. */
-  void copyValue(int tag, ByteWriter output) {
-    int length = tag >>> 1;
-    ByteReader column = getColumn(BlockColumn.selectValueColumn(length));
-    output.writeRaw(column.getArray(), column.skip(length), length);
-  }
-
-  private Operations readOperations() {
-    structure.clear();
-    values.clear();
-    for (int remaining = copyHeader(structure); remaining > 0; remaining--) {
-      int header = copyHeader(structure);
-      OperationScanner.decodeKind(header);
-      expandName(records);
-      for (int setCount = header >>> Operations.SET_COUNT_SHIFT; setCount > 0; setCount--) {
-        expandName(fields);
-        int tag = valueTags.readVarintAsInt();
-        structure.writeVarint(tag);
-        int valueStart = values.size();
-        copyValue(tag, values);
-        if ((tag & 1) == 0) {
-          OperationScanner.validateNonString(values.getArray(), valueStart, tag >>> 1);
-        }
-      }
-      if ((header & Operations.HAS_UNSET_FLAG) != 0) {
-        for (int unsetCount = copyHeader(structure); unsetCount > 0; unsetCount--) {
-          expandName(fields);
-        }
+  private static void resolvePredictions(BlockContent content) {
+    int[] lastUsers = new int[content.patients.table.getIdLimit()];
+    int[] lastRecords = new int[lastUsers.length];
+    int[] patients = content.patients.ids.values;
+    int[] operationCounts = content.operationCounts.values;
+    for (int index = 0, operation = 0; index < content.changeCount; index++) {
+      resolvePrediction(content.users.ids.values, index, lastUsers, patients[index]);
+      for (int end = operation + operationCounts[index]; operation < end; operation++) {
+        resolvePrediction(content.records.ids.values, operation, lastRecords, patients[index]);
       }
     }
-    return Operations.join(structure, values);
   }
 
-  /** Appends the next count or header to {@code output} and returns it. */
-  int copyHeader(ByteWriter output) {
-    int header = headers.readVarintAsInt();
-    output.writeVarint(header);
-    return header;
-  }
-
-  private void expandName(NameReader names) {
-    int index = names.readIndex();
-    int length = names.getLength(index);
-    remainingNameBytes -= length;
-    if (remainingNameBytes < 0) {
-      throw new MalformedDataException(
-          "names of a block expand to more than " + Limits.MAX_FRAME_BYTES + " bytes");
-    }
-    structure.writeVarint(length).writeRaw(names.getArray(), names.getStart(index), length);
-  }
-
-  private NameReader createNameReader(BlockColumn references, BlockColumn names) {
-    return new NameReader(getColumn(references), getColumn(names));
-  }
-
-  private ByteReader getColumn(BlockColumn column) {
-    return columns[column.ordinal()];
+  private static void resolvePrediction(int[] ids, int index, int[] lastIds, int patient) {
+    int predictedMask = (ids[index] - 1) >> 31;
+    ids[index] = SymbolSequence.requireKnown(ids[index] | (lastIds[patient] & predictedMask));
+    lastIds[patient] = ids[index];
   }
 }

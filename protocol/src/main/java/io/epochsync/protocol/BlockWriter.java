@@ -1,7 +1,5 @@
 package io.epochsync.protocol;
 
-import java.util.Arrays;
-
 /**
  * Builds a block from changes in ascending order of offset. Each thread reuses one instance, so it
  * can build only one block at a time.
@@ -9,200 +7,149 @@ import java.util.Arrays;
 final class BlockWriter {
   private static final ThreadLocal<BlockWriter> INSTANCE =
       ThreadLocal.withInitial(BlockWriter::new);
-  private static final ScratchArray CONTENT = new ScratchArray();
+  private static final ScratchArray SOURCE_COLUMNS = new ScratchArray();
   private static final ScratchArray PAYLOAD = new ScratchArray();
+  private static final int MAX_RETAINED_BYTES = 8 << 20;
 
-  /** Below this size, the header and the tables of a zstd frame cost more bytes than it saves. */
-  private static final int MIN_COMPRESSED_BYTES = 192;
+  final BlockContent content = new BlockContent();
 
-  /** Adjacent columns share a zstd frame up to this size, because each frame has a fixed cost. */
-  private static final int MAX_SHARED_FRAME_BYTES = 1024;
+  private final BlockContent source = new BlockContent();
+  private final ColumnWriter columns = new ColumnWriter();
 
-  private final ByteWriter[] columns = new ByteWriter[BlockColumn.COUNT];
-  private final NameWriter patients;
-  private final NameWriter users;
-  private final NameWriter records;
-  private final NameWriter fields;
-  private long[] versions = new long[16];
-  private int patientCount;
-  private int changeCount;
-  private long nextOffset;
-  private long previousCommitMillis;
-
-  private BlockWriter() {
-    Arrays.setAll(columns, index -> new ByteWriter());
-    patients = createNameWriter(BlockColumn.PATIENT_REFERENCES, BlockColumn.PATIENT_NAMES);
-    users = createNameWriter(BlockColumn.USER_REFERENCES, BlockColumn.USER_NAMES);
-    records = createNameWriter(BlockColumn.RECORD_REFERENCES, BlockColumn.RECORD_NAMES);
-    fields = createNameWriter(BlockColumn.FIELD_REFERENCES, BlockColumn.FIELD_NAMES);
-  }
+  private BlockWriter() {}
 
   /** Returns the calling thread's writer, with no changes. */
   static BlockWriter acquireWriter() {
     BlockWriter writer = INSTANCE.get();
-    writer.clear();
+    writer.content.clear();
     return writer;
   }
 
-  void writeChange(Event.Change change) {
-    startChange(
-        change.offset(),
-        change.committedAtMillis(),
-        patients.writeName(change.patient()),
-        change.version());
-    users.writeName(change.user());
-    Operations operations = change.operations();
-    writeOperations(new ByteReader(operations.bytes), operations.structureLength);
-  }
-
-  /** Writes what {@code filter} keeps of {@code change}, and returns whether that differs. */
-  boolean writeFilteredChange(Event.Change change, ChangeBlock.Filter filter) {
+  /** Adds what {@code filter} keeps of {@code change}, and returns whether that differs. */
+  boolean addFilteredChange(Event.Change change, ChangeBlock.Filter filter) {
     Event.Change filtered = filter.filterChange(change);
     if (filtered != null) {
-      writeChange(filtered);
+      content.addChange(filtered);
     }
     return !change.equals(filtered);
   }
 
-  /** Writes the next of the {@link ChangeRows} in {@code row} without decoding it into objects. */
-  void copyRow(ByteReader row, long offset) {
-    int patientIndex = writeName(row, patients);
-    long version = row.readVarint();
-    writeName(row, users);
-    startChange(offset, row.readVarint(), patientIndex, version);
-    int structureLength = row.readCount();
-    row.readCount();
-    writeOperations(row, structureLength);
-  }
-
-  /** Writes the current change of {@code source} without decoding it into objects. */
-  void copyChange(BlockReader source) {
-    startChange(
-        source.getOffset(),
-        source.getCommitMillis(),
-        patients.copyName(source.patients, source.getPatientIndex()),
-        source.getVersion());
-    users.copyName(source.users, source.getUserIndex());
-    ByteWriter headers = getColumn(BlockColumn.HEADERS);
-    for (int remaining = source.copyHeader(headers); remaining > 0; remaining--) {
-      int header = source.copyHeader(headers);
-      records.copyName(source.records, source.records.readIndex());
-      for (int setCount = header >>> Operations.SET_COUNT_SHIFT; setCount > 0; setCount--) {
-        fields.copyName(source.fields, source.fields.readIndex());
-        int tag = source.valueTags.readVarintAsInt();
-        getColumn(BlockColumn.VALUE_TAGS).writeVarint(tag);
-        source.copyValue(tag, getColumn(BlockColumn.selectValueColumn(tag >>> 1)));
-      }
-      if ((header & Operations.HAS_UNSET_FLAG) != 0) {
-        for (int unsetCount = source.copyHeader(headers); unsetCount > 0; unsetCount--) {
-          fields.copyName(source.fields, source.fields.readIndex());
+  /**
+   * Adds what {@code filter} keeps of the changes of {@code payload} in a range of offsets. Returns
+   * false only if they encode to {@code payload} again.
+   */
+  boolean addBlock(byte[] payload, long fromOffset, long toOffset, ChangeBlock.Filter filter) {
+    if (LegacyBlockReader.canRead(payload)) {
+      for (Event.Change change :
+          ChangeBlock.filterChanges(ChangeBlock.decode(payload, fromOffset), filter)) {
+        if (change.offset() < toOffset) {
+          content.addChange(change);
         }
       }
+      return true;
     }
+    BlockReader.readBlock(payload, SOURCE_COLUMNS::acquireArray, source);
+    content.importSymbols(source);
+    BlockCursor cursor = new BlockCursor(source);
+    boolean[] isAffected = new boolean[source.patients.table.getIdLimit()];
+    for (int id = 1; id < isAffected.length && filter.affectsAnyPatient(); id++) {
+      isAffected[id] = filter.affectsPatient(cursor.decodePatient(id));
+    }
+    cursor.skipTo(source.findChange(fromOffset));
+    int endChange = source.findChange(toOffset);
+    boolean isModified = endChange - cursor.change < source.changeCount;
+    int[] patients = source.patients.ids.values;
+    for (int index = cursor.change; index < endChange; index++) {
+      if (isAffected[patients[index]]) {
+        content.addRange(cursor, index);
+        isModified |= addFilteredChange(cursor.readChange(), filter);
+      }
+    }
+    content.addRange(cursor, endChange);
+    return isModified;
   }
 
-  /** Returns the payload. Each large column gets a zstd frame, and thus an entropy table. */
+  /** Returns the payload. The content is invalid afterwards. */
   byte[] finishBlock() {
-    int capacity = 0;
-    for (ByteWriter column : columns) {
-      capacity += column.size() + 10;
+    if (content.changeCount > ChangeBlock.MAX_CHANGE_COUNT) {
+      throw new IllegalArgumentException(
+          "block has "
+              + content.changeCount
+              + " changes, expected at most "
+              + ChangeBlock.MAX_CHANGE_COUNT);
     }
-    if (capacity > ScratchArray.MAX_RETAINED_BYTES) {
+    columns.clear();
+    ByteWriter gaps = columns.startColumn();
+    content.operationCounts.writeVarints(columns.startColumn());
+    content.headers.writeVarints(columns.startColumn());
+    content.tags.writeVarints(columns.startColumn());
+    writeScalars(gaps, columns.startColumn(), columns.startColumn());
+    applyPredictions();
+    content.patients.writeColumns(columns);
+    content.users.writeColumns(columns);
+    content.records.writeColumns(columns);
+    content.fields.writeColumns(columns);
+    content.values.writeColumns(columns);
+    ByteWriter payload = PAYLOAD.acquireWriter(columns.getMaxRawBytes());
+    columns.writeSection(
+        payload.writeByte(ChangeBlock.FORMAT_VERSION).writeVarint(content.changeCount));
+    if (content.estimateBytes() + source.estimateBytes() + columns.getMaxRawBytes()
+        > MAX_RETAINED_BYTES) {
       INSTANCE.remove();
-    }
-    ByteWriter content = CONTENT.acquireWriter(capacity);
-    int[] frameEnds = new int[columns.length];
-    int frameCount = 0;
-    int frameStart = 0;
-    for (ByteWriter column : columns) {
-      int pendingBytes = content.size() - frameStart;
-      if (pendingBytes >= MIN_COMPRESSED_BYTES
-          && pendingBytes + column.size() > MAX_SHARED_FRAME_BYTES) {
-        frameStart = content.size();
-        frameEnds[frameCount++] = frameStart;
-      }
-      content.writeVarint(column.size()).writeRaw(column);
-    }
-    frameEnds[frameCount++] = content.size();
-    ByteWriter payload = PAYLOAD.acquireWriter(capacity);
-    payload.writeByte(ChangeBlock.FORMAT_VERSION).writeVarint(changeCount);
-    if (content.size() < MIN_COMPRESSED_BYTES) {
-      Compression.writeUncompressedSection(content, payload);
-    } else {
-      Compression.writeSection(content, Arrays.copyOf(frameEnds, frameCount), payload);
     }
     return payload.toByteArray();
   }
 
-  private void clear() {
-    for (ByteWriter column : columns) {
-      column.clear();
+  private void writeScalars(ByteWriter gaps, ByteWriter commitTimes, ByteWriter firstVersions) {
+    long[] nextVersions = new long[content.patients.table.getIdLimit()];
+    boolean[] hasVersion = new boolean[nextVersions.length];
+    int[] patients = content.patients.ids.values;
+    long nextOffset = 0;
+    long previousCommitMillis = 0;
+    for (int index = 0; index < content.changeCount; index++) {
+      int patient = patients[index];
+      long version = content.versions[index];
+      if (!hasVersion[patient]) {
+        hasVersion[patient] = true;
+        nextVersions[patient] = version;
+        firstVersions.writeVarint(version);
+      }
+      gaps.writeVarint(content.offsets[index] - nextOffset)
+          .writeSignedVarint(version - nextVersions[patient]);
+      commitTimes.writeSignedVarint(content.commitTimes[index] - previousCommitMillis);
+      nextVersions[patient] = version + 1;
+      nextOffset = content.offsets[index] + 1;
+      previousCommitMillis = content.commitTimes[index];
     }
-    patients.clear();
-    users.clear();
-    records.clear();
-    fields.clear();
-    patientCount = 0;
-    changeCount = 0;
-    nextOffset = 0;
-    previousCommitMillis = 0;
   }
 
-  private void startChange(long offset, long commitMillis, int patientIndex, long version) {
-    ByteWriter gaps = getColumn(BlockColumn.GAPS).writeVarint(offset - nextOffset);
-    getColumn(BlockColumn.COMMIT_TIMES).writeSignedVarint(commitMillis - previousCommitMillis);
-    if (patientIndex < patientCount) {
-      gaps.writeSignedVarint(version - versions[patientIndex] - 1);
-    } else {
-      getColumn(BlockColumn.FIRST_VERSIONS).writeVarint(version);
-      if (patientCount++ == versions.length) {
-        versions = Arrays.copyOf(versions, 2 * versions.length);
+  /** Marks each user and record that equals the previous one of the same patient. */
+  private void applyPredictions() {
+    int[] lastUsers = new int[content.patients.table.getIdLimit()];
+    int[] lastRecords = new int[lastUsers.length];
+    int[] patients = content.patients.ids.values;
+    int[] users = content.users.ids.values;
+    int[] records = content.records.ids.values;
+    int[] operationCounts = content.operationCounts.values;
+    int previousUser = SymbolSequence.PREDICTED;
+    for (int index = 0, operation = 0; index < content.changeCount; index++) {
+      int patient = patients[index];
+      int user = users[index];
+      // A run of one user compresses better if it is not interrupted.
+      if (user != previousUser) {
+        users[index] = maskPrediction(user, lastUsers[patient]);
+      }
+      lastUsers[patient] = user;
+      previousUser = user;
+      for (int end = operation + operationCounts[index]; operation < end; operation++) {
+        int record = records[operation];
+        records[operation] = maskPrediction(record, lastRecords[patient]);
+        lastRecords[patient] = record;
       }
     }
-    versions[patientIndex] = version;
-    nextOffset = offset + 1;
-    previousCommitMillis = commitMillis;
-    changeCount++;
   }
 
-  /** Consumes {@code structureLength} bytes of {@code structure} and the values that follow. */
-  private void writeOperations(ByteReader structure, int structureLength) {
-    int valueStart = structure.getPosition() + structureLength;
-    for (int remaining = copyVarint(structure, BlockColumn.HEADERS); remaining > 0; remaining--) {
-      int header = copyVarint(structure, BlockColumn.HEADERS);
-      writeName(structure, records);
-      for (int setCount = header >>> Operations.SET_COUNT_SHIFT; setCount > 0; setCount--) {
-        writeName(structure, fields);
-        int length = copyVarint(structure, BlockColumn.VALUE_TAGS) >>> 1;
-        getColumn(BlockColumn.selectValueColumn(length))
-            .writeRaw(structure.getArray(), valueStart, length);
-        valueStart += length;
-      }
-      if ((header & Operations.HAS_UNSET_FLAG) != 0) {
-        for (int count = copyVarint(structure, BlockColumn.HEADERS); count > 0; count--) {
-          writeName(structure, fields);
-        }
-      }
-    }
-    structure.skip(valueStart - structure.getPosition());
-  }
-
-  private int copyVarint(ByteReader source, BlockColumn column) {
-    int value = source.readVarintAsInt();
-    getColumn(column).writeVarint(value);
-    return value;
-  }
-
-  private static int writeName(ByteReader source, NameWriter names) {
-    int length = source.readCount();
-    return names.writeName(source.getArray(), source.skip(length), length);
-  }
-
-  private NameWriter createNameWriter(BlockColumn references, BlockColumn names) {
-    return new NameWriter(getColumn(references), getColumn(names));
-  }
-
-  private ByteWriter getColumn(BlockColumn column) {
-    return columns[column.ordinal()];
+  private static int maskPrediction(int id, int predictedId) {
+    return id & (-(id ^ predictedId) >> 31);
   }
 }

@@ -120,6 +120,12 @@ public final class ByteReader {
     return readRaw(readCount());
   }
 
+  /** Reads a varint length, and returns a reader of that many following bytes. */
+  ByteReader readSlice() {
+    int length = readCount();
+    return new ByteReader(buffer, skip(length), length);
+  }
+
   public String readString() {
     int length = readCount();
     return new String(buffer, skip(length), length, StandardCharsets.UTF_8);

@@ -133,9 +133,16 @@ public final class ByteWriter {
     return writeList(values, (value, writer) -> writer.writeString(value));
   }
 
-  private void reserve(int length) {
+  /** Sets the size, after the caller has written to the array that {@link #reserve} returned. */
+  void setSize(int newSize) {
+    size = newSize;
+  }
+
+  /** Returns the backing array, with room for {@code length} more bytes. */
+  byte[] reserve(int length) {
     if (buffer.length - size < length) {
       buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, length)));
     }
+    return buffer;
   }
 }

@@ -1,22 +1,19 @@
 package io.epochsync.protocol;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The codec of a block: the changes of one range of a feed, compressed once for all readers.
  *
- * <p>A block is a format version, a count of changes and one compressed section with the {@link
- * BlockColumn columns}. A filtered block is byte for byte the encoding of the changes that remain,
- * so it has no data of the others.
+ * <p>A block is a format version, a count of changes and one compressed section with the columns of
+ * its {@link BlockContent}. A filtered block is byte for byte the encoding of the changes that
+ * remain, so it has no data of the others.
  */
 public final class ChangeBlock {
   static final int MAX_CHANGE_COUNT = 1 << 16;
-  static final int FORMAT_VERSION = 1;
-
-  private static final ScratchArray CONTENT = new ScratchArray();
+  static final int FORMAT_VERSION = 2;
 
   /** Decides what {@link #filter} keeps. Its methods must not encode or filter a block. */
   public interface Filter {
@@ -38,42 +35,49 @@ public final class ChangeBlock {
   public static byte[] encode(List<Event.Change> changes) {
     BlockWriter writer = BlockWriter.acquireWriter();
     for (Event.Change change : changes) {
-      writer.writeChange(change);
+      writer.content.addChange(change);
     }
     return writer.finishBlock();
   }
 
   /** Returns the changes of {@code payload} at or after {@code fromOffset}, in offset order. */
   public static List<Event.Change> decode(byte[] payload, long fromOffset) {
-    List<Event.Change> changes = new ArrayList<>();
-    for (BlockReader reader = new BlockReader(payload, byte[]::new); reader.nextChange(); ) {
-      Event.Change change = reader.readChange();
-      if (change.offset() >= fromOffset) {
-        changes.add(change);
-      }
+    if (LegacyBlockReader.canRead(payload)) {
+      return LegacyBlockReader.decodeBlock(payload, fromOffset);
+    }
+    BlockContent content = new BlockContent();
+    BlockReader.readBlock(payload, byte[]::new, content);
+    BlockCursor cursor = new BlockCursor(content);
+    cursor.skipTo(content.findChange(fromOffset));
+    List<Event.Change> changes = new ArrayList<>(content.changeCount - cursor.change);
+    while (cursor.change < content.changeCount) {
+      changes.add(cursor.readChange());
     }
     return changes;
   }
 
   /**
-   * Returns {@code payload} without what {@code filter} drops: the same array if that is nothing.
+   * Returns {@code payload} in the current format without what {@code filter} drops: the same array
+   * if that changes nothing.
    */
   public static byte[] filter(byte[] payload, Filter filter) {
-    BlockWriter writer = BlockWriter.acquireWriter();
-    boolean isModified = false;
-    BlockReader reader = new BlockReader(payload, CONTENT::acquireArray);
-    BitSet affectedPatients = new BitSet();
-    for (int patientCount = 0; reader.nextChange(); ) {
-      if (reader.getPatientIndex() == patientCount) {
-        affectedPatients.set(patientCount++, filter.affectsPatient(reader.getPatient()));
-      }
-      if (affectedPatients.get(reader.getPatientIndex())) {
-        isModified |= writer.writeFilteredChange(reader.readChange(), filter);
-      } else {
-        writer.copyChange(reader);
-      }
+    if (!filter.affectsAnyPatient() && !LegacyBlockReader.canRead(payload)) {
+      return payload;
     }
-    return isModified ? writer.finishBlock() : payload;
+    BlockWriter writer = BlockWriter.acquireWriter();
+    return writer.addBlock(payload, 0, Long.MAX_VALUE, filter) ? writer.finishBlock() : payload;
+  }
+
+  /**
+   * Returns one block with what {@code filter} keeps of the changes from {@code fromOffset} up to
+   * {@code toOffset} in {@code payloads}, which must be in ascending order of offset.
+   */
+  public static byte[] merge(List<byte[]> payloads, long fromOffset, long toOffset, Filter filter) {
+    BlockWriter writer = BlockWriter.acquireWriter();
+    for (byte[] payload : payloads) {
+      writer.addBlock(payload, fromOffset, toOffset, filter);
+    }
+    return writer.finishBlock();
   }
 
   /** Returns what {@code filter} keeps of {@code changes}. */

@@ -34,9 +34,9 @@ public record ChangeRows(long firstOffset, byte[] bytes, int start, int end) {
     for (long offset = firstOffset; reader.hasRemaining(); offset++) {
       if (filter.affectsAnyPatient()
           && filter.affectsPatient(createReader(reader.getPosition()).readString())) {
-        writer.writeFilteredChange(readChange(reader, offset), filter);
+        writer.addFilteredChange(readChange(reader, offset), filter);
       } else {
-        writer.copyRow(reader, offset);
+        writer.content.addRow(reader, offset);
       }
     }
     return writer.finishBlock();

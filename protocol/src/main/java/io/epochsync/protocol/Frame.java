@@ -11,7 +11,13 @@ import java.nio.ByteBuffer;
  * @param fromOffset for {@code CHANGES}, the reader skips changes with a lower offset; otherwise 0
  */
 public record Frame(Type type, long fromOffset, byte[] payload) {
-  public static final String MEDIA_TYPE = "application/vnd.epochsync.pages";
+  public static final String MEDIA_TYPE = "application/vnd.epochsync.pages.v2";
+
+  /**
+   * What the clients of the releases 0.1.0 and 0.2.0 accept. It is a prefix of the current type.
+   */
+  public static final String OUTDATED_MEDIA_TYPE = "application/vnd.epochsync.pages";
+
   public static final int HEADER_BYTES = 13;
 
   /** The order of the constants is part of the binary format. */

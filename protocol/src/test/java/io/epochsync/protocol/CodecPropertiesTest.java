@@ -84,6 +84,29 @@ final class CodecPropertiesTest {
         .isEqualTo(ChangeBlock.encode(ChangeBlock.filterChanges(changes, filter)));
   }
 
+  @Property(seed = "10", tries = 300)
+  void mergedBlocksEqualEncodingOfRemainingChanges(
+      @ForAll long seed,
+      @ForAll @IntRange(min = 1, max = 200) int blockSize,
+      @ForAll @IntRange(max = 300) int skipCount,
+      @ForAll @IntRange(max = 1000) int offsetCount) {
+    List<Event.Change> changes = new Samples(seed).createChanges(500);
+    List<byte[]> blocks = new ArrayList<>();
+    for (int start = 0; start < changes.size(); start += blockSize) {
+      blocks.add(
+          ChangeBlock.encode(changes.subList(start, Math.min(changes.size(), start + blockSize))));
+    }
+    long fromOffset = changes.isEmpty() ? 0 : changes.get(0).offset() + skipCount;
+    long toOffset = fromOffset + offsetCount;
+    ChangeBlock.Filter filter = new SampleFilter();
+    List<Event.Change> expected =
+        ChangeBlock.filterChanges(changes, filter).stream()
+            .filter(change -> change.offset() >= fromOffset && change.offset() < toOffset)
+            .toList();
+    assertThat(ChangeBlock.merge(blocks, fromOffset, toOffset, filter))
+        .isEqualTo(ChangeBlock.encode(expected));
+  }
+
   @Property(seed = "9")
   void encodingRowsEqualsEncodingTheirChanges(@ForAll long seed) {
     ByteWriter writer = new ByteWriter().writeByte(0);

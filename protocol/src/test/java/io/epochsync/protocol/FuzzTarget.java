@@ -20,7 +20,8 @@ public enum FuzzTarget {
   STATE,
   STATE_CONTENT,
   BLOCK,
-  BLOCK_CONTENT;
+  BLOCK_CONTENT,
+  LEGACY_BLOCK_CONTENT;
 
   /** The entry point for Jazzer. The first byte selects the target. */
   public static void fuzzerTestOneInput(byte[] input) {
@@ -45,6 +46,7 @@ public enum FuzzTarget {
       }
       case BLOCK -> ChangeBlock.encode(samples.createChanges(6));
       case BLOCK_CONTENT -> decompressBlock(BLOCK.createValidInput(samples));
+      case LEGACY_BLOCK_CONTENT -> decompressBlock(Samples.LEGACY_BLOCK);
     };
   }
 
@@ -67,7 +69,7 @@ public enum FuzzTarget {
       case STATE -> FrameCodec.decodeEvents(new Frame(Frame.Type.STATE, 0, input));
       case STATE_CONTENT -> STATE.decodeEvents(compressState(input));
       case BLOCK -> ChangeBlock.decode(ChangeBlock.filter(input, new SampleFilter()), 0);
-      case BLOCK_CONTENT -> BLOCK.decodeEvents(compressBlock(input));
+      case BLOCK_CONTENT, LEGACY_BLOCK_CONTENT -> BLOCK.decodeEvents(compressBlock(input));
     };
   }
 

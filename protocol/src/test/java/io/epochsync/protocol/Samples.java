@@ -1,6 +1,7 @@
 package io.epochsync.protocol;
 
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,15 @@ import java.util.stream.Stream;
 
 /** Generates valid protocol values from a seed. */
 final class Samples {
+  /** A block that release 0.2.0 wrote. */
+  static final byte[] LEGACY_BLOCK =
+      Base64.getDecoder()
+          .decode(
+              "AQOYAmgotS/9ZBgA1QIAUgUUHqC1OScYACAKcJH8vd2qmf4vLXs5rheQIndpE5lkCkfzoFPCWt4AbkbUAvCdgckv+cTm13xS4pP4pPZavWrv7T0rWF/RDVVXZ3RQFBCxRk4BABUQVIkCWW954g==");
+
+  private static final String[] TEXT_PARTS = {
+    " ", " ", " ", ".", ",", ":", ";", "0", "7", "-", "ö", "a", "wound", "medication"
+  };
   private static final String[] JSON_VALUES = {
     "null",
     "true",
@@ -96,8 +106,14 @@ final class Samples {
             record,
             createList(
                 random.nextInt(10) == 0 ? 40 : 3,
-                () -> Field.of(choose(FIELD_NAMES), choose(JSON_VALUES))),
+                () -> Field.of(choose(FIELD_NAMES), createJson())),
             createList(2, () -> choose(FIELD_NAMES)));
+  }
+
+  private String createJson() {
+    return random.nextBoolean()
+        ? choose(JSON_VALUES)
+        : '"' + String.join("", createList(12, () -> choose(TEXT_PARTS))) + '"';
   }
 
   private <T> List<T> createList(int maxSize, Supplier<T> supplier) {

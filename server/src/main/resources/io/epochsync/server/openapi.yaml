@@ -64,7 +64,7 @@ paths:
           description: Success
           content:
             application/json: {schema: {$ref: "#/components/schemas/Page"}}
-            application/vnd.epochsync.pages: {}
+            application/vnd.epochsync.pages.v2: {}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/teams:
     get:

@@ -50,4 +50,10 @@ public interface SyncService {
 
   /** Sends {@link GatedResponse.Frames} to {@code channel}, or fails it. */
   void pull(Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel);
+
+  /**
+   * Answers a client that cannot decode blocks: with one binary page of what it must remove, or
+   * else with an error that names the upgrade.
+   */
+  void pullForOutdatedClient(Caller caller, PullRequest request, ResponseChannel channel);
 }

@@ -88,14 +88,9 @@ public final class PagePlanner {
         switch (start) {
           case StartPosition.Head _ -> startAtHead();
           case StartPosition.Beginning _ ->
-              startTeamResync(ResyncReason.INITIAL_SYNC, "the request has no cursor");
-          case StartPosition.Invalid _ ->
               startTeamResync(
-                  ResyncReason.CURSOR_INVALID,
-                  "the cursor was not issued by this cluster for team "
-                      + team.getName()
-                      + " and user "
-                      + reader.user());
+                  new Event.Resync(ResyncReason.INITIAL_SYNC, null, "the request has no cursor"));
+          case StartPosition.Invalid _ -> startTeamResync(createInvalidCursorResync());
           case StartPosition.At at -> resume(at.cursor());
         };
     isComplete = isComplete && planScan() && planGains();
@@ -110,10 +105,39 @@ public final class PagePlanner {
     if (!(start instanceof StartPosition.At at) || findTeamResync(at.cursor()) != null) {
       return null;
     }
-    restore(at.cursor());
-    planRemovals();
+    PagePlan plan = planWithoutData(start);
+    return plan.isEmpty() ? null : plan;
+  }
+
+  /**
+   * Returns a page, which may be empty, with only what makes a reader at {@code start} drop data:
+   * its removals, or else the resync of the team that replaces them.
+   */
+  public PagePlan planWithoutData(StartPosition start) {
+    Event.Resync resync =
+        switch (start) {
+          case StartPosition.At at -> findTeamResync(at.cursor());
+          case StartPosition.Invalid _ -> createInvalidCursorResync();
+          case StartPosition.Head _, StartPosition.Beginning _ -> null;
+        };
+    if (resync != null) {
+      startTeamResync(resync);
+    } else if (start instanceof StartPosition.At at) {
+      restore(at.cursor());
+      planRemovals();
+    }
     firstChangeOffset = offset;
-    return parts.isEmpty() ? null : createPlan(true, 0);
+    return createPlan(true, 0);
+  }
+
+  private Event.Resync createInvalidCursorResync() {
+    return new Event.Resync(
+        ResyncReason.CURSOR_INVALID,
+        null,
+        "the cursor was not issued by this cluster for team "
+            + team.getName()
+            + " and user "
+            + reader.user());
   }
 
   private boolean startAtHead() {
@@ -123,9 +147,9 @@ public final class PagePlanner {
     return true;
   }
 
-  private boolean startTeamResync(ResyncReason reason, String detail) {
+  private boolean startTeamResync(Event.Resync resync) {
     startAtHead();
-    return startScan(new Event.Resync(reason, null, detail), null);
+    return startScan(resync, null);
   }
 
   private boolean startScan(Event.Resync resync, @Nullable Long baseline) {
@@ -139,7 +163,7 @@ public final class PagePlanner {
   private boolean resume(Cursor cursor) {
     Event.Resync teamResync = findTeamResync(cursor);
     if (teamResync != null) {
-      return startTeamResync(teamResync.reason(), teamResync.detail());
+      return startTeamResync(teamResync);
     }
     restore(cursor);
     if (!planRemovals()) {

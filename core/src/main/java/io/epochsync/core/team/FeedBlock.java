@@ -176,7 +176,7 @@ final class FeedBlock implements SharedBuild<byte[]> {
       Supplier<VisibilityFilter> filter =
           accessLog.feedRemovals.captureFilter(outdated.stamp(), startOffset, getEndOffset());
       return new Job<>(
-          accessLog.getLastEpoch(), store -> filter.get().filterBlock(outdated.value()));
+          accessLog.getLastEpoch(), store -> ChangeBlock.filter(outdated.value(), filter.get()));
     }
     if (rows != null) {
       return createSlice(startOffset, getEndOffset(), false).createJob(null);
@@ -187,7 +187,7 @@ final class FeedBlock implements SharedBuild<byte[]> {
         accessLog.getLastEpoch(),
         store -> {
           byte[] payload = store.get(createPayloadKey());
-          return payload == null ? null : filter.get().filterBlock(payload);
+          return payload == null ? null : ChangeBlock.filter(payload, filter.get());
         });
   }
 

@@ -44,8 +44,4 @@ final class VisibilityFilter implements ChangeBlock.Filter {
     return change.withOperations(
         change.operations().excludeRecords(purgedRecords.getOrDefault(change.patient(), Set.of())));
   }
-
-  byte[] filterBlock(byte[] payload) {
-    return firstVisibleOffsets.isEmpty() ? payload : ChangeBlock.filter(payload, this);
-  }
 }

@@ -16,14 +16,24 @@ import java.util.stream.Stream;
 
 /** Finds marked field values in bytes and files, also inside zstd frames at any position. */
 public final class MarkerScanner {
-  private static final Pattern MARKER = Pattern.compile("<value ([a-z0-9-]+)>");
+  private static final Pattern MARKER = Pattern.compile("<value_([a-zA-J-]+)>");
   private static final String ZSTD_MAGIC =
       new String(HexFormat.of().parseHex("28b52ffd"), StandardCharsets.ISO_8859_1);
 
   private MarkerScanner() {}
 
+  /** Returns one word without digits, because a block stores each word and the digits apart. */
   public static String createMarker(Object name) {
-    return "<value " + name + ">";
+    return "<value_" + shiftDigits(name.toString(), '0', 'A') + ">";
+  }
+
+  /** Replaces the ten characters from {@code oldZero} with those from {@code newZero}. */
+  private static String shiftDigits(String text, char oldZero, char newZero) {
+    String shifted = text;
+    for (int digit = 0; digit < 10; digit++) {
+      shifted = shifted.replace((char) (oldZero + digit), (char) (newZero + digit));
+    }
+    return shifted;
   }
 
   /** Returns a field whose value contains the marker {@code name}. */
@@ -43,7 +53,7 @@ public final class MarkerScanner {
           .matcher(text)
           .region(start, frameStart < 0 ? bytes.length : frameStart)
           .results()
-          .forEach(match -> names.add(match.group(1)));
+          .forEach(match -> names.add(shiftDigits(match.group(1), 'A', '0')));
       if (frameStart < 0) {
         break;
       }

@@ -81,7 +81,7 @@ final class Batch {
                 new Request(
                     match,
                     request.principal(),
-                    false,
+                    "",
                     element.getJson("body"),
                     request.getCall().createPart(index),
                     request.isAbandoned())));

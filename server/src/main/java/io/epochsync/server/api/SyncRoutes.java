@@ -160,6 +160,10 @@ final class SyncRoutes {
                     .orElse(Limits.DEFAULT_PAGE_BYTES),
             (int) body.findInteger("waitSeconds", 0, MAX_WAIT_SECONDS).orElse(0),
             body.getFlag("follow"));
+    if (request.acceptsOnlyOutdatedFrames()) {
+      service.get().pullForOutdatedClient(request.getCaller(), pull, channel);
+      return;
+    }
     service
         .get()
         .pull(

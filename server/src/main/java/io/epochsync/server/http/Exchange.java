@@ -60,7 +60,7 @@ final class Exchange {
       Router.Match match,
       @Nullable Principal principal,
       Admission.@Nullable Reservation reservation,
-      boolean acceptsFrames,
+      String acceptHeader,
       int maxBodyBytes) {}
 
   Exchange(HttpConnection connection, ServerContext server) {
@@ -178,7 +178,7 @@ final class Exchange {
       corsHeaders = Cors.ANY_ORIGIN_HEADERS;
     }
     if (route.permissions().isEmpty()) {
-      return new AdmittedRequest(match, null, null, false, 0);
+      return new AdmittedRequest(match, null, null, "", 0);
     }
     Principal principal =
         server.authenticator().authenticate(head.headers().get(HttpHeaderNames.AUTHORIZATION));
@@ -199,7 +199,7 @@ final class Exchange {
         match,
         principal,
         server.admission().admitRequest(principal),
-        isGated && HttpSyntax.acceptsFrames(head),
+        isGated ? head.headers().get(HttpHeaderNames.ACCEPT, "") : "",
         (int) declaredBytes);
   }
 
@@ -241,7 +241,7 @@ final class Exchange {
           new Request(
               admitted.match,
               admitted.principal,
-              admitted.acceptsFrames,
+              admitted.acceptHeader,
               receivedBytes == body.length ? body : Arrays.copyOf(body, (int) receivedBytes),
               null,
               () -> !connection.isOpen());

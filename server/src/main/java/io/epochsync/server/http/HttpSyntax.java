@@ -2,12 +2,10 @@ package io.epochsync.server.http;
 
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
-import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Limits;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -50,10 +48,6 @@ final class HttpSyntax {
 
   static boolean isKeepAlive(HttpRequest head) {
     return head.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(head);
-  }
-
-  static boolean acceptsFrames(HttpRequest head) {
-    return head.headers().get(HttpHeaderNames.ACCEPT, "").contains(Frame.MEDIA_TYPE);
   }
 
   /** Netty's validator makes a call for each character, so it gets only unusual values. */

@@ -6,6 +6,7 @@ import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Frame;
 import io.epochsync.server.auth.Principal;
 import io.epochsync.server.json.Parameters;
 import java.util.List;
@@ -16,14 +17,14 @@ import org.jspecify.annotations.Nullable;
  * An authorized request with its whole body. Getters throw {@link ApiException} for invalid input.
  *
  * @param principal null exactly if the route needs no token
- * @param acceptsFrames whether the {@code Accept} header asks for the binary stream
+ * @param acceptHeader the {@code Accept} header if the route returns record data, or else empty
  * @param call null unless the route is an administrator's change
  * @param isAbandoned returns, on any thread, whether the client has closed the connection
  */
 public record Request(
     Router.Match match,
     @Nullable Principal principal,
-    boolean acceptsFrames,
+    String acceptHeader,
     byte[] body,
     @Nullable AdminCall call,
     BooleanSupplier isAbandoned) {
@@ -38,8 +39,17 @@ public record Request(
     return requireNonNull(call);
   }
 
+  /** Returns whether the request asks for any version of the binary stream. */
+  public boolean acceptsFrames() {
+    return acceptHeader.contains(Frame.OUTDATED_MEDIA_TYPE);
+  }
+
+  public boolean acceptsOnlyOutdatedFrames() {
+    return acceptsFrames() && !acceptHeader.contains(Frame.MEDIA_TYPE);
+  }
+
   Request withCall(AdminCall newCall) {
-    return new Request(match, principal, acceptsFrames, body, newCall, isAbandoned);
+    return new Request(match, principal, acceptHeader, body, newCall, isAbandoned);
   }
 
   /** Returns the subject of the token. */

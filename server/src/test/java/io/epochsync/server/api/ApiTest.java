@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameCodec;
 import io.epochsync.protocol.FrameReader;
+import io.epochsync.protocol.Page;
 import io.epochsync.server.http.Route;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -17,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -114,6 +118,50 @@ class ApiTest {
                   .takeWhile(Objects::nonNull)
                   .map(Frame::type))
           .containsExactly(Frame.Type.PAGE_END, Frame.Type.CHANGES, Frame.Type.PAGE_END);
+    }
+  }
+
+  @Test
+  void outdatedClientGetsWhatItMustDropAndThenAnError() throws Exception {
+    node.createTeam("outdated", "nurse", "leaving", "first");
+    node.createTeam("outdated", "nurse", "staying", "first");
+    String token = node.createDeviceToken("nurse", "tablet");
+    String path = "POST /v1/teams/outdated/pull";
+    String cursor = node.callSuccessfully(path, "", token).get("cursor").asText();
+    node.callAsAdmin(
+        "POST /v1/push",
+        "{'mutations':[{'key':'k','patient':'staying','operations':[{'op':'delete','record':'chart'}]}]}");
+    node.callAsAdmin("PUT /v1/admin/patients/leaving/teams", "{'teams':[]}");
+
+    Page page = pullAsOutdatedClient(cursor, token);
+    assertThat(page.events())
+        .containsExactly(new Event.RemovePatient("leaving", Event.RemoveReason.ACCESS_REVOKED));
+    assertThat(page.hasMore()).isTrue();
+    HttpResponse<String> refusal =
+        node.sendRequest(
+            path,
+            "{'cursor':'" + page.cursor() + "'}",
+            token,
+            Map.of("Accept", Frame.OUTDATED_MEDIA_TYPE));
+    assertThat(refusal.statusCode()).isEqualTo(400);
+    assertThat(refusal.body()).contains("upgrade the client library");
+
+    node.callAsAdmin("DELETE /v1/admin/teams/outdated/members/nurse", "");
+    assertThat(pullAsOutdatedClient(cursor, token).events())
+        .containsExactly(new Event.RemoveTeam(Event.RemoveReason.MEMBERSHIP_REVOKED));
+    node.callAsAdmin("PUT /v1/admin/teams/outdated/members/nurse", "");
+    assertThat(pullAsOutdatedClient(cursor, token).events())
+        .extracting(event -> ((Event.Resync) event).reason())
+        .containsExactly(Event.ResyncReason.MEMBERSHIP_CHANGED);
+  }
+
+  private Page pullAsOutdatedClient(String cursor, String token) throws Exception {
+    String body = "{'cursor':'" + cursor + "','follow':true}";
+    try (InputStream stream = node.openStream("outdated", body, token, Frame.OUTDATED_MEDIA_TYPE)) {
+      ByteBuffer bytes = ByteBuffer.wrap(stream.readAllBytes());
+      FrameReader reader = new FrameReader();
+      return FrameCodec.decodePage(
+          Stream.generate(() -> reader.readFrame(bytes)).takeWhile(Objects::nonNull).toList());
     }
   }
 

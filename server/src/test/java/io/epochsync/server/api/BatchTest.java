@@ -55,7 +55,7 @@ class BatchTest {
             new Router(List.of(batch)).findRoute("POST", "/v1/admin/batch"),
             new Principal(
                 new Caller("admin", "", false, Long.MAX_VALUE), Set.of(Permission.ACCESS), 0),
-            false,
+            "",
             Documents.encode(Map.of("requests", calls)),
             AdminCall.of("admin"),
             () -> false);

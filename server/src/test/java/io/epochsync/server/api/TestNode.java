@@ -122,10 +122,15 @@ final class TestNode implements AutoCloseable {
   }
 
   InputStream openStream(String team, String body, String token) throws Exception {
+    return openStream(team, body, token, Frame.MEDIA_TYPE);
+  }
+
+  InputStream openStream(String team, String body, String token, String mediaType)
+      throws Exception {
     HttpResponse<InputStream> response =
         client.send(
             buildRequest("POST /v1/teams/" + team + "/pull", body, token)
-                .header("Accept", Frame.MEDIA_TYPE)
+                .header("Accept", mediaType)
                 .build(),
             HttpResponse.BodyHandlers.ofInputStream());
     assertThat(response.statusCode()).isEqualTo(200);

@@ -26,6 +26,7 @@ record Pull(
     Caller caller,
     PullRequest request,
     SyncService.PageEncoding encoding,
+    boolean isOutdatedClient,
     ResponseChannel channel) {
   private static final GatedTransmission.Sender NO_CONTINUATION =
       new GatedTransmission.Sender() {
@@ -93,6 +94,17 @@ record Pull(
 
   void refuseExpiredToken() {
     channel.fail(new ApiException(ErrorCode.UNAUTHENTICATED, "the token's exp has passed"));
+  }
+
+  void refuseOutdatedClient() {
+    channel.fail(
+        new ApiException(
+            ErrorCode.INVALID_REQUEST,
+            "upgrade the client library to 0.3.0 or later: it accepts "
+                + Frame.OUTDATED_MEDIA_TYPE
+                + ", but the server sends changes only as "
+                + Frame.MEDIA_TYPE
+                + " or JSON"));
   }
 
   /** Removes the team from a tablet that has a cursor, and refuses any other. */

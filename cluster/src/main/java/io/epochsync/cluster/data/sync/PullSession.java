@@ -156,6 +156,10 @@ final class PullSession implements GatedTransmission.Sender {
           pull::fail);
       return;
     }
+    if (plan.isEmpty() && pull.isOutdatedClient()) {
+      pull.refuseOutdatedClient();
+      return;
+    }
     if (plan.isEmpty() && context.loop.getMonotonicMillis() < quietUntilMillis) {
       position = new StartPosition.At(plan.cursor());
       waitForNews();
@@ -229,6 +233,9 @@ final class PullSession implements GatedTransmission.Sender {
 
   /** A tablet applies only whole pages, so removals get a page that waits for no data. */
   private PagePlan planNextPage(Team team) {
+    if (pull.isOutdatedClient()) {
+      return createPlanner(team).planWithoutData(position);
+    }
     PagePlan removals = createPlanner(team).planRemovalsOnly(position);
     if (removals != null && pull.isStream() && isBehindHead(team)) {
       return removals;
@@ -326,7 +333,8 @@ final class PullSession implements GatedTransmission.Sender {
 
   private void sendPage(PageBuilder.BuiltPage page) {
     PagePlan plan = page.plan();
-    boolean isLast = !pull.isStream() || !(plan.hasMore() || isFollowing);
+    boolean isLast =
+        !pull.isStream() || pull.isOutdatedClient() || !(plan.hasMore() || isFollowing);
     List<Frame> frames = new ArrayList<>(page.frames().size() + 1);
     frames.addAll(page.frames());
     frames.add(

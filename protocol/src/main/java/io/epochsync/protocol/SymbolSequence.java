@@ -1,0 +1,236 @@
+package io.epochsync.protocol;
+
+/**
+ * A sequence of byte strings, such as the field names or the words of a block, as IDs of a table.
+ *
+ * <p>The encoding has four columns. Two hold the used symbols in order of first use, each with the
+ * logarithm of its frequency. Two hold a reference for each element, which is smaller for a more
+ * frequent symbol, so that zstd's entropy coder needs only single bytes. The encoding depends on
+ * the elements alone, and not on the IDs or on unused symbols. Not thread-safe.
+ */
+final class SymbolSequence {
+  /** In place of an ID: the element equals one that the caller predicts. */
+  static final int PREDICTED = 0;
+
+  private static final int NEW_REFERENCE = 0;
+  private static final int PREDICTED_REFERENCE = 1;
+  private static final int FIRST_RANK_REFERENCE = 2;
+
+  /** A lower code is a reference, and a higher one takes a byte from the column of suffixes. */
+  private static final int FIRST_PREFIX_CODE = 200;
+
+  /** The reference is an {@code int32} in the column of suffixes. */
+  private static final int ESCAPE_CODE = 255;
+
+  private static final int FIRST_ESCAPED_REFERENCE =
+      FIRST_PREFIX_CODE + ((ESCAPE_CODE - FIRST_PREFIX_CODE) << Byte.SIZE);
+  private static final int CLASS_BITS = 3;
+  private static final int MAX_CLASS = (1 << CLASS_BITS) - 1;
+
+  final SymbolTable table = new SymbolTable();
+  final IntList ids = new IntList();
+
+  private final IntList importedIds = new IntList();
+  private final IntList useCounts = new IntList();
+  private final IntList usedIds = new IntList();
+
+  /** For each used symbol, {@code length << CLASS_BITS | frequencyClass}. */
+  private final IntList descriptors = new IntList();
+
+  private final IntList references = new IntList();
+
+  void clear() {
+    table.clear();
+    ids.size = 0;
+  }
+
+  void addSymbol(byte[] source, int start, int length) {
+    ids.add(table.internSymbol(source, start, length));
+  }
+
+  /** Prepares {@link #addRange} for ranges of {@code source}. */
+  void importSymbols(SymbolSequence source) {
+    table.importSymbols(source.table, importedIds);
+  }
+
+  void addRange(SymbolSequence source, int start, int end) {
+    int[] target = ids.reserve(end - start);
+    int[] sourceIds = source.ids.values;
+    int[] idMap = importedIds.values;
+    int shift = ids.size - start;
+    for (int index = start; index < end; index++) {
+      target[index + shift] = idMap[sourceIds[index]];
+    }
+    ids.size += end - start;
+  }
+
+  /** Writes the columns of descriptors, symbols, codes and suffixes. */
+  void writeColumns(ColumnWriter output) {
+    countUses();
+    descriptors.size = 0;
+    for (int index = 1; index < usedIds.size; index++) {
+      int id = usedIds.values[index];
+      int frequencyClass = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(useCounts.values[id]);
+      descriptors.add(table.getLength(id) << CLASS_BITS | Math.min(MAX_CLASS, frequencyClass));
+    }
+    descriptors.writeVarints(output.startColumn());
+    writeSymbols(output.startColumn());
+    int[] referencesById = references.fillZeros(table.getIdLimit());
+    int[] nextReferences = computeFirstReferences();
+    for (int index = 0; index < descriptors.size; index++) {
+      referencesById[usedIds.values[index + 1]] =
+          nextReferences[descriptors.values[index] & MAX_CLASS]++;
+    }
+    referencesById[PREDICTED] = PREDICTED_REFERENCE;
+    writeReferences(referencesById, output.startColumn(), output.startColumn());
+  }
+
+  /** Replaces the content with what {@link #writeColumns} wrote. */
+  void readColumns(ByteReader content, boolean hasPredictions) {
+    clear();
+    descriptors.readVarints(content.readSlice());
+    ByteReader symbols = content.readSlice();
+    requireEqual(
+        "symbol bytes",
+        symbols.getRemaining(),
+        descriptors.sumRange(0, descriptors.size, CLASS_BITS));
+    table.bytes.writeRaw(symbols.getArray(), symbols.getPosition(), symbols.getRemaining());
+    int[] idsByReference = references.fillZeros(FIRST_RANK_REFERENCE + descriptors.size);
+    int[] nextReferences = computeFirstReferences();
+    for (int index = 0, end = 0; index < descriptors.size; index++) {
+      int descriptor = descriptors.values[index];
+      end += descriptor >>> CLASS_BITS;
+      table.starts.add(end);
+      idsByReference[nextReferences[descriptor & MAX_CLASS]++] = index + 1;
+    }
+    readReferences(idsByReference, content.readSlice(), content.readSlice());
+    for (int index = 0, size = hasPredictions ? 0 : ids.size; index < size; index++) {
+      requireKnown(ids.values[index]);
+    }
+  }
+
+  /** Fills {@link #useCounts}, and {@link #usedIds} with 0 and then the IDs by first use. */
+  private void countUses() {
+    int[] counts = useCounts.fillZeros(table.getIdLimit());
+    int[] used = usedIds.fillZeros(table.getIdLimit() + 1);
+    int[] elements = ids.values;
+    int usedCount = 1;
+    counts[PREDICTED] = 1;
+    for (int index = 0, size = ids.size; index < size; index++) {
+      int id = elements[index];
+      used[usedCount] = id;
+      // This loop and the two that code references avoid branches, which would be unpredictable.
+      usedCount += (counts[id]++ - 1) >>> 31;
+    }
+    usedIds.size = usedCount;
+  }
+
+  /** Returns the first reference of each frequency class. Higher classes come first. */
+  private int[] computeFirstReferences() {
+    int[] firstReferences = new int[MAX_CLASS + 1];
+    for (int index = 0; index < descriptors.size; index++) {
+      firstReferences[descriptors.values[index] & MAX_CLASS]++;
+    }
+    for (int frequencyClass = MAX_CLASS, next = FIRST_RANK_REFERENCE;
+        frequencyClass >= 0;
+        frequencyClass--) {
+      int symbolCount = firstReferences[frequencyClass];
+      firstReferences[frequencyClass] = next;
+      next += symbolCount;
+    }
+    return firstReferences;
+  }
+
+  private void writeSymbols(ByteWriter output) {
+    int[] used = usedIds.values;
+    for (int index = 1; index < usedIds.size; ) {
+      int firstId = used[index++];
+      int endId = firstId + 1;
+      for (; index < usedIds.size && used[index] == endId; index++) {
+        endId++;
+      }
+      int start = table.getStart(firstId);
+      output.writeRaw(table.bytes.getArray(), start, table.getStart(endId) - start);
+    }
+  }
+
+  private void writeReferences(int[] referencesById, ByteWriter codes, ByteWriter suffixes) {
+    int[] pendingReferences = useCounts.fillZeros(table.getIdLimit());
+    pendingReferences[PREDICTED] = PREDICTED_REFERENCE;
+    int[] elements = ids.values;
+    int size = ids.size;
+    boolean hasEscapes = FIRST_RANK_REFERENCE + descriptors.size > FIRST_ESCAPED_REFERENCE;
+    byte[] codeArray = codes.reserve(size);
+    byte[] suffixArray = suffixes.reserve(hasEscapes ? Integer.BYTES * size : size);
+    int suffixCount = 0;
+    for (int index = 0; index < size; index++) {
+      int id = elements[index];
+      int reference = pendingReferences[id];
+      pendingReferences[id] = referencesById[id];
+      if (reference >= FIRST_ESCAPED_REFERENCE) {
+        codeArray[index] = (byte) ESCAPE_CODE;
+        for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+          suffixArray[suffixCount++] = (byte) (reference >>> shift);
+        }
+        continue;
+      }
+      int excess = reference - FIRST_PREFIX_CODE;
+      int suffixMask = ~excess >> 31;
+      codeArray[index] = (byte) (reference + (((excess >> Byte.SIZE) - excess) & suffixMask));
+      suffixArray[suffixCount] = (byte) excess;
+      suffixCount -= suffixMask;
+    }
+    codes.setSize(size);
+    suffixes.setSize(suffixCount);
+  }
+
+  private void readReferences(int[] idsByReference, ByteReader codes, ByteReader suffixes) {
+    int size = codes.getRemaining();
+    int[] elements = ids.reserve(size);
+    byte[] array = codes.getArray();
+    int codeStart = codes.getPosition();
+    // The byte before the next suffix is always readable, because a length precedes the column.
+    int suffixIndex = suffixes.getPosition() - 1;
+    int lastSuffixIndex = suffixIndex + suffixes.getRemaining();
+    int referenceLimit = references.size;
+    int lastNewId = 0;
+    for (int index = 0; index < size; index++) {
+      int code = array[codeStart + index] & 0xFF;
+      int excess = code - FIRST_PREFIX_CODE;
+      int suffixMask = ~excess >> 31;
+      suffixIndex -= code == ESCAPE_CODE ? -Integer.BYTES : suffixMask;
+      if (suffixIndex > lastSuffixIndex) {
+        throw new MalformedDataException("reference " + index + " lacks its suffix");
+      }
+      int reference =
+          code == ESCAPE_CODE
+              ? new ByteReader(array, suffixIndex + 1 - Integer.BYTES, Integer.BYTES).readInt()
+              : code
+                  + (((excess << Byte.SIZE) - excess + (array[suffixIndex] & 0xFF)) & suffixMask);
+      if (reference < 0 || reference >= referenceLimit) {
+        throw new MalformedDataException(
+            "reference " + reference + " exceeds the maximum " + (referenceLimit - 1));
+      }
+      int newMask = (reference - NEW_REFERENCE - 1) >> 31;
+      lastNewId -= newMask;
+      elements[index] = idsByReference[reference] + (lastNewId & newMask);
+    }
+    requireEqual("symbols", descriptors.size, lastNewId);
+    ids.size = size;
+  }
+
+  /** Returns {@code id}, which must not be {@link #PREDICTED}. */
+  static int requireKnown(int id) {
+    if (id == PREDICTED) {
+      throw new MalformedDataException("reference " + PREDICTED_REFERENCE + " has no prediction");
+    }
+    return id;
+  }
+
+  static void requireEqual(String elementName, long actualCount, long expectedCount) {
+    if (actualCount != expectedCount) {
+      throw new MalformedDataException(
+          "block has " + actualCount + " " + elementName + ", expected " + expectedCount);
+    }
+  }
+}
