@@ -10,7 +10,7 @@ public enum MemoryGrant {
   INDEXES(25),
   /** Decoded patients. */
   IMAGES(2),
-  /** Applied changes that no checkpoint has stored yet. */
+  /** The teams' segments, and other applied changes that no checkpoint has stored yet. */
   CHECKPOINTS(14),
   /** Raft entries. */
   LOG(7),

@@ -62,8 +62,8 @@ public record DataPlaneConfig(
   }
 
   /**
-   * Returns the buffered changes of all partitions above which checkpoints start. The rest of the
-   * grant receives changes while they run.
+   * Returns the segments and buffered changes of all partitions above which checkpoints start. The
+   * rest of the grant receives changes while they run.
    */
   public long checkpointBytes() {
     return memory.getGrantedBytes(MemoryGrant.CHECKPOINTS) * 2 / 3;

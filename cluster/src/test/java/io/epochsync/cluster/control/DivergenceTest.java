@@ -16,7 +16,7 @@ class DivergenceTest {
   @Test
   void divergedFollowerKeepsItsDataAcrossRestartsUntilItIsWiped() {
     TestNode node = partition.getFollowers().getFirst();
-    deleteFeed(node);
+    corruptFeed(node);
     partition.assertWritable();
     cluster.runFor(3_000);
     assertOnlyDivergedNodeIs(node);
@@ -38,7 +38,7 @@ class DivergenceTest {
   @Test
   void divergedLeaderStopsAndItsFollowersContinue() {
     TestNode node = partition.getFollowers().getFirst();
-    deleteFeed(node);
+    corruptFeed(node);
     transferLeadership(node);
     partition.assertWritable();
     cluster.runFor(5_000);
@@ -49,7 +49,7 @@ class DivergenceTest {
   @Test
   void twoDifferentReplicasDoNotServeUntilTheThirdDecides() {
     TestNode node = cluster.getNode(0);
-    deleteFeed(node);
+    corruptFeed(node);
     cluster.stopNode(cluster.getNode(2));
     cluster.runFor(5_000);
     partition.assertWritable();
@@ -65,8 +65,8 @@ class DivergenceTest {
     assertOnlyDivergedNodeIs(node);
   }
 
-  private void deleteFeed(TestNode node) {
-    partition.replaceRow(node, Table.FEED_TAIL.createKey(SinglePartition.TEAM), null);
+  private void corruptFeed(TestNode node) {
+    partition.corruptFeed(node);
     cluster.waitUntilSettled();
   }
 

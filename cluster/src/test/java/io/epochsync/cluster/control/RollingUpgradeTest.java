@@ -3,7 +3,6 @@ package io.epochsync.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.AdminCall;
-import io.epochsync.core.store.Table;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +64,7 @@ class RollingUpgradeTest {
   @Test
   void firstEntryWithADigestExposesAnEarlierDivergence() {
     cluster.getNodes().forEach(node -> restartWithLevels(node, 2));
-    partition.replaceRow(cluster.getNode(2), Table.FEED_TAIL.createKey(SinglePartition.TEAM), null);
+    partition.corruptFeed(cluster.getNode(2));
     cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 2));
     cluster.runFor(3_000);
     cluster.getNodes().forEach(TestNode::killProcess);

@@ -11,12 +11,15 @@ import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.store.RowBatch;
+import io.epochsync.core.store.Table;
+import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -83,15 +86,30 @@ final class SinglePartition {
 
   /** Stops {@code node}, replaces the row at {@code key}, or deletes it for null, and starts it. */
   void replaceRow(TestNode node, byte[] key, byte @Nullable [] value) {
+    editStore(
+        node,
+        batch -> {
+          assertThat(node.openStore(0).get(key)).isNotNull();
+          if (value == null) {
+            batch.delete(key);
+          } else {
+            batch.put(key, value);
+          }
+        });
+  }
+
+  /** Restarts {@code node} with a feed that has lost its changes, and continues at offset 100. */
+  void corruptFeed(TestNode node) {
+    ByteWriter tail = new ByteWriter().writeString(TEAM).writeVarint(0).writeVarint(100);
+    byte[] row = tail.writeVarint(0).writeBytes(new byte[0]).toByteArray();
+    editStore(node, batch -> batch.put(Table.FEED_TAIL.createKey(TEAM), row));
+  }
+
+  private void editStore(TestNode node, Consumer<RowBatch> edit) {
     cluster.runFor(1_000); // A follower applies entries lazily.
     cluster.stopNode(node);
-    assertThat(node.openStore(0).get(key)).isNotNull();
     RowBatch batch = new RowBatch();
-    if (value == null) {
-      batch.delete(key);
-    } else {
-      batch.put(key, value);
-    }
+    edit.accept(batch);
     node.openStore(0).write(batch);
     node.openStore(0).sync();
     startNode(node);

@@ -14,6 +14,7 @@ import io.epochsync.core.model.Invariants;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientStorage;
+import io.epochsync.core.patient.TeamSegments;
 import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Checkpoint;
@@ -118,6 +119,7 @@ public final class Partition {
     Team.loadTeams(store, partition.store.changes, partition::getOrCreateTeam);
     Table.PATIENT_HEADER.migrateRows(
         store, PatientCopy.ROW_CODEC, partition.changes, partition::migrateCopy);
+    partition.storage.segments.load(store, partition::findCopy);
     return partition;
   }
 
@@ -180,6 +182,10 @@ public final class Partition {
 
   public HeldListing getHeldListing() {
     return heldListing;
+  }
+
+  public TeamSegments getSegments() {
+    return storage.segments;
   }
 
   /** Returns the approximate memory that the next checkpoint releases. */
@@ -257,8 +263,7 @@ public final class Partition {
 
   /** Returns the changes since the previous checkpoint, which must have finished. */
   public Checkpoint captureCheckpoint() {
-    Checkpoint checkpoint = changes.captureCheckpoint();
-    storage.replaceJournalBuffer();
+    Checkpoint checkpoint = storage.segments.captureCheckpoint(changes);
     PartitionHeader header =
         new PartitionHeader(
             highestFeatureLevel, appliedIndex, lastContentId, changes.getDigest().getValue());

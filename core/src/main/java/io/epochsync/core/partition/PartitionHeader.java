@@ -11,10 +11,10 @@ import io.epochsync.protocol.MalformedDataException;
 import java.util.Arrays;
 
 /**
- * The first row of a partition's store.
+ * The first row of a partition's store. It starts with the feature level of the store's format, so
+ * that an older release refuses the store.
  *
- * @param featureLevel the highest level of the applied entries, which is the format version of the
- *     store
+ * @param featureLevel the highest level of the applied entries
  * @param digest see {@link OutcomeDigest}; a row of release 0.1.0 has none
  */
 public record PartitionHeader(
@@ -43,19 +43,24 @@ public record PartitionHeader(
     batch.put(
         KEY,
         new ByteWriter()
-            .writeByte(featureLevel)
+            .writeByte(FeatureLevel.LATEST)
             .writeVarint(appliedIndex)
             .writeVarint(lastContentId)
             .writeLong(digest)
+            .writeByte(featureLevel)
             .toByteArray());
   }
 
   private static PartitionHeader decode(byte[] row) {
     ByteReader reader = new ByteReader(row);
+    int formatLevel = FeatureLevel.readLevel(reader, "partition store");
+    long appliedIndex = reader.readVarint();
+    long lastContentId = reader.readVarint();
+    long digest = reader.hasRemaining() ? reader.readLong() : 0;
     return new PartitionHeader(
-        FeatureLevel.readLevel(reader, "partition store"),
-        reader.readVarint(),
-        reader.readVarint(),
-        reader.hasRemaining() ? reader.readLong() : 0);
+        reader.hasRemaining() ? reader.readByte() : formatLevel,
+        appliedIndex,
+        lastContentId,
+        digest);
   }
 }

@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
  * causes no entry to be applied twice.
  *
  * @param unstoredImage the first image, or null if the store has an image row
- * @param chunks the journal entries that the store may lack, oldest first
+ * @param chains the journal entries that the store may lack, oldest first
  * @param lastEntry the number of the newest entry
  */
 public record ContentSnapshot(
     ContentRows rows,
     byte @Nullable [] unstoredImage,
-    List<JournalBuffer.Chunk> chunks,
+    List<JournalChain> chains,
     long lastEntry,
     Hashes hashes,
     ContentSizes sizes) {
@@ -111,23 +111,23 @@ public record ContentSnapshot(
 
   /** Visits the buffered entries after {@code entryCount}. Returns false if there is a gap. */
   boolean visitEntriesAfter(long entryCount, Consumer<JournalEntry> visitor) {
-    if (entryCount + 1 < (chunks.isEmpty() ? lastEntry + 1 : chunks.getFirst().firstEntry())) {
+    if (entryCount + 1 < (chains.isEmpty() ? lastEntry + 1 : chains.getFirst().firstEntry())) {
       return false;
     }
-    for (int index = 0; index < chunks.size(); index++) {
-      long endEntry =
-          index + 1 < chunks.size() ? chunks.get(index + 1).firstEntry() - 1 : lastEntry;
-      chunks.get(index).visitLastEntries(endEntry - entryCount, visitor);
-    }
+    chains.forEach(chain -> chain.visitEntriesAfter(entryCount, visitor));
     return true;
   }
 
   /** Passes the rows that the store lacks to {@code sink}. */
   void writeUnstoredRows(BiConsumer<byte[], byte[]> sink) {
+    writeUnstoredImage(sink);
+    chains.forEach(chain -> sink.accept(rows.createKey(chain.firstEntry()), encodeChain(chain)));
+  }
+
+  void writeUnstoredImage(BiConsumer<byte[], byte[]> sink) {
     if (unstoredImage != null) {
       sink.accept(rows.createKey(IMAGE_POSITION), encodeImageRow(0, unstoredImage));
     }
-    chunks.forEach(chunk -> sink.accept(rows.createKey(chunk.firstEntry()), encodeChunk(chunk)));
   }
 
   /** Replaces the stored and buffered journal by one row. */
@@ -195,7 +195,7 @@ public record ContentSnapshot(
       return null;
     }
     long[] entryCount = {new ByteReader(imageRow).readVarint()};
-    if (!chunks.isEmpty()) {
+    if (!chains.isEmpty()) {
       exported.forEach(
           (key, value) -> {
             if (ContentRows.readPosition(key) > IMAGE_POSITION) {
@@ -244,9 +244,9 @@ public record ContentSnapshot(
     }
   }
 
-  private static byte[] encodeChunk(JournalBuffer.Chunk chunk) {
+  private static byte[] encodeChain(JournalChain chain) {
     JournalRow row = new JournalRow();
-    chunk.visitLastEntries(Long.MAX_VALUE, row::addEntry);
+    chain.visitEntriesAfter(0, row::addEntry);
     return row.encode();
   }
 

@@ -7,27 +7,35 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored and buffered content of one patient copy: an image and a journal. A write appends
- * bytes to a buffer; a checkpoint stores the buffer as one row. It merges the rows when they are
- * many, and folds the journal into the image when it is long. Owned by the state thread.
+ * The stored and buffered content of one patient copy: an image and a journal. The newest entries
+ * are buffered in a {@link TeamSegment}, whose flush stores them as one row. It merges the rows
+ * when they are many, and folds the journal into the image when it is long. Owned by the state
+ * thread.
  */
 public final class PatientContent {
   private static final int MIN_ROWS_TO_MERGE = 8;
   private static final int MAX_JOURNAL_BYTES = 1 << 20;
   private static final int MAX_ENTRIES_TO_SEARCH = 512;
 
+  /** About the size of an entry without its key and operations. */
+  private static final int ENTRY_OVERHEAD_BYTES = 24;
+
+  static final long NO_ID = 0;
+  private static final ContentRows NO_ROWS = new ContentRows(NO_ID, List.of(), true);
+
   private final long id;
   private byte @Nullable [] unstoredImage;
   private @Nullable StagedRows stagedRows;
-  private JournalBuffer.@Nullable Chunk flushingChunk;
-  private int bufferedBytes;
+  private @Nullable JournalChain flushingChain;
+  private long bufferedBytes;
   private long lastBufferedPosition;
-  private long firstBufferedEntry;
+  private int bufferedCount;
   private long entryCount;
   private int storedRowCount;
   private long storedJournalBytes;
   private long recordBytesBound;
   private boolean hasPurgedData;
+  private boolean isDeleted;
 
   /** Counts the folds that have added or removed a {@link ContentPage}. */
   int pageGeneration;
@@ -83,9 +91,9 @@ public final class PatientContent {
         + bufferedBytes;
   }
 
-  /** Returns whether {@link #append} has charged unstored entries for their decoded form. */
+  /** Returns whether {@link #linkEntry} has charged unstored entries for their decoded form. */
   boolean hasLongBuffer() {
-    return Math.max(bufferedBytes, flushingChunk == null ? 0 : flushingChunk.byteCount())
+    return Math.max(bufferedBytes, flushingChain == null ? 0 : flushingChain.byteCount())
         > MAX_JOURNAL_BYTES;
   }
 
@@ -95,46 +103,66 @@ public final class PatientContent {
         > Math.clamp(recordBytesBound / 2, sizes.getMinFoldBytes(), MAX_JOURNAL_BYTES);
   }
 
-  /**
-   * Appends {@code entry} and returns the memory that it takes until the next checkpoint. In a long
-   * buffer, that includes the memory of a load or a fold.
-   */
-  long append(JournalEntry entry, JournalBuffer journal) {
-    entryCount++;
-    if (bufferedBytes == 0) {
-      firstBufferedEntry = entryCount;
-    }
-    JournalBuffer.Location location = journal.append(entry, lastBufferedPosition);
-    lastBufferedPosition = location.position();
-    bufferedBytes += location.byteCount();
-    recordBytesBound += entry.operations().getByteCount();
-    hasPurgedData |= entry.kind() == JournalEntry.Kind.RECORD_PURGED;
-    return location.byteCount()
-        + (bufferedBytes > MAX_JOURNAL_BYTES ? entry.estimateDecodedBytes() : 0);
+  boolean hasBufferedEntries() {
+    return bufferedCount > 0;
   }
 
-  ContentSnapshot createSnapshot(PatientStorage storage) {
-    List<JournalBuffer.Chunk> chunks = new ArrayList<>(2);
-    if (flushingChunk != null) {
-      chunks.add(flushingChunk);
+  /** Returns the distance from {@code position} to the last buffered entry, or 0. */
+  long computeLink(long position) {
+    return hasBufferedEntries() ? position - lastBufferedPosition : 0;
+  }
+
+  /** Updates the header by {@code entry}, which {@link #linkEntry} must get too. */
+  void countEntry(JournalEntry entry) {
+    entryCount++;
+    recordBytesBound += entry.operations().getByteCount();
+  }
+
+  /**
+   * Adds {@code entry}, which is at {@code position} of the segment, to the buffer. In a long
+   * buffer it returns the memory that the entry adds to a load or a fold, and otherwise 0.
+   */
+  long linkEntry(JournalEntry entry, long position) {
+    lastBufferedPosition = position;
+    bufferedCount++;
+    bufferedBytes +=
+        ENTRY_OVERHEAD_BYTES + entry.key().length() + entry.operations().getByteCount();
+    hasPurgedData |= entry.kind() == JournalEntry.Kind.RECORD_PURGED;
+    return bufferedBytes > MAX_JOURNAL_BYTES ? entry.estimateDecodedBytes() : 0;
+  }
+
+  ContentSnapshot createSnapshot(TeamSegment segment, PatientStorage storage) {
+    if (isDeleted) {
+      return new ContentSnapshot(
+          NO_ROWS, null, List.of(), entryCount, storage.hashes, storage.sizes);
     }
-    if (bufferedBytes > 0) {
-      chunks.add(
-          storage.journal.createChunk(lastBufferedPosition, firstBufferedEntry, bufferedBytes));
+    List<JournalChain> chains = new ArrayList<>(2);
+    if (flushingChain != null) {
+      chains.add(flushingChain);
+    }
+    if (hasBufferedEntries()) {
+      chains.add(
+          new JournalChain(
+              segment.getRecords(),
+              lastBufferedPosition,
+              entryCount - bufferedCount + 1,
+              bufferedCount,
+              bufferedBytes));
     }
     return new ContentSnapshot(
-        createRows(), unstoredImage, chunks, entryCount, storage.hashes, storage.sizes);
+        createRows(), unstoredImage, chains, entryCount, storage.hashes, storage.sizes);
   }
 
   /**
    * Returns the outcome of {@code key} from the buffered entries. The search starts at the newest,
    * near which a retry's original is. Null means that the image must decide.
    */
-  @Nullable KeyOutcome findBufferedOutcome(String key, PatientStorage storage) {
+  @Nullable KeyOutcome findBufferedOutcome(
+      String key, TeamSegment segment, PatientStorage storage) {
     int searchedCount = 0;
-    for (JournalBuffer.Chunk chunk : createSnapshot(storage).chunks().reversed()) {
-      for (var cursor = new JournalBuffer.ReverseCursor(chunk); cursor.moveToPrevious(); ) {
-        JournalEntry entry = cursor.readEntry();
+    for (JournalChain chain : createSnapshot(segment, storage).chains().reversed()) {
+      for (var cursor = chain.new ReverseCursor(); cursor.hasPrevious(); ) {
+        JournalEntry entry = cursor.readPrevious();
         if (++searchedCount > MAX_ENTRIES_TO_SEARCH
             || (entry.kind() != JournalEntry.Kind.APPLIED
                 && entry.kind() != JournalEntry.Kind.HELD)) {
@@ -148,23 +176,31 @@ public final class PatientContent {
     return null;
   }
 
-  /** Adds the buffered content to {@code checkpoint} and returns the matching header. */
-  Header captureRows(
-      Checkpoint checkpoint, long keyHorizonMillis, long heldBytes, PatientStorage storage) {
-    if (bufferedBytes > 0 || unstoredImage != null) {
-      captureChanges(checkpoint, keyHorizonMillis, heldBytes, storage);
+  /**
+   * Adds the unstored content of {@code copy} to {@code checkpoint}, and returns the matching
+   * header. The buffered entries stay in their segment unless {@code mustFlush} is set.
+   */
+  Header captureRows(Checkpoint checkpoint, PatientCopy copy, boolean mustFlush) {
+    if (hasBufferedEntries() ? mustFlush : unstoredImage != null) {
+      captureChanges(
+          checkpoint, copy.createSnapshot(), copy.getKeyHorizonMillis(), copy.getHeldBytes());
+    } else if (unstoredImage != null) {
+      ContentSnapshot snapshot = copy.createSnapshot();
+      checkpoint.addStep((_, batch) -> snapshot.writeUnstoredImage(batch::put));
+      checkpoint.addCompletion(() -> unstoredImage = null);
     }
     if (stagedRows != null) {
       checkpoint.addCompletion(() -> stagedRows = null);
     }
-    return createHeader();
+    return new Header(id, entryCount, storedRowCount, storedJournalBytes, recordBytesBound);
   }
 
+  /** Returns the header of the stored rows and one more with the buffered entries. */
   Header createHeader() {
     return new Header(
         id,
         entryCount,
-        storedRowCount + Integer.signum(bufferedBytes),
+        storedRowCount + Integer.signum(bufferedCount),
         storedJournalBytes + bufferedBytes,
         recordBytesBound);
   }
@@ -174,22 +210,22 @@ public final class PatientContent {
   }
 
   private void captureChanges(
-      Checkpoint checkpoint, long keyHorizonMillis, long heldBytes, PatientStorage storage) {
-    ContentSnapshot snapshot = createSnapshot(storage);
-    flushingChunk = bufferedBytes == 0 ? null : snapshot.chunks().getLast();
+      Checkpoint checkpoint, ContentSnapshot snapshot, long keyHorizonMillis, long heldBytes) {
+    flushingChain = hasBufferedEntries() ? snapshot.chains().getLast() : null;
+    bufferedCount = 0;
     bufferedBytes = 0;
-    if (flushingChunk != null) {
+    if (flushingChain != null) {
       storedRowCount++;
-      storedJournalBytes += flushingChunk.byteCount();
+      storedJournalBytes += flushingChain.byteCount();
     }
     // The threshold depends on the ID so that patients with equal histories do not fold together.
     boolean hasManyRows = storedRowCount > MIN_ROWS_TO_MERGE + id % MIN_ROWS_TO_MERGE;
     // A fold copies every held write, so the journal must outweigh them.
     if (hasPurgedData
-        || (hasLongJournal(storage.sizes) && storedJournalBytes > heldBytes * 2)
+        || (hasLongJournal(snapshot.sizes()) && storedJournalBytes > heldBytes * 2)
         || (unstoredImage != null && LegacyImage.isUncompressed(unstoredImage))) {
       captureFold(checkpoint, snapshot, keyHorizonMillis);
-    } else if (hasManyRows && !hasLongJournal(storage.sizes)) {
+    } else if (hasManyRows && !hasLongJournal(snapshot.sizes())) {
       storedRowCount = 1;
       checkpoint.addStep(snapshot::mergeJournal);
     } else {
@@ -197,7 +233,7 @@ public final class PatientContent {
     }
     checkpoint.addCompletion(
         () -> {
-          flushingChunk = null;
+          flushingChain = null;
           unstoredImage = null;
         });
   }
@@ -205,6 +241,10 @@ public final class PatientContent {
   /** Adds the deletion of every row of this content to {@code checkpoint}. */
   public void captureDeletion(Checkpoint checkpoint) {
     checkpoint.addStep(createRows()::deleteRows);
+    isDeleted = true;
+    bufferedCount = 0;
+    stagedRows = null;
+    unstoredImage = null;
   }
 
   private void captureFold(Checkpoint checkpoint, ContentSnapshot snapshot, long keyHorizonMillis) {

@@ -8,6 +8,7 @@ import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.PagedValue;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.Store;
+import io.epochsync.protocol.Event;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.Collections;
@@ -38,6 +39,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   /** That of {@link #admission}, which a lookup then need not load. */
   private final String patient;
 
+  final TeamSegment segment;
   PatientContent content;
   @Nullable WriteView view;
   private Role role;
@@ -56,6 +58,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   private long cancellationIndex;
 
   private boolean isEvicted;
+  private boolean isFlushDue;
 
   /** The order of the constants is part of the storage format. */
   public enum Role {
@@ -90,6 +93,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     this.storage = storage;
     admission = row.admission;
     patient = admission.patient;
+    segment = storage.segments.getSegment(admission.team);
     content = new PatientContent(row.content);
     updateAssignment(row.role, row.assignment);
     version = row.version;
@@ -105,6 +109,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     this.storage = storage;
     this.admission = admission;
     patient = admission.patient;
+    segment = storage.segments.getSegment(admission.team);
     updateAssignment(received.summary().role(), received.summary().assignment());
     content = received.content();
     applySummary(received.summary());
@@ -201,7 +206,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   }
 
   public ContentSnapshot createSnapshot() {
-    return content.createSnapshot(storage);
+    return content.createSnapshot(segment, storage);
   }
 
   /** Loads this object into the CPU cache. The caller must consume the result. */
@@ -256,7 +261,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   public void cancelDecisions() {
     cancellationIndex = storage.appliedIndex.getAsLong();
     markDirty();
-    if (isPinned()) {
+    if (view != null && view.hasPendingEntries()) {
       discardView();
     }
   }
@@ -289,14 +294,13 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   public void advanceKeyHorizon(long timeMillis) {
     keyHorizonMillis = Math.max(keyHorizonMillis, timeMillis);
+    markDirty();
   }
 
-  /** Appends an entry that takes the next version and has the feed position {@code offset}. */
-  public void appendChange(JournalEntry entry, long offset) {
-    Invariants.checkEqual(version + 1, entry.version(), "next version", admission);
-    version++;
-    changeEndOffset = offset + 1;
-    appendEntry(entry);
+  /** Appends {@code entry}, which takes the next version, and its {@code change} to the feed. */
+  public void appendChange(JournalEntry entry, Event.Change change) {
+    advanceVersion(entry, change.offset());
+    appendEntry(entry, change);
     if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
       purgeEndOffset = changeEndOffset;
       addPurgedRecord(entry.key());
@@ -312,11 +316,41 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   /** Appends {@code entry} to the journal, and lists its held write if it has one. */
   public void appendEntry(JournalEntry entry) {
+    appendEntry(entry, null);
+  }
+
+  /** Restores what the copy's row lacks of {@code record}. */
+  void restoreEntry(SegmentRecord record) {
+    if (record.offset() != SegmentRecord.NO_OFFSET && record.entry().version() > version) {
+      advanceVersion(record.entry(), record.offset());
+      content.countEntry(record.entry());
+    }
+  }
+
+  /** Makes the next checkpoint move the buffered entries to the content's rows. */
+  void requestFlush() {
+    if (content.hasBufferedEntries()) {
+      isFlushDue = true;
+      markDirty();
+    }
+  }
+
+  private void advanceVersion(JournalEntry entry, long offset) {
+    Invariants.checkEqual(version + 1, entry.version(), "next version", admission);
+    version++;
+    changeEndOffset = offset + 1;
+  }
+
+  private void appendEntry(JournalEntry entry, Event.@Nullable Change change) {
     if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
       cancelDecisions();
     }
-    storage.changes.addBufferedBytes(content.append(entry, storage.journal));
-    markDirty();
+    content.countEntry(entry);
+    segment.appendEntry(this, entry, change);
+    // restoreEntry repeats all that these two kinds do to the row.
+    if (entry.kind() != JournalEntry.Kind.APPLIED && entry.kind() != JournalEntry.Kind.MIRRORED) {
+      markDirty();
+    }
     if (image != null) {
       image.applyEntry(entry);
     }
@@ -352,9 +386,11 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   @Override
   protected Row captureRow(Checkpoint checkpoint) {
+    boolean mustFlush = isFlushDue || isEvicted;
+    isFlushDue = false;
     return new Row(
         admission,
-        content.captureRows(checkpoint, keyHorizonMillis, heldBytes, storage),
+        content.captureRows(checkpoint, this, mustFlush),
         role,
         assignment,
         version,
@@ -372,6 +408,11 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
         + patient.length()
         + 300L * getHeldWrites().size()
         + 100L * getPurgedRecords().size();
+  }
+
+  @Override
+  protected boolean hasDeferredChanges() {
+    return content.hasBufferedEntries();
   }
 
   @Override

@@ -9,14 +9,13 @@ import java.util.function.LongSupplier;
 public final class PatientStorage {
   public final CachedStore store;
   public final Hashes hashes;
+  public final TeamSegments segments = new TeamSegments();
   final ContentSizes sizes;
   final ChangeTracker changes;
   final LongSupplier appliedIndex;
   final AssignmentInterner assignments = new AssignmentInterner();
 
   final PendingEntries pendingEntries = new PendingEntries();
-
-  JournalBuffer journal = new JournalBuffer();
 
   public PatientStorage(
       CachedStore store, Hashes hashes, ContentSizes sizes, LongSupplier appliedIndex) {
@@ -25,11 +24,6 @@ public final class PatientStorage {
     this.sizes = sizes;
     this.appliedIndex = appliedIndex;
     changes = store.changes;
-  }
-
-  /** Starts a new buffer. A checkpoint must have captured every entry of the current one. */
-  public void replaceJournalBuffer() {
-    journal = new JournalBuffer();
   }
 
   /** Forgets the decisions that have not been applied, because they may never commit. */

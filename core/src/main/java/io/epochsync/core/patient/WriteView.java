@@ -186,7 +186,7 @@ public final class WriteView extends Cache.Item {
         return KeyOutcome.of(entry, storage.hashes);
       }
     }
-    return copy.content.findBufferedOutcome(key, storage);
+    return copy.content.findBufferedOutcome(key, copy.segment, storage);
   }
 
   private List<JournalEntry> listPendingEntries() {

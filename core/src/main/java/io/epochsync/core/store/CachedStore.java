@@ -22,7 +22,7 @@ public final class CachedStore {
   private @Nullable Prefetch prefetch;
   private long blockingLoadCount;
   int unloadedPageCount;
-  int dirtyPageCount;
+  int changedPageCount;
 
   /** Unwinds an attempt. */
   private static final class MissException extends RuntimeException {
@@ -57,9 +57,9 @@ public final class CachedStore {
     return blockingLoadCount;
   }
 
-  /** Returns the number of pages that only a checkpoint can release. */
-  public int getDirtyPageCount() {
-    return dirtyPageCount;
+  /** Returns the number of pages that only a checkpoint with a flush can release. */
+  public int getChangedPageCount() {
+    return changedPageCount;
   }
 
   public boolean hasUnloadedPages() {
@@ -93,7 +93,7 @@ public final class CachedStore {
       prefetch.addLoad(load);
       throw new MissException();
     }
-    blockingLoadCount++;
+    blockingLoadCount += isAttached() ? 1 : 0;
     load.job().apply(store).install();
   }
 

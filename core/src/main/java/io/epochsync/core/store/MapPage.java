@@ -31,6 +31,9 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
   /** Exposes a load that started before the page was last in memory. */
   private int loadCount;
 
+  /** Whether the page is dirty, or a value has deferred changes. */
+  private boolean isChanged;
+
   private boolean isCheckpointing;
   private boolean isDeleted;
 
@@ -106,8 +109,13 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
   }
 
   void markDirty() {
-    store.dirtyPageCount += persistence.isDirty ? 0 : 1;
+    setChanged(true);
     store.changes.markDirty(persistence);
+  }
+
+  void setChanged(boolean value) {
+    store.changedPageCount += Boolean.compare(value, isChanged);
+    isChanged = value;
   }
 
   void deletePage() {
@@ -137,7 +145,7 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
   protected void shrink(boolean wasRecentlyUsed) {
     List<V> loaded = Objects.requireNonNull(values);
     if (!wasRecentlyUsed
-        && !persistence.isDirty
+        && !isChanged
         && !isCheckpointing
         && loaded.stream().noneMatch(PagedValue::isPinned)) {
       values = null;
@@ -156,13 +164,14 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
   }
 
   private void capturePage(Checkpoint checkpoint) {
-    store.dirtyPageCount--;
     if (isDeleted) {
+      setChanged(false);
       return;
     }
     List<R> rows =
         Objects.requireNonNull(values).stream().map(value -> value.captureRow(checkpoint)).toList();
     measureValues();
+    setChanged(values.stream().anyMatch(PagedValue::hasDeferredChanges));
     isCheckpointing = true;
     checkpoint.addStep(
         (_, batch) -> batch.put(map.createKey(Table.MAP_PAGE, firstKey), map.encodeRows(rows)));

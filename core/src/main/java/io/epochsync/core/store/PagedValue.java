@@ -20,6 +20,18 @@ public abstract class PagedValue<R> {
     return false;
   }
 
+  /** Returns whether the value has changes that only a later checkpoint adds to its rows. */
+  protected boolean hasDeferredChanges() {
+    return false;
+  }
+
+  /** Keeps the value's page in memory until it is captured without deferred changes. */
+  public final void markDeferred() {
+    if (page != null) {
+      page.setChanged(true);
+    }
+  }
+
   /** Makes the next checkpoint store the value, if it is in a map. */
   public final void markDirty() {
     if (page != null) {

@@ -40,7 +40,9 @@ public enum Table {
   FEED_REMOVAL,
   REMOVAL_INDEX,
   PURGE_HEAD,
-  UNERASED_PURGE;
+  UNERASED_PURGE,
+  SEGMENT,
+  SEGMENT_HEAD;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

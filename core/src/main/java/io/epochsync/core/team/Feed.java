@@ -1,6 +1,8 @@
 package io.epochsync.core.team;
 
+import io.epochsync.core.model.Invariants;
 import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.patient.TeamSegment;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Persistent;
@@ -8,7 +10,6 @@ import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import io.epochsync.protocol.ChangeRows;
 import io.epochsync.protocol.Event;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -22,8 +23,9 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A team's changes at dense offsets: sealed blocks and one open block, the tail. Offsets are
- * assigned here, when a committed entry is applied. Owned by the state thread.
+ * A team's changes at dense offsets: sealed blocks and one open block, the tail, whose changes are
+ * in the {@link TeamSegment}. Offsets are assigned here, when a committed entry is applied. Owned
+ * by the state thread.
  */
 public final class Feed extends Persistent {
   /** Readers of the tail share a chunk once it has this many changes. */
@@ -33,6 +35,7 @@ public final class Feed extends Persistent {
 
   private final String team;
   private final AccessLog accessLog;
+  private final TeamSegment segment;
   private final ChangeTracker changes;
   private final BuildCache cache;
   private final NavigableMap<Long, FeedBlock> sealedBlocks = new TreeMap<>();
@@ -49,15 +52,23 @@ public final class Feed extends Persistent {
   public record Segment(
       SharedBuild<byte[]> build, long startOffset, long endOffset, long estimatedBytes) {}
 
+  /** Only the releases up to 0.2.0 stored the tail's changes in {@code rows}. */
   private record TailRow(
       String team, long horizon, long startOffset, long cleanEpoch, byte[] rows) {}
 
-  Feed(String team, AccessLog accessLog, ChangeTracker changes, BuildCache cache) {
+  Feed(
+      String team,
+      AccessLog accessLog,
+      TeamSegment segment,
+      ChangeTracker changes,
+      BuildCache cache) {
     this.team = team;
     this.accessLog = accessLog;
     this.changes = changes;
     this.cache = cache;
+    this.segment = segment;
     openTail(0, 0);
+    segment.setTail(new Tail());
   }
 
   static void loadFeeds(Store store, Function<String, Feed> feeds) {
@@ -75,9 +86,12 @@ public final class Feed extends Persistent {
           Feed feed = feeds.apply(row.team);
           feed.horizon = row.horizon;
           feed.openTail(row.startOffset, row.cleanEpoch);
-          new ChangeRows(row.startOffset, row.rows, 0, row.rows.length)
-              .decode()
-              .forEach(feed::extendTail);
+          if (row.rows.length > 0) {
+            new ChangeRows(row.startOffset, row.rows, 0, row.rows.length)
+                .decode()
+                .forEach(feed.segment::appendMigratedChange);
+            feed.changes.markDirty(feed);
+          }
         });
   }
 
@@ -186,12 +200,12 @@ public final class Feed extends Persistent {
     }
   }
 
-  /** Returns the scrub of every block that contains data which has been removed by now. */
+  /**
+   * Returns the scrub of every block that contains data which has been removed by now. The next
+   * checkpoint deletes that data from the team's segment and patients.
+   */
   public FeedScrub startScrub() {
-    if (tail.hasRemovedData()) {
-      sealTail();
-      changes.markDirty(this);
-    }
+    segment.sealSegment();
     return new FeedScrub(sealedBlocks, tail.getStartOffset(), cache);
   }
 
@@ -200,9 +214,8 @@ public final class Feed extends Persistent {
     return sealedBlocks.isEmpty() ? tail.getStartOffset() : sealedBlocks.firstKey();
   }
 
-  void append(Event.Change change) {
-    changes.addBufferedBytes(extendTail(change));
-    changes.markDirty(this);
+  /** Call it after each change. */
+  void sealFullTail() {
     if (tail.isFull()) {
       sealTail();
     }
@@ -212,37 +225,23 @@ public final class Feed extends Persistent {
   protected void captureRows(Checkpoint checkpoint) {
     blocksToWrite.forEach(block -> block.captureRows(checkpoint, cache));
     blocksToWrite.clear();
-    ChangeRows rows = tailChanges.captureRows(tail.getStartOffset(), tail.getEndOffset()).get();
-    long currentHorizon = horizon;
-    long cleanEpoch = tail.getCleanEpoch();
-    checkpoint.addStep(
-        (store, batch) ->
-            batch.put(
-                Table.FEED_TAIL.createKey(team),
-                TAIL_CODEC.encode(
-                    new TailRow(
-                        team,
-                        currentHorizon,
-                        rows.firstOffset(),
-                        cleanEpoch,
-                        Arrays.copyOf(rows.bytes(), rows.end())))));
+    checkpoint.putRow(
+        Table.FEED_TAIL.createKey(team),
+        TAIL_CODEC,
+        new TailRow(team, horizon, tail.getStartOffset(), tail.getCleanEpoch(), new byte[0]));
   }
 
   private void openTail(long startOffset, long cleanEpoch) {
-    tailChanges = new UnstoredChanges(startOffset);
+    tailChanges = new UnstoredChanges(startOffset, segment::getRecords);
     tail = FeedBlock.open(team, startOffset, cleanEpoch, accessLog, tailChanges);
-  }
-
-  private int extendTail(Event.Change change) {
-    int rowBytes = tailChanges.appendChange(change);
-    tail.countChange(rowBytes, change.committedAtMillis());
-    return rowBytes;
   }
 
   private void sealTail() {
     if (tail.getChangeCount() > 0) {
       sealedBlocks.put(tail.getStartOffset(), tail);
       blocksToWrite.add(tail);
+      tailChanges.retainRecords();
+      changes.markDirty(this);
       openTail(tail.getEndOffset(), accessLog.getLastEpoch());
       chunkEndOffsets.clear();
     }
@@ -252,5 +251,31 @@ public final class Feed extends Persistent {
       FeedBlock block, long fromOffset, long toOffset, SizeEstimator estimator) {
     return estimator.estimateBytes(
         block.estimateRawBytes(fromOffset, toOffset), toOffset - fromOffset);
+  }
+
+  private final class Tail implements TeamSegment.FeedTail {
+    @Override
+    public void addChange(long offset, long position, int rowBytes, long committedAtMillis) {
+      if (offset >= tail.getStartOffset()) {
+        Invariants.checkEqual(tail.getEndOffset(), offset, "feed offset", team);
+        tailChanges.addChange(position, rowBytes);
+        tail.countChange(rowBytes, committedAtMillis);
+      }
+    }
+
+    @Override
+    public long getFirstPosition() {
+      return tailChanges.getFirstPosition();
+    }
+
+    @Override
+    public long getIndexBytes() {
+      return tailChanges.getIndexBytes();
+    }
+
+    @Override
+    public void sealTail() {
+      Feed.this.sealTail();
+    }
   }
 }

@@ -61,7 +61,7 @@ public final class Team extends Persistent {
     this.name = name;
     changes = storage.store.changes;
     accessLog = new AccessLog(name, storage.store);
-    feed = new Feed(name, accessLog, changes, cache);
+    feed = new Feed(name, accessLog, storage.segments.getSegment(name), changes, cache);
     deviceRegistry = new DeviceRegistry(name, storage.store);
   }
 
@@ -248,8 +248,8 @@ public final class Team extends Persistent {
       PatientCopy copy, JournalEntry entry, String user, long committedAtMillis) {
     long offset = feed.getHeadOffset();
     changes.getDigest().add(offset, entry.version());
-    copy.appendChange(entry, offset);
-    feed.append(
+    copy.appendChange(
+        entry,
         new Event.Change(
             copy.getPatient(),
             entry.version(),
@@ -257,6 +257,7 @@ public final class Team extends Persistent {
             committedAtMillis,
             entry.operations(),
             offset));
+    feed.sealFullTail();
   }
 
   @Override

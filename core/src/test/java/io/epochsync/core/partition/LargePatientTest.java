@@ -113,6 +113,7 @@ final class LargePatientTest extends PatientFixture {
     TestReplica leader = cluster.getLeader(home);
     leader.trimCaches();
     cluster.writeMutation(home, NURSE, mutations.get(10));
+    leader.getPartition().getSegments().requestFlush();
     leader.getPartition().captureCheckpoint().write(leader.getStore());
 
     assertThat(cluster.writeRecords(home, "p1", Operation.delete("r9000")))

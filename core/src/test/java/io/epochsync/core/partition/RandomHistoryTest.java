@@ -79,6 +79,11 @@ final class RandomHistoryTest {
     /** Runs one of the three phases of a checkpoint, so that commands apply between them. */
     void advanceCheckpoint() {
       if (checkpoint == null) {
+        switch (random.nextInt(6)) {
+          case 0 -> replica.getPartition().getSegments().requestFlush();
+          case 1 -> replica.getPartition().getSegments().releaseMemory(1);
+          default -> replica.trimCaches();
+        }
         checkpoint = replica.getPartition().captureCheckpoint();
         isCheckpointWritten = false;
       } else if (!isCheckpointWritten) {

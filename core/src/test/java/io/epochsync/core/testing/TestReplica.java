@@ -91,7 +91,13 @@ public final class TestReplica implements BuildCache, PartitionListener {
     return prepared;
   }
 
+  /** Writes a checkpoint that flushes every segment. */
   public void writeCheckpoint() {
+    partition.getSegments().requestFlush();
+    writeCheckpointWithoutFlush();
+  }
+
+  public void writeCheckpointWithoutFlush() {
     Checkpoint checkpoint = partition.captureCheckpoint();
     checkpoint.write(store);
     checkpoint.finish();

@@ -4,16 +4,18 @@ import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.patient.TeamSegments;
 import io.epochsync.core.store.Cache;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ToLongFunction;
 
 /**
- * Keeps the buffered changes of all partitions within their budget by checkpointing the largest
- * buffers, and pauses bulk writes while checkpoints fall behind. Half of the budget is kept free
- * for bursts, which then need no checkpoint. Owned by the event loop.
+ * Keeps the segments and buffered changes of all partitions within their budget by flushing the
+ * largest segments, and pauses bulk writes while checkpoints fall behind. A third of the budget is
+ * kept free for bursts, which then need no checkpoint. Owned by the event loop.
  *
  * <p>It also bounds the log that a restart replays, by checkpointing and syncing while the node has
  * no bulk load. Under bulk load, the budget and the size of the log are the bounds.
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointScheduler {
   private static final long INTERVAL_MILLIS = 200;
   private static final int MAX_RUNNING_CHECKPOINTS = 4;
+
+  /** Bounds the time for which capturing a checkpoint occupies the event loop. */
+  private static final long MAX_FLUSH_BYTES = 4 << 20;
 
   /** About 100,000 single writes or 500,000 queued ones, which are a few seconds of replay. */
   private static final long MAX_REPLAY_COST = 48 << 20;
@@ -44,52 +49,51 @@ public final class CheckpointScheduler {
         });
   }
 
-  private static int countDirtyPages(@Nullable PartitionStateMachine machine) {
-    return machine == null ? 0 : machine.getState().store.getDirtyPageCount();
-  }
-
   /** Starts at most one, because capturing a checkpoint occupies the event loop. */
   private void startCheckpoint() {
     long budgetBytes = context.config.checkpointBytes();
-    long bufferedBytes = 0;
-    long checkpointingBytes = 0;
-    long dirtyPageCount = 0;
-    PartitionStateMachine largest = null;
-    PartitionStateMachine dirtiest = null;
-    for (PartitionReplica replica : context.replicas.values()) {
-      PartitionStateMachine machine = replica.getStateMachine();
-      long byteCount = machine.getState().getBufferedBytes();
-      bufferedBytes += byteCount;
-      checkpointingBytes += machine.getCheckpointingBytes();
-      if (machine.isIdle()
-          && byteCount > (largest == null ? 0 : largest.getState().getBufferedBytes())) {
-        largest = machine;
-      }
-      dirtyPageCount += countDirtyPages(machine);
-      if (machine.isIdle() && countDirtyPages(machine) > countDirtyPages(dirtiest)) {
-        dirtiest = machine;
-      }
-    }
-    // Changed pages cannot leave their cache before a checkpoint.
+    List<PartitionStateMachine> machines = listMachines();
+    long usedBytes = sumValues(machines, PartitionStateMachine::getReleasableBytes);
+    // Changed pages cannot leave their cache before a flush.
     Cache pages = context.caches.pages();
     boolean lacksPages =
         pages.getUsedBytes() > pages.getBudgetBytes() * 15 / 16
-            && dirtyPageCount > pages.getItemCount() * 2L / 3;
-    largest = lacksPages && bufferedBytes <= budgetBytes ? dirtiest : largest;
+            && sumValues(machines, CheckpointScheduler::countChangedPages)
+                > pages.getItemCount() * 2L / 3;
     context.bulkWrites.setPaused(
-        bufferedBytes + checkpointingBytes > budgetBytes * 3 / 2
+        usedBytes + sumValues(machines, PartitionStateMachine::getCheckpointingBytes)
+                > budgetBytes * 3 / 2
             || (lacksPages && pages.getUsedBytes() > pages.getBudgetBytes() * 5 / 4));
     int maxRunningCount =
-        bufferedBytes > budgetBytes || lacksPages
+        usedBytes > budgetBytes || lacksPages
             ? MAX_RUNNING_CHECKPOINTS
-            : bufferedBytes > budgetBytes / 2 && !context.isUnderBulkLoad() ? 1 : 0;
+            : usedBytes > budgetBytes * 2 / 3 && !context.isUnderBulkLoad() ? 1 : 0;
     // On a full disk a checkpoint blocks its thread, which long reads also need.
     if (context.host.getLogStatus().isDiskFull()) {
       maxRunningCount = Math.min(1, maxRunningCount);
     }
-    if (largest != null && runningCount < maxRunningCount) {
-      runCheckpoint(largest);
+    if (runningCount >= maxRunningCount) {
+      return;
     }
+    if (lacksPages && usedBytes <= budgetBytes) {
+      findLargest(machines, CheckpointScheduler::countChangedPages).ifPresent(this::releasePages);
+    } else if (sumValues(machines, CheckpointScheduler::getBufferedBytes) > usedBytes / 4) {
+      findLargest(machines, CheckpointScheduler::getBufferedBytes).ifPresent(this::runCheckpoint);
+    } else {
+      findLargest(machines, PartitionStateMachine::getReleasableBytes)
+          .ifPresent(this::releaseSegments);
+    }
+  }
+
+  private void releasePages(PartitionStateMachine machine) {
+    machine.getState().getSegments().requestFlush();
+    runCheckpoint(machine);
+  }
+
+  private void releaseSegments(PartitionStateMachine machine) {
+    TeamSegments segments = machine.getState().getSegments();
+    segments.releaseMemory(Math.min(MAX_FLUSH_BYTES, segments.getMemoryBytes() / 2));
+    runCheckpoint(machine);
   }
 
   private void runCheckpoint(PartitionStateMachine machine) {
@@ -110,16 +114,12 @@ public final class CheckpointScheduler {
       return;
     }
     long maxCost = Math.min(MAX_REPLAY_COST, context.config.checkpointBytes());
-    List<PartitionStateMachine> machines =
-        context.replicas.values().stream().map(PartitionReplica::getStateMachine).toList();
-    if (machines.stream().mapToLong(PartitionStateMachine::getUnsyncedCost).sum() > maxCost / 3) {
+    List<PartitionStateMachine> machines = listMachines();
+    if (sumValues(machines, PartitionStateMachine::getUnsyncedCost) > maxCost / 3) {
       syncCheckpoints(machines);
     } else if (runningCount == 0
-        && machines.stream().mapToLong(PartitionStateMachine::getUncheckpointedCost).sum()
-            > maxCost * 2 / 3) {
-      machines.stream()
-          .filter(PartitionStateMachine::isIdle)
-          .max(Comparator.comparingLong(PartitionStateMachine::getUncheckpointedCost))
+        && sumValues(machines, PartitionStateMachine::getUncheckpointedCost) > maxCost * 2 / 3) {
+      findLargest(machines, PartitionStateMachine::getUncheckpointedCost)
           .filter(machine -> machine.getUncheckpointedCost() > maxCost / 2 / machines.size())
           .ifPresent(this::runCheckpoint);
     }
@@ -135,5 +135,30 @@ public final class CheckpointScheduler {
       }
     }
     syncs.thenRun(() -> isSyncing = false);
+  }
+
+  private List<PartitionStateMachine> listMachines() {
+    return context.replicas.values().stream().map(PartitionReplica::getStateMachine).toList();
+  }
+
+  /** Returns the idle machine with the largest positive {@code measure}. */
+  private static Optional<PartitionStateMachine> findLargest(
+      List<PartitionStateMachine> machines, ToLongFunction<PartitionStateMachine> measure) {
+    return machines.stream()
+        .filter(machine -> machine.isIdle() && measure.applyAsLong(machine) > 0)
+        .max(Comparator.comparingLong(measure));
+  }
+
+  private static long sumValues(
+      List<PartitionStateMachine> machines, ToLongFunction<PartitionStateMachine> measure) {
+    return machines.stream().mapToLong(measure).sum();
+  }
+
+  private static long countChangedPages(PartitionStateMachine machine) {
+    return machine.getState().store.getChangedPageCount();
+  }
+
+  private static long getBufferedBytes(PartitionStateMachine machine) {
+    return machine.getState().getBufferedBytes();
   }
 }

@@ -44,8 +44,7 @@ public final class MemoryMonitor {
   private long sumBufferedBytes() {
     return context.replicas.values().stream()
         .map(PartitionReplica::getStateMachine)
-        .mapToLong(
-            machine -> machine.getState().getBufferedBytes() + machine.getCheckpointingBytes())
+        .mapToLong(machine -> machine.getReleasableBytes() + machine.getCheckpointingBytes())
         .sum();
   }
 }

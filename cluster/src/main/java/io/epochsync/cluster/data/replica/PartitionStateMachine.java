@@ -74,7 +74,12 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     return isInstalling;
   }
 
-  /** Returns the buffered bytes of the checkpoint that is being written. */
+  /** Returns the memory of the buffered changes and the segments, which checkpoints can release. */
+  public long getReleasableBytes() {
+    return getState().getBufferedBytes() + getState().getSegments().getMemoryBytes();
+  }
+
+  /** Returns the memory that the checkpoint which is being written releases. */
   public long getCheckpointingBytes() {
     return checkpointingBytes;
   }
@@ -299,8 +304,9 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     long index = getAppliedIndex();
     appliedCost = checkpointCost + getUncheckpointedCost();
     long cost = appliedCost;
-    checkpointingBytes = getState().getBufferedBytes();
+    long releasableBytes = getReleasableBytes();
     Checkpoint checkpoint = getState().captureCheckpoint();
+    checkpointingBytes = Math.max(0, releasableBytes - getReleasableBytes());
     return store
         .runTask(checkpoint::write)
         .thenApply(
