@@ -79,3 +79,35 @@ Slow links were emulated with a TUN device, with 8 readers each. No pull failed.
 | 1 Mbit/s, 300 ms, 2% loss, cut for 5 s | 16.7 / 13.8 | 13.7 / 12.7 |
 | 10 Mbit/s, 50 ms | 2.1 / 2.1 | 2.1 / 2.1 |
 | 100 ms, receive buffer of 32 KiB | 5.9 / 6.0 | 6.0 / 6.2 |
+
+## A frozen server after a radio outage
+
+Release 0.2.0 documented that the kernel of a frozen node stops retransmitting after about 1.2 s. That holds only on a link with a short
+measured round trip. The probe puts one TLS node and one reader in two network namespaces, joined by a TUN relay with a round trip of 50 ms
+(Linux 7.3). The relay first delays one page, as a radio that buffers does. It then drops the packets of a second page of 2 KB, while the
+node gets SIGSTOP. One run of each:
+
+| Earlier delay | Loss after the freeze | Kernel's RTO | Page completed after the freeze |
+| --- | --- | --- | --- |
+| None | 0.5 s | 0.26 s | 1.0 s |
+| None | 2 s | 0.26 s | Never; the last segment left at 0.9 s |
+| 2 s | 1 s | 3.8 s | 1.1 s |
+| 5 s | 1 s | 9.3 s | 2.6 s |
+| 10 s | 1 s | 18.6 s | 5.0 s |
+| 22 s | 1 s | 40.8 s | 10.5 s |
+| 22 s | 20 s | 41.0 s | 52.7 s |
+
+The wrong guess was that `TCP_USER_TIMEOUT` is a deadline. The kernel checks it only when the retransmission timer fires, and counts it from
+the first retransmission. The times fit a tail loss probe at twice the smoothed round trip, and a retransmission one RTO later. Each
+acknowledgement that makes progress also restarts the count. None of these options was built:
+
+| Option | Defect |
+| --- | --- |
+| `TCP_RTO_MAX_MS` | It needs Linux 6.15, its minimum of 1 s leaves the end beyond the lease, and a queue of more than 1 s on a slow link would cause spurious retransmissions. |
+| Reset a connection whose RTO exceeds the lease | A link with a round trip above about 0.5 s would never get a page. |
+| Write the end of a page only after the rest is acknowledged | It costs a round trip for each page, and the end itself can be lost and retransmitted. |
+| A revoke waits for the longest RTO | A dead node would delay revokes by two minutes. |
+| A POSIX timer that kills the frozen process | It closes the gap, but turns every pause of 1.5 s into a restart. |
+| A second process that holds every socket, or an eBPF egress filter | A frozen container stops the first too, and the second needs privileges. |
+
+The manual therefore states the true limit: it bounds which pages can complete, and not when.
