@@ -26,7 +26,8 @@ The cache key of a large patient's image lacked the content ID, so it survived a
 is evicted, which would also end any other loop of this kind.
 
 The simulation had missed it for two reasons: no patient had pages, and a loop that a later write ends violated no check. Seeds now have
-small pages, and a pull fails a seed after 200 attempts at one page. MUTATION
+small pages, and a pull fails a seed after 200 attempts at one page. That did not find the bug in 500 seeds, because the next write came too
+soon. A last phase without writes moves every home to its mirror between two reads, and seed 74 finds it.
 
 ## Handoffs behind an unavailable partition
 

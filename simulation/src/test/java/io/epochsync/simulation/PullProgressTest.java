@@ -3,6 +3,7 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.Edit;
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.SyncService.PageEncoding;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Limits;
@@ -63,12 +64,22 @@ final class PullProgressTest {
         unlimited.administrator.importPatient("p1", List.of("south"), createRecords(8)));
     for (List<String> teams : List.of(List.of("south", "north"), List.of("north"))) {
       unlimited.awaitResult(unlimited.administrator.assignPatient("p1", teams));
-      unlimited.scheduler.runFor(600_000);
+      forceCheckpoint(unlimited, "purged" + teams.size());
       DirectReader reader = new DirectReader(unlimited.cluster, Scenario.NURSE, "north");
       unlimited.awaitResult(
           reader.startPull(unlimited.leader, NOTE_BYTES, PageEncoding.BINARY, false).end());
       assertThat(hasReceivedState(reader)).isTrue();
     }
+  }
+
+  private static void forceCheckpoint(Scenario target, String patient) {
+    target.importPatient(patient, "south");
+    target.awaitResult(target.administrator.purgePatient(patient, List.of()));
+    target.awaitResult(
+        target.cluster.callNode(
+            target.leader,
+            process -> process.getAdminService().startErasureSweep(AdminCall.of("admin"))));
+    target.scheduler.runFor(60_000);
   }
 
   private List<DirectReader> createTeams() {

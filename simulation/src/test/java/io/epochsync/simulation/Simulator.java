@@ -102,7 +102,27 @@ final class Simulator {
     checkHeldWrites();
     erasePurges();
     workload.getErasureAuditor().checkLiveValuesAreFound();
-    workload.getTeams().forEach(this::readEveryReplica);
+    workload.getTeams().forEach(team -> readEveryReplica(team, Limits.DEFAULT_PAGE_BYTES));
+    readAcrossTakeover();
+    scheduler.runFor(1);
+  }
+
+  /** Without writes, what a read has cached outlives a change of the home and a checkpoint. */
+  private void readAcrossTakeover() {
+    String home = workload.getTeams().get(0);
+    String mirror = workload.getTeams().get(1);
+    assignAllPatients(List.of(home));
+    assignAllPatients(List.of(home, mirror));
+    readEveryReplica(mirror, Limits.MIN_PAGE_BYTES);
+    workload.purgeNewPatient();
+    assignAllPatients(List.of(mirror));
+    erasePurges();
+    readEveryReplica(mirror, Limits.MIN_PAGE_BYTES);
+  }
+
+  private void assignAllPatients(List<String> teams) {
+    workload.assignAllPatients(teams);
+    waitUntil("every assignment finishes", administrator::isIdle);
     scheduler.runFor(1);
   }
 
@@ -161,16 +181,14 @@ final class Simulator {
   }
 
   /** The checkers compare each replica's pages with the model. */
-  private void readEveryReplica(String team) {
+  private void readEveryReplica(String team, int maxBytes) {
     awaitResult("a grant finishes", administrator.setMembership(team, AUDITOR.user(), true));
     int replicaCount = 0;
     for (SimulatedNode node : cluster.getNodes()) {
       DirectReader reader = new DirectReader(cluster, AUDITOR, team);
       awaitResult(
           "a pull ends",
-          reader
-              .startPull(node, Limits.DEFAULT_PAGE_BYTES, SyncService.PageEncoding.BINARY, false)
-              .end());
+          reader.startPull(node, maxBytes, SyncService.PageEncoding.BINARY, false).end());
       replicaCount += reader.takeEvents().isEmpty() ? 0 : 1;
     }
     assertThat(replicaCount)

@@ -312,6 +312,25 @@ public final class Workload {
     }
   }
 
+  /** Starts to assign every patient that is not purged to {@code teams}. */
+  public void assignAllPatients(List<String> teams) {
+    for (String patient : livePatients) {
+      runExclusively(patient, () -> administrator.assignPatient(patient, teams));
+    }
+  }
+
+  /** Starts the purge of a new patient, whose sweep checkpoints every partition. */
+  public void purgeNewPatient() {
+    String patient = "purged" + ++lastId;
+    runExclusively(
+        patient,
+        () ->
+            administrator
+                .importPatient(patient, List.of(TEAMS.getFirst()), Operations.EMPTY)
+                .thenCompose(_ -> administrator.purgePatient(patient, List.of()))
+                .thenAccept(erasure::addPurge));
+  }
+
   private void truncateFeeds() {
     long beforeMillis = cluster.getWallMillis() - choices.drawLogUniform(1, 10_000);
     runExclusively("truncation", () -> administrator.truncateFeeds(beforeMillis));
