@@ -31,6 +31,9 @@ public final class Feed extends Persistent {
   /** Readers of the tail share a chunk once it has this many changes. */
   private static final int MIN_CHUNK_CHANGES = 128;
 
+  /** Encoding a change takes about as long as sending this many. */
+  private static final int MAX_SKIPPED_PER_READ_CHANGE = 8;
+
   private static final RecordCodec<TailRow> TAIL_CODEC = RecordCodec.of(TailRow.class);
 
   private final String team;
@@ -41,6 +44,7 @@ public final class Feed extends Persistent {
   private final NavigableMap<Long, FeedBlock> sealedBlocks = new TreeMap<>();
   private final Set<FeedBlock> blocksToWrite = new LinkedHashSet<>();
   private final NavigableSet<Long> chunkEndOffsets = new TreeSet<>();
+  private final FeedSpans spans;
   private FeedBlock tail;
   private UnstoredChanges tailChanges;
   private long horizon;
@@ -64,6 +68,7 @@ public final class Feed extends Persistent {
       BuildCache cache) {
     this.team = team;
     this.accessLog = accessLog;
+    spans = new FeedSpans(sealedBlocks, accessLog, cache);
     this.changes = changes;
     this.cache = cache;
     this.segment = segment;
@@ -105,9 +110,9 @@ public final class Feed extends Persistent {
     return horizon;
   }
 
-  /** Returns the builds of the sealed blocks, newest first. */
+  /** Returns the builds that hold the sealed blocks, newest first. */
   public List<SharedBuild<byte[]>> listSealedBlocks() {
-    return List.copyOf(sealedBlocks.descendingMap().values());
+    return spans.listBuilds();
   }
 
   /**
@@ -118,6 +123,17 @@ public final class Feed extends Persistent {
    */
   public Segment selectSegment(
       long offset, long firstSkippableOffset, long maxBytes, SizeEstimator estimator) {
+    FeedSpan span = offset >= tail.getStartOffset() ? null : spans.findSpan(offset);
+    if (span != null
+        && span.getStartOffset() >= firstSkippableOffset
+        && span.isCheaperThanBlocks(offset)) {
+      Segment segment =
+          createSegment(
+              span, span.getStartOffset(), span.getEndOffset(), span.getRawBytes(), estimator);
+      if (segment.estimatedBytes <= maxBytes) {
+        return segment;
+      }
+    }
     FeedBlock block =
         offset >= tail.getStartOffset()
             ? tail
@@ -135,18 +151,21 @@ public final class Feed extends Persistent {
       startOffset = Objects.requireNonNullElse(chunkEndOffsets.floor(offset), startOffset);
       endOffset = Objects.requireNonNullElse(chunkEndOffsets.higher(offset), endOffset);
     }
-    long sharedBytes = estimateBytes(block, startOffset, endOffset, estimator);
-    // A few changes at the end of a block are cheaper to compress again than the block is to send.
-    boolean isWorthSharing = startOffset == offset || endOffset - offset >= MIN_CHUNK_CHANGES;
-    if (isShared
-        && isWorthSharing
-        && startOffset >= firstSkippableOffset
-        && sharedBytes <= maxBytes) {
-      return new Segment(
-          block == tail ? block.createSlice(startOffset, endOffset, true) : block,
-          startOffset,
-          endOffset,
-          sharedBytes);
+    // A few changes at the end of a block are cheaper to encode again than the block is to send.
+    boolean isWorthSharing =
+        endOffset - offset >= MIN_CHUNK_CHANGES
+            || offset - startOffset <= MAX_SKIPPED_PER_READ_CHANGE * (endOffset - offset);
+    if (isShared && isWorthSharing && startOffset >= firstSkippableOffset) {
+      Segment segment =
+          createSegment(
+              block == tail ? block.createSlice(startOffset, endOffset, true) : block,
+              startOffset,
+              endOffset,
+              block.estimateRawBytes(startOffset, endOffset),
+              estimator);
+      if (segment.estimatedBytes <= maxBytes) {
+        return segment;
+      }
     }
     while (endOffset - offset > 1
         && estimateBytes(block, offset, endOffset, estimator) > maxBytes) {
@@ -196,6 +215,7 @@ public final class Feed extends Persistent {
       block.captureDeletion(changes.getNextCheckpoint());
     }
     if (getFirstStoredOffset() > firstOffset) {
+      spans.dropSpansBelow(getFirstStoredOffset());
       accessLog.feedRemovals.dropRemovalsBelow(getFirstStoredOffset());
     }
   }
@@ -245,6 +265,23 @@ public final class Feed extends Persistent {
       openTail(tail.getEndOffset(), accessLog.getLastEpoch());
       chunkEndOffsets.clear();
     }
+  }
+
+  private Segment createSegment(
+      SharedBuild<byte[]> build,
+      long startOffset,
+      long endOffset,
+      long rawBytes,
+      SizeEstimator estimator) {
+    SharedBuild.Stamped<byte[]> cached = cache.findValue(build);
+    return new Segment(
+        build,
+        startOffset,
+        endOffset,
+        cached == null
+            ? estimator.estimateBytes(rawBytes, endOffset - startOffset)
+            : estimator.estimateBuiltBytes(
+                rawBytes, endOffset - startOffset, cached.value().length));
   }
 
   private static long estimateBytes(

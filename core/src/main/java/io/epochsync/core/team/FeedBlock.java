@@ -95,6 +95,18 @@ final class FeedBlock implements SharedBuild<byte[]> {
     return cleanEpoch;
   }
 
+  int getRawBytes() {
+    return rawBytes;
+  }
+
+  boolean isStored() {
+    return rows == null;
+  }
+
+  boolean isDeleted() {
+    return isDeleted;
+  }
+
   /** Returns whether the rows or the stored payload may contain removed data. */
   boolean hasRemovedData() {
     return getRequiredStamp() > cleanEpoch;
@@ -220,7 +232,7 @@ final class FeedBlock implements SharedBuild<byte[]> {
     checkpoint.deleteRow(createPayloadKey());
   }
 
-  private byte[] createPayloadKey() {
+  byte[] createPayloadKey() {
     return Table.BLOCK.createKey(team, startOffset);
   }
 
@@ -238,20 +250,23 @@ final class FeedBlock implements SharedBuild<byte[]> {
 
     @Override
     public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
-      if (block.rows != null && !block.isDeleted) {
-        Supplier<ChangeRows> range = block.rows.captureRows(fromOffset, toOffset);
-        Supplier<VisibilityFilter> filter =
-            block.accessLog.feedRemovals.captureFilter(block.cleanEpoch, fromOffset, toOffset);
-        return new Job<>(
-            block.accessLog.getLastEpoch(), store -> range.get().encodeBlock(filter.get()));
+      long lastEpoch = block.accessLog.getLastEpoch();
+      if (block.isDeleted) {
+        return new Job<>(lastEpoch, store -> null);
       }
-      Function<Store, @Nullable List<Event.Change>> reader =
-          block.createReader(fromOffset, toOffset);
+      Supplier<VisibilityFilter> filter =
+          block.accessLog.feedRemovals.captureFilter(block.cleanEpoch, fromOffset, toOffset);
+      if (block.rows != null) {
+        Supplier<ChangeRows> range = block.rows.captureRows(fromOffset, toOffset);
+        return new Job<>(lastEpoch, store -> range.get().encodeBlock(filter.get()));
+      }
       return new Job<>(
-          block.accessLog.getLastEpoch(),
+          lastEpoch,
           store -> {
-            List<Event.Change> changes = reader.apply(store);
-            return changes == null ? null : ChangeBlock.encode(changes);
+            byte[] payload = store.get(block.createPayloadKey());
+            return payload == null
+                ? null
+                : ChangeBlock.merge(List.of(payload), fromOffset, toOffset, filter.get());
           });
     }
   }

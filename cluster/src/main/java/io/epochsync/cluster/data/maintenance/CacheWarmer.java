@@ -25,10 +25,10 @@ import java.util.stream.Stream;
 public final class CacheWarmer {
   private static final long PASS_INTERVAL_MILLIS = 200;
   private static final long BUSY_DELAY_MILLIS = 100;
-  private static final int BUILDS_PER_STEP = 32;
+  private static final int BUILDS_PER_STEP = 16;
 
   /** The limit for all teams together that have had no access change other than purges. */
-  private static final int PACED_BUILDS_PER_PASS = 16;
+  private static final int PACED_BUILDS_PER_PASS = 8;
 
   /** Unchanged teams are checked this often, because the cache can lose their entries. */
   private static final long RECHECK_MILLIS = 30_000;
