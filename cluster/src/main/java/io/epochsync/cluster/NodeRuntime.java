@@ -20,7 +20,7 @@ public record NodeRuntime(
 
   /** The feature levels at which this release runs. It also replays the entries of lower ones. */
   public static final LevelRange RELEASE_LEVELS =
-      new LevelRange(FeatureLevel.CHECKED_WRITES, FeatureLevel.LATEST);
+      new LevelRange(FeatureLevel.LATEST, FeatureLevel.LATEST);
 
   public NodeRuntime(EventLoop loop, Disk disk, Network network, StoreProvider stores) {
     this(loop, disk, network, stores, RELEASE_LEVELS);

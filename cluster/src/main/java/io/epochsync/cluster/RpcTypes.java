@@ -28,6 +28,8 @@ public final class RpcTypes {
   public static final int OFFER_READER = 42;
   public static final int READ_WRITE_STATUSES = 48;
   public static final int EXECUTE_PUSH = 56;
+  public static final int FIND_LOST_HISTORIES = 60;
+  public static final int FIND_DISCARDED_WRITE = 61;
 
   // Erasure and reports.
   public static final int READ_PURGE_BACKLOG = 64;

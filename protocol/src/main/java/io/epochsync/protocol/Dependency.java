@@ -15,4 +15,16 @@ public record Dependency(
 
   /** Names one field of one record. */
   public record RecordField(String record, String field) {}
+
+  /** Returns about the encoded size. */
+  public int estimateBytes() {
+    int byteCount = Long.BYTES + key.length();
+    for (RecordField name : fields) {
+      byteCount += Long.BYTES + name.record.length() + name.field.length();
+    }
+    for (String record : deletions) {
+      byteCount += Long.BYTES + record.length();
+    }
+    return byteCount;
+  }
 }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param history where {@code baseVersion} comes from
  * @param after the own writes that the author saw on top of {@code baseVersion}, or null if the
  *     author does not state them
+ * @param restoreCutoffMillis set by the server if a restore has lost {@code history}. Versions that
+ *     were committed after this time are not those that the author saw.
  */
 public record Mutation(
     String key,
@@ -21,7 +23,8 @@ public record Mutation(
     boolean holdOnConflict,
     boolean createPatient,
     @Nullable History history,
-    @Nullable List<Dependency> after) {
+    @Nullable List<Dependency> after,
+    @Nullable Long restoreCutoffMillis) {
   public static final long NO_BASE_VERSION = -1;
 
   /**
@@ -32,6 +35,30 @@ public record Mutation(
 
   /** A team and its cursor at the time when a form was opened from that team's copy. */
   public record History(String team, String cursor) {}
+
+  /** Creates a mutation as a client sends it. */
+  public Mutation(
+      String key,
+      String patient,
+      Operations operations,
+      long baseVersion,
+      @Nullable String team,
+      boolean holdOnConflict,
+      boolean createPatient,
+      @Nullable History history,
+      @Nullable List<Dependency> after) {
+    this(
+        key,
+        patient,
+        operations,
+        baseVersion,
+        team,
+        holdOnConflict,
+        createPatient,
+        history,
+        after,
+        null);
+  }
 
   /** Creates a mutation that states neither {@code history} nor {@code after}. */
   public Mutation(
@@ -47,5 +74,44 @@ public record Mutation(
 
   public static Mutation of(String key, String patient, Operations operations) {
     return new Mutation(key, patient, operations, NO_BASE_VERSION, null, false, false);
+  }
+
+  public Mutation withOperations(Operations replacement) {
+    return new Mutation(
+        key,
+        patient,
+        replacement,
+        baseVersion,
+        team,
+        holdOnConflict,
+        createPatient,
+        history,
+        after,
+        restoreCutoffMillis);
+  }
+
+  public Mutation withRestoreCutoff(long cutoffMillis) {
+    return new Mutation(
+        key,
+        patient,
+        operations,
+        baseVersion,
+        team,
+        holdOnConflict,
+        createPatient,
+        history,
+        after,
+        cutoffMillis);
+  }
+
+  /** Returns about the encoded size of {@code operations} and {@code after}. */
+  public int estimateBytes() {
+    int byteCount = operations.getByteCount();
+    if (after != null) {
+      for (Dependency dependency : after) {
+        byteCount += dependency.estimateBytes();
+      }
+    }
+    return byteCount;
   }
 }

@@ -217,7 +217,7 @@ paths:
       - $ref: "#/components/parameters/key"
     get:
       operationId: getHeldWrite
-      summary: Read a held mutation
+      summary: Read a held or discarded mutation, and the review of its group
       security: [{token: ["admin:read"]}]
       responses:
         "200":
@@ -247,7 +247,7 @@ paths:
       - $ref: "#/components/parameters/patient"
     post:
       operationId: releaseHeldWrites
-      summary: Apply held mutations in order of arrival, all or none
+      summary: Apply whole groups of held mutations, all or none
       security: [{token: ["admin:write"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
@@ -265,7 +265,7 @@ paths:
       - $ref: "#/components/parameters/key"
     post:
       operationId: copyHeldWrite
-      summary: Apply a held mutation with an expired key as a new mutation, and discard it
+      summary: Apply a held mutation that cannot be released as a new mutation, and discard it
       security: [{token: ["admin:write"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
@@ -291,14 +291,49 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/MutationResult"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}/held/copy:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+    post:
+      operationId: copyHeldWrites
+      summary: Apply whole groups, and copy the mutations that cannot be released
+      security: [{token: ["admin:write"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JointRelease"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PushResults"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}/held/discard:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+    post:
+      operationId: discardHeldWrites
+      summary: Discard held mutations, all or none
+      security: [{token: ["admin:write"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JointDiscard"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PushResults"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/held:
     get:
       operationId: listHeldWrites
-      summary: List held mutations without their operations
+      summary: List held or discarded mutations without their operations
       security: [{token: ["admin:read"]}]
       parameters:
         - $ref: "#/components/parameters/teamFilter"
         - $ref: "#/components/parameters/patientFilter"
+        - $ref: "#/components/parameters/heldStatus"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -602,6 +637,7 @@ components:
     requestExpires: {name: Request-Expires, in: header, description: The request does not start after this time., schema: {$ref: "#/components/schemas/Time"}}
     teamFilter: {name: team, in: query, schema: {$ref: "#/components/schemas/Id"}}
     patientFilter: {name: patient, in: query, schema: {$ref: "#/components/schemas/Id"}}
+    heldStatus: {name: status, in: query, schema: {enum: [held, discarded], default: held}}
     userFilter: {name: user, in: query, schema: {$ref: "#/components/schemas/Id"}}
     since: {name: since, in: query, schema: {$ref: "#/components/schemas/Time"}}
     after: {name: after, in: query, description: The `next` of the previous response., schema: {type: string}}
@@ -626,12 +662,13 @@ components:
       required: [status, code, detail]
       properties:
         status: {type: integer}
-        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, patient_purged, conflict, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
+        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, patient_purged, conflict, incomplete_group, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
         detail: {type: string}
         serverTime: {$ref: "#/components/schemas/Time"}
         replicas: {type: array, items: {type: string}}
         version: {type: integer, format: int64, description: The patient version at which a release met conflicts.}
         conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
+        missingKeys: {type: array, items: {$ref: "#/components/schemas/Id"}, description: The other held writes of the groups of a release.}
     TeamRoutes:
       type: object
       required: [teams]
@@ -648,6 +685,7 @@ components:
       required: [mutations]
       properties:
         mutations: {type: array, maxItems: 5000, items: {$ref: "#/components/schemas/Mutation"}}
+        histories: {type: array, maxItems: 5000, items: {$ref: "#/components/schemas/History"}}
       examples:
         - mutations:
             - {key: k2, patient: p1, operations: [{op: create, record: chart, set: {pulse: 72}}]}
@@ -662,6 +700,22 @@ components:
         team: {$ref: "#/components/schemas/Id"}
         onConflict: {enum: [hold, overwrite], default: hold}
         createPatient: {type: boolean}
+        history: {type: integer, minimum: 0, description: An index into the histories of the push.}
+        after: {type: array, items: {$ref: "#/components/schemas/Dependency"}}
+    History:
+      type: object
+      required: [team, cursor]
+      properties:
+        team: {$ref: "#/components/schemas/Id"}
+        cursor: {type: string, description: The team's cursor when the form was opened.}
+    Dependency:
+      type: object
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Id"}
+        version: {type: integer, format: int64, minimum: 1}
+        fields: {type: object, description: The names of the supplied fields by record ID.}
+        deletions: {type: array, items: {$ref: "#/components/schemas/Id"}}
     Operation:
       type: object
       required: [op, record]
@@ -686,7 +740,7 @@ components:
         conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
         reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict,
           forbidden, purged, key_reused, invalid, too_large, discarded, unavailable, record_purged,
-          created_patient_quota, held_write_quota]}
+          created_patient_quota, held_write_quota, depends_on_held, base_lost, dependency_lost]}
         detail: {type: string}
         purgedRecords: {type: array, items: {$ref: "#/components/schemas/Id"}}
     Conflict:
@@ -696,6 +750,9 @@ components:
         key: {type: string, description: The held write. Only a refused release has it.}
         record: {$ref: "#/components/schemas/Id"}
         field: {type: string, description: Absent if the conflict concerns the whole record.}
+        version: {type: integer, format: int64, description: That of the last change. Only a review has it.}
+        user: {$ref: "#/components/schemas/Id"}
+        changedAt: {$ref: "#/components/schemas/Time"}
     WriteQueries:
       type: object
       required: [writes]
@@ -718,6 +775,8 @@ components:
         maxBytes: {type: integer, minimum: 1024, maximum: 8388608}
         waitSeconds: {type: integer, minimum: 0, maximum: 300}
         follow: {type: boolean}
+        store: {$ref: "#/components/schemas/Id"}
+        isErasurePending: {type: boolean}
       examples:
         - {cursor: null, maxBytes: 1048576, waitSeconds: 0}
     Page:
@@ -835,7 +894,7 @@ components:
         - {teams: [north]}
     UnchangedReason:
       enum: [already_exists, already_member, not_a_member, already_revoked, already_assigned, outdated_source_version, already_purged,
-        no_such_records, no_pending_purges, no_line_imported, no_older_changes, already_in_mode, already_lost,
+        no_pending_purges, no_line_imported, no_older_changes, already_in_mode, already_lost,
         already_committed, rotation_in_progress]
     CallResult:
       type: object
@@ -894,42 +953,70 @@ components:
         next: {type: [string, "null"]}
     HeldWrite:
       type: object
-      required: [patient, key, user, device, reason, heldAt]
+      required: [patient, key, user, device, reason, status, heldAt]
       properties:
         patient: {$ref: "#/components/schemas/Id"}
         key: {$ref: "#/components/schemas/Id"}
         user: {$ref: "#/components/schemas/Id"}
         device: {type: string}
-        reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict, record_purged]}
+        reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict, record_purged,
+          depends_on_held, base_lost, discarded]}
+        status: {enum: [held, discarded]}
         heldAt: {$ref: "#/components/schemas/Time"}
         admissionTeam: {$ref: "#/components/schemas/Id"}
+        discardedBy: {$ref: "#/components/schemas/Id"}
+        discardedAt: {$ref: "#/components/schemas/Time"}
         baseVersion: {type: integer, format: int64}
         version: {type: integer, format: int64}
-        conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
-        current: {type: array, items: {$ref: "#/components/schemas/CurrentRecord"}}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
-    CurrentRecord:
+        group: {type: array, items: {$ref: "#/components/schemas/GroupWrite"}}
+        records: {type: array, items: {$ref: "#/components/schemas/ReviewedRecord"}}
+    GroupWrite:
       type: object
-      required: [record, fields]
+      required: [key, user, device, reason, heldAt, baseVersion, operations, dependsOn, missingDependencies, action, conflicts]
+      properties:
+        key: {$ref: "#/components/schemas/Id"}
+        user: {$ref: "#/components/schemas/Id"}
+        device: {type: string}
+        reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict, record_purged,
+          depends_on_held, base_lost]}
+        heldAt: {$ref: "#/components/schemas/Time"}
+        baseVersion: {type: integer, format: int64}
+        operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
+        dependsOn: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        missingDependencies: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        action: {enum: [release, copy]}
+        conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
+    ReviewedRecord:
+      type: object
+      required: [record, current, result]
       properties:
         record: {$ref: "#/components/schemas/Id"}
-        fields: {type: [object, "null"], description: Null if the record does not exist.}
+        current: {type: [object, "null"], description: Null if the record does not exist.}
+        result: {type: [object, "null"], description: The record after a release.}
     Release:
       type: object
       properties:
-        onConflict: {enum: [keep, overwrite]}
+        onConflict: {enum: [overwrite]}
         version: {type: integer, format: int64, minimum: 0, description: The reviewed patient version. Required for overwrite.}
       examples:
-        - {onConflict: keep}
+        - {}
     JointRelease:
       type: object
       required: [keys]
       properties:
-        keys: {type: array, minItems: 1, maxItems: 5000, items: {$ref: "#/components/schemas/Id"}}
-        onConflict: {enum: [keep, overwrite]}
+        keys: {type: array, minItems: 1, maxItems: 100000, items: {$ref: "#/components/schemas/Id"}}
+        onConflict: {enum: [overwrite]}
         version: {type: integer, format: int64, minimum: 0, description: The reviewed patient version. Required for overwrite.}
       examples:
         - {keys: [k2, k3], onConflict: overwrite, version: 6}
+    JointDiscard:
+      type: object
+      required: [keys]
+      properties:
+        keys: {type: array, minItems: 1, maxItems: 100000, items: {$ref: "#/components/schemas/Id"}}
+      examples:
+        - {keys: [k2, k3]}
     ImportLine:
       type: object
       required: [patient, teams]
@@ -985,9 +1072,10 @@ components:
       type: object
       required: [scope, patient]
       properties:
-        scope: {enum: [patient, records]}
+        scope: {enum: [patient, records, write]}
         patient: {$ref: "#/components/schemas/Id"}
         records: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Id"}}
+        key: {$ref: "#/components/schemas/Id"}
         reference: {type: string}
       examples:
         - {scope: records, patient: p1, records: [visit-2], reference: case-81}
@@ -1011,9 +1099,11 @@ components:
       required: [purge, scope, patient, records, status, actor, reference, fencedAt, erasedAt]
       properties:
         purge: {$ref: "#/components/schemas/Id"}
-        scope: {enum: [patient, records]}
+        scope: {enum: [patient, records, write]}
         patient: {$ref: "#/components/schemas/Id"}
         records: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        key: {$ref: "#/components/schemas/Id"}
+        missingRecords: {type: array, items: {$ref: "#/components/schemas/Id"}}
         status: {enum: [fenced, erased]}
         actor: {$ref: "#/components/schemas/Id"}
         reference: {type: [string, "null"]}
@@ -1041,7 +1131,8 @@ components:
         at: {$ref: "#/components/schemas/Time"}
         actor: {$ref: "#/components/schemas/Id"}
         action: {enum: [patient_created, patient_assigned, patient_purged, records_purged, membership_granted,
-          membership_revoked, device_revoked, held_write_released, held_write_discarded, admission_requested]}
+          membership_revoked, device_revoked, held_write_released, held_write_discarded, admission_requested,
+          discarded_write_purged]}
         patient: {type: [string, "null"]}
         user: {type: [string, "null"]}
         teams: {type: array, items: {$ref: "#/components/schemas/Id"}}
@@ -1102,7 +1193,7 @@ components:
       properties:
         level: {type: integer, minimum: 1}
       examples:
-        - {level: 2}
+        - {level: 3}
     Cluster:
       type: object
       required: [clusterId, isCurrent, reportingNode, isSettled, replicationFactor, teamCount, signingKeyId, featureLevel, nodes, controller, partitions]

@@ -39,7 +39,7 @@ final class HeldListingTest {
         .cluster
         .callNode(
             scenario.leader,
-            process -> process.getHeldWriteService().listHeldWrites(null, "p1", null, 10))
+            process -> process.getHeldWriteService().listHeldWrites(null, "p1", false, null, 10))
         .thenApply(page -> page.items().stream().map(HeldWriteService.HeldSummary::key).toList());
   }
 }

@@ -170,7 +170,8 @@ final class Simulator {
       var page =
           callCluster(
               "list held writes",
-              process -> process.getHeldWriteService().listHeldWrites(null, null, after, 100));
+              process ->
+                  process.getHeldWriteService().listHeldWrites(null, null, false, after, 100));
       writes.addAll(page.items());
       next = page.next();
     } while (next != null);

@@ -5,6 +5,7 @@ import io.epochsync.bench.plan.Names;
 import io.epochsync.bench.report.Metrics;
 import io.epochsync.bench.report.Violation;
 import io.epochsync.bench.workload.Workload;
+import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Reason;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -186,8 +187,25 @@ final class WriteChecker {
       case CONFLICT ->
           conflicts != null
               && (conflicts.mayConflict(outcome) || model.isUnknown(Integer.MAX_VALUE));
+      case DEPENDS_ON_HELD -> conflicts != null && followsHeldWrite(outcome);
       default -> false;
     };
+  }
+
+  /** Returns whether the author has another held write to the record, with a cause of its own. */
+  private boolean followsHeldWrite(WriteOutcome outcome) {
+    return outcomes.stream()
+        .filter(
+            other ->
+                other.author() == outcome.author()
+                    && other.write().record() == outcome.write().record())
+        .filter(other -> other.write().id() != outcome.write().id())
+        .map(WriteOutcome::reason)
+        .anyMatch(
+            reason ->
+                reason != null
+                    && reason.getStatus() == MutationResult.Status.HELD
+                    && reason != Reason.DEPENDS_ON_HELD);
   }
 
   private void reportViolation(Violation kind, WriteOutcome outcome, String detail) {

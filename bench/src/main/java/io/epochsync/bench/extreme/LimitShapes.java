@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * Tries each limit at its value and just past it. The values are those of docs/api.md, and
@@ -174,11 +175,18 @@ final class LimitShapes {
     checkEqual("the number of held writes", keys.size(), 100_000);
     String path = "patients/" + shape.patient + "/held/";
     shape.api.callAdmin("GET", path + keys.getLast(), "");
-    checkLimit(
-        5_000,
-        413,
-        count ->
-            sendAdmin(shape, "POST", path + "release", Map.of("keys", keys.subList(0, count))));
+    checkEqual(
+        "the status of a release with too many keys",
+        sendAdmin(
+            shape,
+            "POST",
+            path + "release",
+            Map.of("keys", Stream.concat(keys.stream(), Stream.of("excess")).toList())),
+        413);
+    checkEqual(
+        "the status of a release",
+        sendAdmin(shape, "POST", path + "release", Map.of("keys", keys.subList(0, 5_000))),
+        200);
     setMembership(shape, "PUT");
     shape.exercisePatient(5_000);
   }

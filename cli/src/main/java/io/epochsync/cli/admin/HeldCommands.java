@@ -2,28 +2,26 @@ package io.epochsync.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.Filter;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code admin held} commands. */
 @Command(name = "held", description = "Review held writes.")
 final class HeldCommands extends AdminSubcommand {
-  /** The exclusive ways to resolve conflicts. */
+  /** The confirmation that a release or copy needs if it has conflicts. */
   static final class ConflictOptions {
-    @Option(names = "--keep", description = "Keep conflicting current values and apply the rest.")
-    boolean keepsCurrent;
-
     @Option(
         names = "--overwrite",
         paramLabel = "VERSION",
         description =
             "Overwrite conflicting values up to this patient version, which 'held show' prints.")
-    long overwrittenVersion;
+    @Nullable Long overwrittenVersion;
   }
 
   @Command(name = "list", description = "List held writes.")
@@ -31,73 +29,69 @@ final class HeldCommands extends AdminSubcommand {
       @Option(names = "--team", paramLabel = "TEAM", description = "Only this team.")
           @Nullable String team,
       @Option(names = "--patient", paramLabel = "PATIENT", description = "Only this patient.")
-          @Nullable String patient)
+          @Nullable String patient,
+      @Option(names = "--discarded", description = "List discarded writes instead.")
+          boolean listsDiscarded)
       throws IOException {
-    printListing("/held", "held", new Filter("team", team), new Filter("patient", patient));
+    printListing(
+        "/held",
+        "held",
+        new Filter("team", team),
+        new Filter("patient", patient),
+        new Filter("status", listsDiscarded ? "discarded" : null));
   }
 
-  @Command(name = "show", description = "Print a held write beside the current values.")
+  @Command(
+      name = "show",
+      description = "Print a write with its group, and what their release would do.")
   void showWrite(
       @Parameters(paramLabel = "PATIENT") String patient,
       @Parameters(paramLabel = "KEY") String key)
       throws IOException {
-    JsonNode write = getClient().send("GET", buildWritePath(patient, key));
+    JsonNode write = getClient().send("GET", buildPath("/patients/{}/held/{}", patient, key));
     getOutput().printDocument(write, HeldWriteView.createView(write));
   }
 
-  @Command(name = "release", description = "Apply held writes in order of arrival, all or none.")
+  @Command(name = "release", description = "Apply whole groups of held writes, all or none.")
   void releaseWrites(
       @Parameters(index = "0", paramLabel = "PATIENT") String patient,
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY") List<String> keys,
-      @ArgGroup @Nullable ConflictOptions options)
+      @Mixin ConflictOptions options)
       throws IOException {
-    getOutput()
-        .printDocument(
-            keys.size() == 1
-                ? getClient()
-                    .send(
-                        "POST",
-                        buildWritePath(patient, keys.getFirst()) + "/release",
-                        buildBody(options))
-                : getClient()
-                    .send(
-                        "POST",
-                        buildPath("/patients/{}/held/release", patient),
-                        buildBody(options).putPOJO("keys", keys)));
+    sendDecision("release", patient, keys, options.overwrittenVersion);
   }
 
   @Command(
       name = "copy",
-      description = "Apply a write whose key expired as a new write of yours, and discard it.")
-  void copyWrite(
-      @Parameters(paramLabel = "PATIENT") String patient,
-      @Parameters(paramLabel = "KEY") String key,
-      @ArgGroup @Nullable ConflictOptions options)
+      description = "As release, but apply the writes that cannot be released as writes of yours.")
+  void copyWrites(
+      @Parameters(index = "0", paramLabel = "PATIENT") String patient,
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY") List<String> keys,
+      @Mixin ConflictOptions options)
       throws IOException {
-    getOutput()
-        .printDocument(
-            getClient().send("POST", buildWritePath(patient, key) + "/copy", buildBody(options)));
+    sendDecision("copy", patient, keys, options.overwrittenVersion);
   }
 
-  @Command(name = "discard", description = "Discard a held write.")
-  void discardWrite(
-      @Parameters(paramLabel = "PATIENT") String patient,
-      @Parameters(paramLabel = "KEY") String key)
+  @Command(name = "discard", description = "Discard held writes. They stay readable until purged.")
+  void discardWrites(
+      @Parameters(index = "0", paramLabel = "PATIENT") String patient,
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY") List<String> keys)
       throws IOException {
-    getOutput().printDocument(getClient().send("POST", buildWritePath(patient, key) + "/discard"));
+    sendDecision("discard", patient, keys, null);
   }
 
-  private static ObjectNode buildBody(@Nullable ConflictOptions options) {
+  private void sendDecision(
+      String action, String patient, List<String> keys, @Nullable Long overwrittenVersion)
+      throws IOException {
     ObjectNode body = Json.MAPPER.createObjectNode();
-    if (options == null) {
-      return body;
+    if (overwrittenVersion != null) {
+      body.put("onConflict", "overwrite").put("version", overwrittenVersion);
     }
-    return options.keepsCurrent
-        ? body.put("onConflict", "keep")
-        : body.put("onConflict", "overwrite").put("version", options.overwrittenVersion);
-  }
-
-  private static String buildWritePath(String patient, String key) {
-    return buildPath("/patients/{}/held/{}", patient, key);
+    String path = buildPath("/patients/{}/held/{}/{}", patient, keys.getFirst(), action);
+    if (keys.size() > 1) {
+      path = buildPath("/patients/{}/held/{}", patient, action);
+      body.putPOJO("keys", keys);
+    }
+    getOutput().printDocument(getClient().send("POST", path, body));
   }
 }

@@ -3,67 +3,93 @@ package io.epochsync.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The text view of a held write: one row for each field, with its current and its held value. */
+/**
+ * The text view of a review: the group's writes, their conflicts, and each record before and after.
+ */
 final class HeldWriteView {
   private static final String ABSENT = "(none)";
 
-  private final ArrayNode rows = Json.MAPPER.createArrayNode();
-  private final Map<String, JsonNode> currentFields = new HashMap<>();
+  private HeldWriteView() {}
 
-  /** Pairs of a record and a field, which is empty for the whole record. */
-  private final Set<List<String>> conflicts = new HashSet<>();
-
-  private HeldWriteView(JsonNode write) {
-    for (JsonNode record : write.path("current")) {
-      currentFields.put(record.path("record").asText(), record.path("fields"));
+  static JsonNode createView(JsonNode review) {
+    ObjectNode view = review.deepCopy();
+    view.remove(List.of("operations", "group", "records"));
+    JsonNode group = review.path("group");
+    if (group.isEmpty()) {
+      addOperations(view.putArray("operations"), review);
+      return view;
     }
-    for (JsonNode conflict : write.path("conflicts")) {
-      conflicts.add(List.of(conflict.path("record").asText(), conflict.path("field").asText()));
+    ArrayNode writes = view.putArray("group");
+    ArrayNode operations = view.putArray("operations");
+    ArrayNode conflicts = view.putArray("conflicts");
+    for (JsonNode write : group) {
+      writes.add(write.<ObjectNode>deepCopy().remove(List.of("operations", "conflicts")));
+      addOperations(operations, write);
+      for (JsonNode conflict : write.path("conflicts")) {
+        conflicts.addObject().put("key", write.path("key").asText()).setAll((ObjectNode) conflict);
+      }
     }
-    write.path("operations").forEach(this::addOperation);
+    ArrayNode records = view.putArray("records");
+    review.path("records").forEach(record -> addRecord(records, record));
+    return view.put("command", formatCommand(review, !conflicts.isEmpty()));
   }
 
-  static JsonNode createView(JsonNode write) {
-    ObjectNode view = write.deepCopy();
-    view.remove(List.of("current", "conflicts"));
-    return view.set("operations", new HeldWriteView(write).rows);
-  }
-
-  private void addOperation(JsonNode operation) {
-    int rowCount = rows.size();
-    operation
-        .path("set")
-        .forEachEntry((field, value) -> addRow(operation, field, value.toString()));
-    operation.path("unset").forEach(field -> addRow(operation, field.asText(), ABSENT));
-    if (operation.path("op").asText().equals("delete")) {
-      getCurrentFields(operation).forEachEntry((field, _) -> addRow(operation, field, ABSENT));
-    }
-    if (rows.size() == rowCount) {
-      addRow(operation, "", ABSENT);
+  private static void addOperations(ArrayNode rows, JsonNode write) {
+    for (JsonNode operation : write.path("operations")) {
+      Map<String, String> values = new LinkedHashMap<>();
+      operation.path("set").forEachEntry((field, value) -> values.put(field, value.toString()));
+      operation.path("unset").forEach(field -> values.put(field.asText(), ABSENT));
+      (values.isEmpty() ? Map.of("", "") : values)
+          .forEach(
+              (field, value) ->
+                  rows.addObject()
+                      .put("key", write.path("key").asText())
+                      .put("op", operation.path("op").asText())
+                      .put("record", operation.path("record").asText())
+                      .put("field", field)
+                      .put("value", value));
     }
   }
 
-  private void addRow(JsonNode operation, String field, String heldValue) {
-    String record = operation.path("record").asText();
-    JsonNode currentValue = getCurrentFields(operation).path(field);
-    rows.addObject()
-        .put("op", operation.path("op").asText())
-        .put("record", record)
-        .put("field", field)
-        .put(
-            "conflict",
-            conflicts.contains(List.of(record, field)) || conflicts.contains(List.of(record, "")))
-        .put("current", currentValue.isMissingNode() ? ABSENT : currentValue.toString())
-        .put("held", heldValue);
+  private static void addRecord(ArrayNode rows, JsonNode record) {
+    Set<String> fields = new TreeSet<>();
+    record.path("current").fieldNames().forEachRemaining(fields::add);
+    record.path("result").fieldNames().forEachRemaining(fields::add);
+    for (String field : fields) {
+      rows.addObject()
+          .put("record", record.path("record").asText())
+          .put("field", field)
+          .put("current", formatValue(record.path("current").path(field)))
+          .put("result", formatValue(record.path("result").path(field)));
+    }
   }
 
-  private JsonNode getCurrentFields(JsonNode operation) {
-    return currentFields.getOrDefault(operation.path("record").asText(), Json.MAPPER.missingNode());
+  private static String formatValue(JsonNode value) {
+    return value.isMissingNode() ? ABSENT : value.toString();
+  }
+
+  /** Returns the command that has the shown result. IDs are quoted, because they can contain |. */
+  private static String formatCommand(JsonNode review, boolean hasConflicts) {
+    JsonNode group = review.path("group");
+    boolean isCopy =
+        group.valueStream().anyMatch(write -> write.path("action").asText().equals("copy"));
+    String ids =
+        Stream.concat(
+                Stream.of(review.path("patient")),
+                group.valueStream().map(write -> write.path("key")))
+            .map(id -> "'" + id.asText() + "'")
+            .collect(Collectors.joining(" "));
+    return "epochsync admin held "
+        + (isCopy ? "copy " : "release ")
+        + ids
+        + (hasConflicts ? " --overwrite " + review.path("version").asText() : "");
   }
 }

@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 /** The {@code admin purge} commands. */
 @Command(name = "purge", description = "Erase patients or records permanently.")
 final class PurgeCommands extends AdminSubcommand {
-  /** The options of both kinds of purge. */
+  /** The options of every kind of purge. */
   static final class PurgeOptions {
     @Option(
         names = "--reference",
@@ -25,12 +25,16 @@ final class PurgeCommands extends AdminSubcommand {
   }
 
   record Request(
-      String scope, String patient, @Nullable List<String> records, @Nullable String reference) {}
+      String scope,
+      String patient,
+      @Nullable List<String> records,
+      @Nullable String key,
+      @Nullable String reference) {}
 
   @Command(name = "patient", description = "Purge a patient. This cannot be undone.")
   int purgePatient(@Parameters(paramLabel = "PATIENT") String patient, @Mixin PurgeOptions options)
       throws IOException {
-    return sendPurge(new Request("patient", patient, null, options.reference), options);
+    return sendPurge(new Request("patient", patient, null, null, options.reference), options);
   }
 
   @Command(name = "records", description = "Purge records of a patient. This cannot be undone.")
@@ -39,7 +43,16 @@ final class PurgeCommands extends AdminSubcommand {
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "RECORD") List<String> records,
       @Mixin PurgeOptions options)
       throws IOException {
-    return sendPurge(new Request("records", patient, records, options.reference), options);
+    return sendPurge(new Request("records", patient, records, null, options.reference), options);
+  }
+
+  @Command(name = "write", description = "Purge a discarded write. This cannot be undone.")
+  int purgeWrite(
+      @Parameters(index = "0", paramLabel = "PATIENT") String patient,
+      @Parameters(index = "1", paramLabel = "KEY") String key,
+      @Mixin PurgeOptions options)
+      throws IOException {
+    return sendPurge(new Request("write", patient, null, key, options.reference), options);
   }
 
   @Command(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Finds the responses with status 200 whose call did not do what its caller intended. */
 final class ResultCheck {
@@ -35,8 +36,9 @@ final class ResultCheck {
     if (!response.path("missingRecords").isEmpty()) {
       return Optional.of(
           new Finding(
-              reason.equals("no_such_records"),
-              "the patient has never had these records: "
+              response.path("missingRecords").size()
+                  == Set.copyOf(listTexts(body.path("records"))).size(),
+              "the patient has never had these records, whose IDs are now blocked: "
                   + String.join(", ", listTexts(response.path("missingRecords")))));
     }
     return response.path("wasSeen").asBoolean(true)

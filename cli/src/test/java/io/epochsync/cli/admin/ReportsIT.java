@@ -88,12 +88,16 @@ final class ReportsIT {
           dose == 4 ? "doctor" : "locum", "/v1/push", Map.of("mutations", List.of(mutation)));
     }
     assertThat(admin.runSuccessfully("held show dosed k1"))
-        .containsPattern("FIELD +CONFLICT +CURRENT +HELD\\R +create +order +dose +true +4 +1");
+        .containsPattern("FIELD +CURRENT +RESULT\\R +order +dose +4 +1")
+        .containsPattern("k1 +order +dose +1 +doctor")
+        .contains("held release 'dosed' 'k1' --overwrite 1");
     assertThat(admin.runUnsuccessfully("held release dosed k1")).contains("record order");
-    assertThat(admin.runUnsuccessfully("held copy dosed k1 --keep")).contains("cannot be copied");
-    admin.runSuccessfully("held release dosed k1 --keep");
+    assertThat(admin.runUnsuccessfully("held copy dosed k1")).contains("cannot be copied");
+    admin.runSuccessfully("held discard dosed k1");
+    assertThat(admin.runSuccessfully("held list --discarded --patient dosed")).contains("k1");
+    admin.runSuccessfully("purge write dosed k1");
     assertThat(admin.readJson("patient show dosed").findValuesAsText("dose")).containsExactly("4");
-    admin.runSuccessfully("held release dosed k3 k2 --overwrite 2");
+    admin.runSuccessfully("held release dosed k3 k2 --overwrite 1");
     assertThat(admin.readJson("patient show dosed").findValuesAsText("dose")).containsExactly("3");
   }
 

@@ -283,7 +283,7 @@ final class FixtureGenerator {
     for (ApiCall read : reads) {
       ObjectNode response = (ObjectNode) read.send(cluster, 0);
       // A held write's review is computed by the rules of the running release, not stored.
-      response.remove(List.of("current", "conflicts"));
+      response.remove(List.of("current", "conflicts", "group"));
       responses.add(new Exchange(read, response));
     }
     return responses;

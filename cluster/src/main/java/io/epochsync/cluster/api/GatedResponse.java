@@ -23,7 +23,7 @@ public sealed interface GatedResponse {
       String patient, List<String> teams, long assignmentEpoch, long version, Operations records)
       implements GatedResponse {}
 
-  /** A held mutation as an administrator reads it. */
-  record HeldWrite(HeldWriteService.HeldSummary summary, Operations operations, HeldReview review)
+  /** A held or discarded mutation as an administrator reads it. */
+  record HeldWrite(HeldWriteService.HeldSummary summary, HeldReview review)
       implements GatedResponse {}
 }

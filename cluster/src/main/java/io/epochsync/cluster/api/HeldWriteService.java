@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface HeldWriteService {
   /**
-   * A held mutation without its operations.
+   * A held or discarded mutation without its operations.
    *
    * @param admissionTeam the team to which a release admits the patient, or null if it does not
    */
@@ -27,12 +27,8 @@ public interface HeldWriteService {
       long heldAtMillis,
       @Nullable String admissionTeam) {}
 
-  /** What to release. {@link Command.ReleaseHeld} defines the components. */
-  record Release(
-      List<String> keys,
-      Command.ReleaseHeld.OnConflict onConflict,
-      @Nullable Long reviewedVersion,
-      boolean isCopy) {}
+  /** What to release. {@link Command.ReleaseGroups} defines the components. */
+  record Release(List<String> keys, @Nullable Long overwrittenVersion, boolean isCopy) {}
 
   /** A conflict of the held write {@code key}. */
   record KeyConflict(String key, MutationResult.Conflict conflict) {}
@@ -44,11 +40,18 @@ public interface HeldWriteService {
 
     /** Nothing changed, because of {@code conflicts} at the patient's {@code version}. */
     record Conflicting(long version, List<KeyConflict> conflicts) implements ReleaseResult {}
+
+    /** Nothing changed, because the groups also have {@code missingKeys}. */
+    record Incomplete(List<String> missingKeys) implements ReleaseResult {}
   }
 
-  /** Lists held writes by patient, and then in order of arrival. */
+  /** Lists the held or the discarded writes by patient, and then in order of arrival. */
   CompletableFuture<Listing<HeldSummary>> listHeldWrites(
-      @Nullable String team, @Nullable String patient, @Nullable String after, int limit);
+      @Nullable String team,
+      @Nullable String patient,
+      boolean isDiscarded,
+      @Nullable String after,
+      int limit);
 
   /** Sends a {@link GatedResponse.HeldWrite} to {@code channel}, or fails it. */
   void readHeldWrite(String patient, String key, ResponseChannel channel);
@@ -57,6 +60,7 @@ public interface HeldWriteService {
   CompletableFuture<ReleaseResult> releaseHeldWrites(
       AdminCall call, String patient, Release release);
 
-  /** Returns the mutation's new outcome. */
-  CompletableFuture<MutationResult> discardHeldWrite(AdminCall call, String patient, String key);
+  /** Discards all of the writes or none, and returns their new outcomes. */
+  CompletableFuture<List<MutationResult>> discardHeldWrites(
+      AdminCall call, String patient, List<String> keys);
 }

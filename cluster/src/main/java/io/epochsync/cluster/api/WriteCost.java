@@ -37,7 +37,7 @@ public final class WriteCost {
   }
 
   public void addMutation(Mutation mutation) {
-    byteCount += IDENTIFIER_BYTES + mutation.operations().getByteCount();
+    byteCount += IDENTIFIER_BYTES + mutation.estimateBytes();
     work += MUTATION_WORK;
     for (OperationScanner scanner = mutation.operations().scan(); scanner.nextOperation(); ) {
       work += OPERATION_WORK;

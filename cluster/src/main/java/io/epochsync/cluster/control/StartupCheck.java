@@ -22,7 +22,7 @@ public final class StartupCheck {
 
   /**
    * Checks the stored feature level against {@code levels}. If {@code disk} is empty or was written
-   * by release 0.1.0, it also checks the running seeds and members. It blocks.
+   * by an earlier release, it also checks the running seeds and members. It blocks.
    *
    * @param peerProbe returns the levels of the running nodes among its addresses
    * @throws IOException if the node must not start
@@ -40,7 +40,7 @@ public final class StartupCheck {
         CacheContent content = CacheContent.decode(bytes);
         state.applyChanges(content.changes());
         state.requireSupportedLevel(levels);
-        if (!content.isInitialFormat() && !state.isEmpty()) {
+        if (!content.isFromEarlierRelease() && !state.isEmpty()) {
           return;
         }
       } catch (MalformedDataException | IllegalStateException error) {

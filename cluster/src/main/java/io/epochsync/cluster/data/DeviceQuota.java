@@ -49,9 +49,10 @@ public final class DeviceQuota {
     return true;
   }
 
-  /** Reverts the acquisition of one unit. */
-  public void releaseOne(Author author) {
+  /** Reverts the acquisition of {@code count}. */
+  public void release(Author author, long count) {
     periods.computeIfPresent(
-        author, (_, period) -> new Period(period.startMillis, period.usedCount - 1));
+        author,
+        (_, period) -> new Period(period.startMillis, Math.max(0, period.usedCount - count)));
   }
 }

@@ -9,6 +9,7 @@ import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.admin.AuditTrail;
 import io.epochsync.cluster.data.admin.DeviceLookup;
+import io.epochsync.cluster.data.admin.HeldWriteListing;
 import io.epochsync.cluster.data.admin.HeldWrites;
 import io.epochsync.cluster.data.admin.NodeAdminService;
 import io.epochsync.cluster.data.admin.NodeReportService;
@@ -33,6 +34,7 @@ import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PushRouter;
+import io.epochsync.cluster.data.sync.HistoryCheck;
 import io.epochsync.cluster.data.sync.NodeSyncService;
 import io.epochsync.cluster.data.sync.StatusJob;
 import io.epochsync.consensus.RaftHost;
@@ -58,7 +60,9 @@ public final class NodeDataPlane implements DataPlane {
           LeaseGrantor.AWAIT_FENCE,
           Directories.READ_PATIENTS,
           Directories.READ_USER,
-          HeldWrites.LIST,
+          HeldWriteListing.LIST,
+          HistoryCheck.FIND_LOST,
+          Purges.FIND_DISCARDED_WRITE,
           StatusJob.READ,
           Retention.TRUNCATE,
           Purges.READ,

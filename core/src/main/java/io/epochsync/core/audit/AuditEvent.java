@@ -4,6 +4,7 @@ import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.protocol.WireName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,8 @@ public record AuditEvent(
     DEVICE_REVOKED,
     HELD_WRITE_RELEASED,
     HELD_WRITE_DISCARDED,
-    ADMISSION_REQUESTED
+    ADMISSION_REQUESTED,
+    DISCARDED_WRITE_PURGED
   }
 
   /** Returns the event of a request that has finished and has changed {@code target}. */
@@ -38,6 +40,7 @@ public record AuditEvent(
     List<TeamRef> teams = List.of();
     List<String> records = List.of();
     String device = null;
+    String key = null;
     String purge = null;
     Action action =
         switch (request.operation()) {
@@ -56,6 +59,11 @@ public record AuditEvent(
           case AccessOperation.PurgePatient operation -> {
             records = operation.records();
             purge = operation.purge();
+            key = records.isEmpty() ? null : HeldWrite.findPurgedKey(records.getFirst());
+            if (key != null) {
+              records = List.of();
+              yield Action.DISCARDED_WRITE_PURGED;
+            }
             yield records.isEmpty() ? Action.PATIENT_PURGED : Action.RECORDS_PURGED;
           }
           case AccessOperation.SetMembership membership -> {
@@ -69,7 +77,7 @@ public record AuditEvent(
         };
     List<String> teamNames = teams.stream().map(TeamRef::name).toList();
     return new AuditEvent(
-        timeMillis, request.actor(), action, target, teamNames, records, device, null, purge);
+        timeMillis, request.actor(), action, target, teamNames, records, device, key, purge);
   }
 
   /** Returns the event of a command that has released or discarded a held write. */

@@ -33,15 +33,37 @@ public sealed interface Command {
       implements Command {}
 
   /**
-   * Discards a held write or, at feature level 1, releases it without a check. Its result is {@link
-   * CommandResult.Written}.
+   * Releases the held writes {@code keys}, which must be whole groups, all or none. Its result is
+   * {@link CommandResult.Written}, with an outcome for each key.
+   *
+   * @param overwrittenVersion the patient version up to which the actor accepts conflicts, or null
+   * @param isCopy whether the writes that cannot be released, of which there must be one, are
+   *     applied as mutations of the actor
+   * @param callId if an attempt of the call is refused, so are the later ones
    */
+  record ReleaseGroups(
+      String team,
+      String patient,
+      List<String> keys,
+      @Nullable Long overwrittenVersion,
+      boolean isCopy,
+      String actor,
+      long callId)
+      implements Command {}
+
+  /**
+   * Discards the held writes {@code keys}, all or none. Its result is {@link
+   * CommandResult.Written}, with an outcome for each key.
+   */
+  record DiscardHeld(String team, String patient, List<String> keys, String actor)
+      implements Command {}
+
+  /** Before feature level 3, drops a held write or, at level 1, releases it without a check. */
   record ResolveHeld(String team, String patient, String key, boolean release, String actor)
       implements Command {}
 
   /**
-   * Releases the held writes {@code keys} in the order of their arrival, all or none. Its result is
-   * {@link CommandResult.Written}, with an outcome for each key.
+   * At feature level 2, releases the held writes {@code keys} in the order of their arrival.
    *
    * @param reviewedVersion the patient version that the actor has seen. A conflict with a later
    *     change prevents the release, whatever {@code onConflict} says.
@@ -58,18 +80,6 @@ public sealed interface Command {
       String actor,
       @Nullable Long callId)
       implements Command {
-    /** Without a {@code callId}, a refusal is not stored for later attempts of the call. */
-    public ReleaseHeld(
-        String team,
-        String patient,
-        List<String> keys,
-        OnConflict onConflict,
-        @Nullable Long reviewedVersion,
-        boolean isCopy,
-        String actor) {
-      this(team, patient, keys, onConflict, reviewedVersion, isCopy, actor, null);
-    }
-
     /** The order of the constants is part of the storage format. */
     public enum OnConflict {
       REFUSE,

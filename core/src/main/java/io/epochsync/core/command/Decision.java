@@ -1,5 +1,6 @@
 package io.epochsync.core.command;
 
+import io.epochsync.core.patient.Basis;
 import io.epochsync.protocol.MutationResult;
 
 /** What a leader has decided for one mutation. */
@@ -7,10 +8,18 @@ public sealed interface Decision {
   /** Returns the number of journal entries that the patient's copy must have for it to hold. */
   long entryCount();
 
+  default boolean isHold() {
+    return this instanceof HoldWithBasis || this instanceof Hold;
+  }
+
   /** The mutation takes the next version. {@code conflicts} has the bits of what it overwrites. */
   record Apply(long entryCount, byte[] conflicts) implements Decision {}
 
   /** The mutation is held, without its operations on purged records. */
+  record HoldWithBasis(long entryCount, MutationResult.Reason reason, Basis basis)
+      implements Decision {}
+
+  /** As {@link HoldWithBasis}, before feature level 3. */
   record Hold(long entryCount, MutationResult.Reason reason) implements Decision {}
 
   /** Nothing is stored, because the mutation is a duplicate or is rejected. */

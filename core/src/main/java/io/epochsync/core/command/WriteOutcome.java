@@ -23,6 +23,9 @@ public sealed interface WriteOutcome {
   record Conflicting(long version, List<MutationResult.Conflict> conflicts)
       implements WriteOutcome {}
 
+  /** The write is still held, because the release lacks {@code missingKeys} of its groups. */
+  record Incomplete(List<String> missingKeys) implements WriteOutcome {}
+
   /** The home has no held write with the key, and never had one. */
   record NotHeld() implements WriteOutcome {}
 }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param gainEpoch the tablet has, or the scan will send, each patient admitted up to this epoch
  * @param offset the next change that the tablet needs; during a scan, where the feed continues
  * @param horizon the tombstone horizon when the cursor was issued
+ * @param timeMillis the time of the log entry at {@code timeline}; null in a cursor of release
+ *     0.2.0
  */
 public record Cursor(
     Timeline.Position timeline,
@@ -19,7 +21,8 @@ public record Cursor(
     long offset,
     long horizon,
     @Nullable Scan scan,
-    @Nullable PartialState partialState) {
+    @Nullable PartialState partialState,
+    @Nullable Long timeMillis) {
   /**
    * The progress of a resync, which sends patients in ID order.
    *
@@ -38,6 +41,14 @@ public record Cursor(
 
   Cursor withPartialState(PartialState state) {
     return new Cursor(
-        timeline, membershipEpoch, accessEpoch, gainEpoch, offset, horizon, scan, state);
+        timeline,
+        membershipEpoch,
+        accessEpoch,
+        gainEpoch,
+        offset,
+        horizon,
+        scan,
+        state,
+        timeMillis);
   }
 }

@@ -87,6 +87,18 @@ public final class CursorCodec {
     }
   }
 
+  /** Returns the cursor in {@code text} without checking who issued it, or null if it has none. */
+  public static @Nullable Cursor decodeUnverified(String text) {
+    try {
+      byte[] bytes = Base64.getUrlDecoder().decode(text);
+      ByteReader reader = new ByteReader(bytes, 0, Math.max(0, bytes.length - MAC_BYTES));
+      readKeyId(reader);
+      return CODEC.read(reader);
+    } catch (IllegalArgumentException | MalformedDataException e) {
+      return null;
+    }
+  }
+
   private static int readKeyId(ByteReader reader) {
     reader.readFormatVersion("cursor", FORMAT_VERSION);
     return reader.readVarintAsInt();

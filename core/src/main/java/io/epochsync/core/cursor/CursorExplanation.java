@@ -94,7 +94,8 @@ public record CursorExplanation(
         cursor.offset(),
         cursor.horizon(),
         cursor.scan(),
-        cursor.partialState());
+        cursor.partialState(),
+        cursor.timeMillis());
   }
 
   private static NextPull describePull(

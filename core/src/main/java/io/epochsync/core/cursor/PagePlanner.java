@@ -366,7 +366,8 @@ public final class PagePlanner {
         offset,
         team.getFeed().getHorizon(),
         scan,
-        partialState);
+        partialState,
+        partition.getAppliedMillis());
   }
 
   private PagePlan createPlan(boolean hasMore, long changeCount) {

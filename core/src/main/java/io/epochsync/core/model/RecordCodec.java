@@ -42,7 +42,7 @@ public final class RecordCodec<T> {
               create((value, writer) -> writer.writeString(value), ByteReader::readString),
           byte[].class, create((value, writer) -> writer.writeBytes(value), ByteReader::readBytes),
           Operations.class, RecordCodec.<Operations>create(Operations::write, Operations::read),
-          Mutation.class, create(RecordCodec::writeMutation, RecordCodec::readMutation));
+          Mutation.class, create(MutationCodec::writeMutation, MutationCodec::readMutation));
 
   private static final ScratchArray ENCODING = new ScratchArray();
   private static final int MIN_SCRATCH_BYTES = 32 << 10;
@@ -207,23 +207,5 @@ public final class RecordCodec<T> {
     } catch (NoSuchMethodException e) {
       throw new IllegalArgumentException(type + " has no canonical constructor", e);
     }
-  }
-
-  /** Every replica decodes every mutation, so this one record avoids reflection. */
-  private static void writeMutation(Mutation mutation, ByteWriter writer) {
-    mutation.operations().write(writer.writeString(mutation.key()).writeString(mutation.patient()));
-    writer.writeSignedVarint(mutation.baseVersion()).writeBoolean(mutation.holdOnConflict());
-  }
-
-  /** Leaves out {@code team} and {@code createPatient}, which only routing uses. */
-  private static Mutation readMutation(ByteReader reader) {
-    return new Mutation(
-        reader.readString(),
-        reader.readString(),
-        Operations.read(reader),
-        reader.readSignedVarint(),
-        null,
-        reader.readBoolean(),
-        false);
   }
 }

@@ -1,7 +1,6 @@
 package io.epochsync.core.partition;
 
 import io.epochsync.core.command.Command;
-import io.epochsync.core.command.Decision;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.Message;
@@ -21,16 +20,23 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
     switch (command) {
       case Command.Push push -> prefetchCopies(push);
       case Command.DecidedPush decided -> prefetchDecidedPush(decided);
+      case Command.ReleaseGroups release ->
+          prefetchHome(
+              release.team(),
+              release.patient(),
+              image -> HeldDecision.loadPages(image, release.keys(), partition.config.hashes()));
+      case Command.DiscardHeld discard ->
+          prefetchHome(discard.team(), discard.patient(), image -> image.loadKeys(discard.keys()));
       case Command.ResolveHeld resolve ->
           prefetchHome(
               resolve.team(),
               resolve.patient(),
-              image -> HeldDecision.loadPages(image, List.of(resolve.key())));
+              image -> LegacyHeldDecision.loadPages(image, List.of(resolve.key())));
       case Command.ReleaseHeld release ->
           prefetchHome(
               release.team(),
               release.patient(),
-              image -> HeldDecision.loadPages(image, release.keys()));
+              image -> LegacyHeldDecision.loadPages(image, release.keys()));
       case Command.Deliver deliver ->
           partition
               .getInbox(deliver.source())
@@ -78,7 +84,7 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
   private void prefetchDecidedPush(Command.DecidedPush decided) {
     prefetchCopies(decided.push());
     for (int index = 0; index < decided.decisions().size(); index++) {
-      if (decided.decisions().get(index) instanceof Decision.Hold) {
+      if (decided.decisions().get(index).isHold()) {
         partition
             .getHeldListing()
             .prefetchPatient(decided.push().mutations().get(index).patient(), prefetch);

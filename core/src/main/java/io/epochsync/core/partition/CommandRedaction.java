@@ -6,6 +6,7 @@ import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
@@ -78,16 +79,7 @@ public final class CommandRedaction {
           findReplacement(copies[index], mutation, push.authority(), state.config.hashes());
       if (replacement != null) {
         redacted = redacted == null ? new ArrayList<>(push.mutations()) : redacted;
-        redacted.set(
-            index,
-            new Mutation(
-                mutation.key(),
-                mutation.patient(),
-                replacement,
-                mutation.baseVersion(),
-                null,
-                mutation.holdOnConflict(),
-                false));
+        redacted.set(index, mutation.withOperations(replacement));
       }
     }
     return redacted == null
@@ -113,9 +105,18 @@ public final class CommandRedaction {
       return Operations.of(Operation.delete(mutation.key()));
     }
     Operations operations = mutation.operations();
-    Set<String> purgedRecords = copy.findPurgedRecords(operations);
-    return purgedRecords.isEmpty()
-        ? null
+    boolean isPurgedWrite =
+        !copy.getPurgedRecords().isEmpty()
+            && copy.getPurgedRecords().contains(HeldWrite.createPurgeId(mutation.key()));
+    Set<String> purgedRecords =
+        isPurgedWrite ? Set.copyOf(operations.listRecords()) : copy.findPurgedRecords(operations);
+    if (purgedRecords.isEmpty()) {
+      return null;
+    }
+    // An import leaves out the purged records, whereas a push that names one is held.
+    Operations remaining = operations.excludeRecords(purgedRecords);
+    return authority instanceof Authority.AsImporter && !remaining.isEmpty()
+        ? remaining
         : Operations.encode(
             operations.decode().stream()
                 .map(

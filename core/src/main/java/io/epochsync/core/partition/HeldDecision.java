@@ -2,42 +2,43 @@ package io.epochsync.core.partition;
 
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.command.Command.ReleaseHeld.OnConflict;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldWrite;
-import io.epochsync.core.patient.HomeLedger.HeldMutation;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.KeyOutcome;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
-import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Conflict;
 import io.epochsync.protocol.MutationResult.Reason;
-import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out one decision of an administrator on the held writes of a home copy. */
 final class HeldDecision {
   /** Precedes the key of a held write in the key of its copy. No pushed key contains it. */
-  private static final String COPY_PREFIX = "~";
+  static final String COPY_PREFIX = "~";
+
+  /** Stands for the device of a released write, whose own device has not seen it in the chart. */
+  private static final String RELEASE_DEVICE = "~";
 
   private final Partition partition;
   private final Team team;
@@ -48,7 +49,7 @@ final class HeldDecision {
   private final long timeMillis;
 
   /** A held write, and the operations that its release applies. */
-  private record Release(HeldWrite write, List<Operation> operations) {}
+  record Release(HeldWrite write, Operations operations, boolean isCopy) {}
 
   HeldDecision(Partition partition, Team team, PatientCopy copy, String actor, long timeMillis) {
     this.partition = partition;
@@ -61,71 +62,128 @@ final class HeldDecision {
     hashes = partition.config.hashes();
   }
 
-  /** Loads the pages of {@code image} that a decision on {@code keys} reads. */
-  static void loadPages(PatientImage image, List<String> keys) {
-    Set<String> records = new LinkedHashSet<>();
-    List<String> decidedKeys = new ArrayList<>();
-    for (String key : keys) {
-      HeldMutation held = image.getLedger().findHeldMutation(key);
-      if (held == null) {
-        decidedKeys.addAll(List.of(key, COPY_PREFIX + key));
-      } else {
-        records.addAll(held.operations().listRecords());
+  /** Loads the pages of {@code image} that a release of {@code keys} reads. */
+  static void loadPages(PatientImage image, List<String> keys, Hashes hashes) {
+    image.loadKeys(keys.stream().flatMap(key -> Stream.of(key, COPY_PREFIX + key)).toList());
+    ReleasePlan.create(image, keys, hashes);
+  }
+
+  LegacyHeldDecision toLegacy() {
+    return new LegacyHeldDecision(this, copy, image, hashes);
+  }
+
+  List<WriteOutcome> discardWrites(List<String> keys) {
+    if (keys.stream()
+        .allMatch(key -> findUndecided(key) != null || hasOutcome(key, false, Reason.DISCARDED))) {
+      for (String key : keys) {
+        HeldMutation held = findUndecided(key);
+        if (held != null) {
+          copy.discardHeldWrite(held.write(), actor, timeMillis);
+          finishDecision(held.write(), false);
+        }
       }
     }
-    image.loadRecords(records);
-    image.loadKeys(decidedKeys);
+    return keys.stream().map(key -> describeWrite(key, false)).toList();
   }
 
-  WriteOutcome discardWrite(String key) {
-    HeldMutation held = image.getLedger().findHeldMutation(key);
-    if (held != null) {
-      appendDiscard(held.write());
-      finishDecision(held.write(), false);
+  List<WriteOutcome> releaseGroups(Command.ReleaseGroups command) {
+    HeldGroups groups = new HeldGroups(image.getLedger().getHeldMutations());
+    List<HeldMutation> writes = groups.listGroups(command.keys());
+    Set<String> keys = new HashSet<>(command.keys());
+    List<String> missingKeys =
+        writes.stream().map(held -> held.write().key()).filter(key -> !keys.contains(key)).toList();
+    // A missing write can be so new that the pages of its records are not loaded.
+    List<ReleasePlan.Step> steps =
+        missingKeys.isEmpty()
+            ? ReleasePlan.create(image, groups, writes, hashes).steps()
+            : List.of();
+    Map<String, WriteOutcome> outcomes = findRefusals(command, steps);
+    if (!missingKeys.isEmpty()) {
+      outcomes.put(command.keys().getFirst(), new WriteOutcome.Incomplete(missingKeys));
     }
-    return findEarlierDecision(key, false);
-  }
-
-  List<WriteOutcome> releaseWrites(Command.ReleaseHeld command) {
-    Map<String, WriteOutcome> outcomes = new HashMap<>();
-    List<HeldMutation> releasable = new ArrayList<>();
+    Long overwrittenVersion = command.overwrittenVersion();
     boolean isRefused =
-        command.reviewedVersion() != null && command.reviewedVersion() > copy.getVersion();
-    for (String key : new LinkedHashSet<>(command.keys())) {
-      HeldMutation held = image.getLedger().findHeldMutation(key);
-      if (held == null) {
-        WriteOutcome earlier = findEarlierDecision(key, command.isCopy());
-        outcomes.put(key, earlier);
-        isRefused |=
-            !(earlier instanceof WriteOutcome.Decided decided && decided.result().reason() == null);
-      } else if ((held.write().reason() == Reason.KEY_EXPIRED) != command.isCopy()) {
-        outcomes.put(key, new WriteOutcome.Decided(MutationResult.refused(held.write().reason())));
-        isRefused = true;
-      } else {
-        List<Conflict> conflicts = findUnreviewedConflicts(held, command);
-        outcomes.put(key, new WriteOutcome.Conflicting(copy.getVersion(), conflicts));
-        isRefused |= !conflicts.isEmpty();
-        releasable.add(held);
-      }
+        !outcomes.isEmpty()
+            || (overwrittenVersion != null && overwrittenVersion > copy.getVersion())
+            || !command.keys().stream()
+                .allMatch(
+                    key -> findUndecided(key) != null || hasOutcome(key, command.isCopy(), null));
+    if (admitCall(command.callId(), writes, isRefused) && !steps.isEmpty()) {
+      applyReleases(
+          steps.stream()
+              .map(step -> new Release(step.held().write(), step.operations(), step.isCopy()))
+              .toList(),
+          outcomes);
     }
-    // A conflict can disappear before a delayed attempt of a refused call arrives.
-    Long callId = command.callId();
-    if (callId != null
-        && (isRefused
-            || releasable.stream().anyMatch(held -> held.refusedCallIds().contains(callId)))) {
-      releasable.stream()
-          .filter(held -> !held.refusedCallIds().contains(callId))
-          .forEach(
-              held ->
-                  copy.appendEntry(
-                      JournalEntry.ofRefusal(held.write().key(), copy.getVersion(), callId)));
-    } else if (!isRefused) {
-      applyReleases(planReleases(releasable, command.onConflict()), command.isCopy(), outcomes);
-    }
-    return command.keys().stream().map(key -> Objects.requireNonNull(outcomes.get(key))).toList();
+    return command.keys().stream()
+        .map(key -> outcomes.computeIfAbsent(key, _ -> describeWrite(key, command.isCopy())))
+        .toList();
   }
 
-  private WriteOutcome findEarlierDecision(String key, boolean isCopy) {
+  /** Returns the outcomes of the keys that prevent the release. */
+  private Map<String, WriteOutcome> findRefusals(
+      Command.ReleaseGroups command, List<ReleasePlan.Step> steps) {
+    Map<String, WriteOutcome> refusals = new HashMap<>();
+    boolean needsCopy = steps.stream().anyMatch(ReleasePlan.Step::isCopy);
+    for (ReleasePlan.Step step : steps) {
+      List<Conflict> conflicts =
+          step.conflicts().stream()
+              .filter(finding -> !isOverwritten(finding, command.overwrittenVersion()))
+              .map(ConflictFinder.Finding::conflict)
+              .toList();
+      if (needsCopy != command.isCopy() && step.isCopy() == needsCopy) {
+        refusals.put(
+            step.getKey(),
+            new WriteOutcome.Decided(
+                MutationResult.refused(
+                    step.held().write().reason(),
+                    needsCopy ? "copy or discard it" : "release or discard it")));
+      } else if (!conflicts.isEmpty()) {
+        refusals.put(step.getKey(), new WriteOutcome.Conflicting(copy.getVersion(), conflicts));
+      }
+    }
+    return refusals;
+  }
+
+  /** A version above the patient's is that of an earlier write of the same release. */
+  private boolean isOverwritten(ConflictFinder.Finding finding, @Nullable Long overwrittenVersion) {
+    return overwrittenVersion != null
+        && (finding.version() <= overwrittenVersion || finding.version() > copy.getVersion());
+  }
+
+  /**
+   * Returns whether the call may release {@code writes}, and otherwise records its refusal in them.
+   * A conflict can disappear before a delayed attempt of a refused call arrives.
+   */
+  boolean admitCall(long callId, List<HeldMutation> writes, boolean isRefused) {
+    if (!isRefused && writes.stream().noneMatch(held -> held.refusedCallIds().contains(callId))) {
+      return true;
+    }
+    for (HeldMutation held : writes) {
+      if (!held.refusedCallIds().contains(callId)) {
+        copy.appendEntry(JournalEntry.ofRefusal(held.write().key(), copy.getVersion(), callId));
+      }
+    }
+    return false;
+  }
+
+  private @Nullable HeldMutation findUndecided(String key) {
+    HeldMutation held = image.getLedger().findHeldMutation(key);
+    return held == null || held.discard() != null ? null : held;
+  }
+
+  private boolean hasOutcome(String key, boolean isCopy, @Nullable Reason reason) {
+    return findEarlierDecision(key, isCopy) instanceof WriteOutcome.Decided decided
+        && decided.result().reason() == reason;
+  }
+
+  private WriteOutcome describeWrite(String key, boolean isCopy) {
+    return findUndecided(key) == null
+        ? findEarlierDecision(key, isCopy)
+        : new WriteOutcome.Conflicting(copy.getVersion(), List.of());
+  }
+
+  WriteOutcome findEarlierDecision(String key, boolean isCopy) {
     KeyOutcome outcome = image.findOutcome(key, copy.getKeyHorizonMillis());
     if (outcome == null || !outcome.wasHeld()) {
       return new WriteOutcome.NotHeld();
@@ -135,64 +193,19 @@ final class HeldDecision {
         Objects.requireNonNullElse(ofCopy, outcome).toResult(Operations.EMPTY));
   }
 
-  private List<Conflict> findUnreviewedConflicts(HeldMutation held, Command.ReleaseHeld command) {
-    Long seenVersion =
-        command.onConflict() == OnConflict.REFUSE
-            ? null
-            : Objects.requireNonNullElse(command.reviewedVersion(), copy.getVersion());
-    return HeldReview.findConflicts(image, held, seenVersion, hashes);
-  }
-
-  /**
-   * Orders the writes, drops what must be kept, and turns updates of absent records into creates.
-   */
-  private List<Release> planReleases(List<HeldMutation> writes, OnConflict onConflict) {
-    writes.sort(Comparator.comparing(HeldMutation::write, HeldWrite.ARRIVAL_ORDER));
-    Map<String, Boolean> isLive = new HashMap<>();
-    List<Release> releases = new ArrayList<>();
-    for (HeldMutation held : writes) {
-      Set<Conflict> kept =
-          new HashSet<>(
-              onConflict == OnConflict.KEEP
-                  ? HeldReview.findConflicts(image, held, null, hashes)
-                  : List.of());
-      List<Operation> operations = new ArrayList<>();
-      for (Operation operation : held.operations().decode()) {
-        String record = operation.record();
-        if (!kept.contains(new Conflict(record, null))) {
-          boolean recreates =
-              operation.kind() == Operation.Kind.UPDATE
-                  && !isLive.getOrDefault(record, image.getStatus(record) == RecordStatus.LIVE);
-          operations.add(
-              new Operation(
-                  recreates ? Operation.Kind.CREATE : operation.kind(),
-                  record,
-                  operation.set().stream()
-                      .filter(field -> !kept.contains(new Conflict(record, field.name())))
-                      .toList(),
-                  operation.unset().stream()
-                      .filter(name -> !kept.contains(new Conflict(record, name)))
-                      .toList()));
-          isLive.put(record, operation.kind() != Operation.Kind.DELETE);
-        }
-      }
-      releases.add(new Release(held.write(), operations));
-    }
-    return releases;
-  }
-
-  private void applyReleases(
-      List<Release> releases, boolean isCopy, Map<String, WriteOutcome> outcomes) {
+  void applyReleases(List<Release> releases, Map<String, WriteOutcome> outcomes) {
     String exceededLimit =
         image.findExceededLimit(
             Operations.encode(
-                releases.stream().flatMap(release -> release.operations.stream()).toList()));
+                releases.stream()
+                    .flatMap(release -> release.operations.decode().stream())
+                    .toList()));
     for (Release release : releases) {
       outcomes.put(
           release.write.key(),
           new WriteOutcome.Decided(
               exceededLimit == null
-                  ? applyRelease(release, isCopy)
+                  ? applyRelease(release)
                   : MutationResult.refused(Reason.TOO_LARGE, exceededLimit)));
     }
     if (exceededLimit == null && copy.getAssignment().home().isUnassigned()) {
@@ -216,41 +229,44 @@ final class HeldDecision {
     }
   }
 
-  private MutationResult applyRelease(Release release, boolean isCopy) {
+  private MutationResult applyRelease(Release release) {
     HeldWrite write = release.write;
-    String key = isCopy ? COPY_PREFIX + write.key() : write.key();
-    Operations operations = Operations.encode(release.operations);
-    HomeWriter writer =
-        new HomeWriter(
-            partition,
-            team,
-            isCopy ? new Author(actor, "") : write.author(),
-            partition.getFeatureLevel(),
-            timeMillis);
+    int featureLevel = partition.getFeatureLevel();
+    Author author = write.author();
+    if (release.isCopy) {
+      author = new Author(actor, "");
+    } else if (featureLevel >= FeatureLevel.DEPENDENT_WRITES) {
+      author = new Author(author.user(), RELEASE_DEVICE);
+    }
+    HomeWriter writer = new HomeWriter(partition, team, author, featureLevel, timeMillis);
     writer.commitChange(
         copy,
         writer.createChange(
             copy.getVersion() + 1,
-            isCopy ? JournalEntry.Kind.APPLIED : JournalEntry.Kind.RELEASED,
-            key,
-            operations,
+            release.isCopy ? JournalEntry.Kind.APPLIED : JournalEntry.Kind.RELEASED,
+            release.isCopy ? COPY_PREFIX + write.key() : write.key(),
+            release.operations,
             JournalEntry.NO_CONFLICTS),
         timeMillis);
-    if (isCopy) {
-      appendDiscard(write);
+    if (release.isCopy) {
+      dropWrite(write, true);
+    } else {
+      copy.removeHeldWrite(write);
+      finishDecision(write, true);
     }
-    finishDecision(write, true);
     return MutationResult.applied(copy.getVersion(), false, List.of());
   }
 
-  private void appendDiscard(HeldWrite write) {
+  /** Discards {@code write} without keeping its operations. */
+  void dropWrite(HeldWrite write, boolean isCopied) {
     copy.appendEntry(
         JournalEntry.of(
             JournalEntry.Kind.DISCARDED, write.key(), copy.getVersion(), Operations.EMPTY));
+    copy.removeHeldWrite(write);
+    finishDecision(write, isCopied);
   }
 
   private void finishDecision(HeldWrite write, boolean isRelease) {
-    copy.removeHeldWrite(write);
     partition
         .getAuditLog()
         .append(

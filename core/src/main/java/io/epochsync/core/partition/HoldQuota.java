@@ -10,4 +10,7 @@ public interface HoldQuota {
    * Returns whether {@code author} may add a held write of {@code byteCount}, and counts it if so.
    */
   boolean tryAcquire(Author author, int byteCount);
+
+  /** Reverts an acquisition whose write was not stored. */
+  void release(Author author, int byteCount);
 }

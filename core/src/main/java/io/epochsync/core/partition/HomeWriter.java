@@ -5,6 +5,7 @@ import io.epochsync.core.message.Message;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.ConflictBits;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
@@ -43,7 +44,17 @@ record HomeWriter(
   JournalEntry createChange(
       long version, JournalEntry.Kind kind, String key, Operations operations, byte[] conflicts) {
     return new JournalEntry(
-        kind, key, version, authorHash, conflicts, operations, null, getJournalMillis(), 0);
+        kind,
+        key,
+        version,
+        authorHash,
+        conflicts,
+        operations,
+        null,
+        getJournalMillis(),
+        0,
+        getJournalUser(),
+        null);
   }
 
   /**
@@ -59,7 +70,9 @@ record HomeWriter(
               mutation.key(),
               mutation.operations(),
               apply.conflicts());
-      case Decision.Hold hold -> createHold(copy, version, mutation, hold.reason());
+      case Decision.HoldWithBasis hold ->
+          createHold(copy, version, mutation, hold.reason(), hold.basis());
+      case Decision.Hold hold -> createHold(copy, version, mutation, hold.reason(), null);
       case Decision.Respond _, Decision.Skip _ -> null;
     };
   }
@@ -111,7 +124,11 @@ record HomeWriter(
   }
 
   private JournalEntry createHold(
-      PatientCopy copy, long version, Mutation mutation, MutationResult.Reason reason) {
+      PatientCopy copy,
+      long version,
+      Mutation mutation,
+      MutationResult.Reason reason,
+      @Nullable Basis basis) {
     Operations operations =
         mutation.operations().excludeRecords(copy.findPurgedRecords(mutation.operations()));
     // Increasing times keep the order of arrival within an entry, and across leaders' clocks.
@@ -128,9 +145,20 @@ record HomeWriter(
         authorHash,
         JournalEntry.NO_CONFLICTS,
         operations,
-        new HeldWrite(mutation.key(), author, reason, heldAtMillis, operations.getByteCount()),
+        new HeldWrite(
+            mutation.key(),
+            author,
+            reason,
+            heldAtMillis,
+            operations.getByteCount() + (basis == null ? 0 : basis.estimateBytes())),
         getJournalMillis(),
-        statedVersion > version && statedVersion != Mutation.UNSEEN_PATIENT ? 0 : statedVersion);
+        statedVersion > version && statedVersion != Mutation.UNSEEN_PATIENT ? 0 : statedVersion,
+        "",
+        basis);
+  }
+
+  private String getJournalUser() {
+    return featureLevel < FeatureLevel.DEPENDENT_WRITES ? "" : author.user();
   }
 
   private long getJournalMillis() {

@@ -5,13 +5,16 @@ import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Handoff;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientContent;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.ReceivedPatient;
 import io.epochsync.core.patient.RecordStatus;
+import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.Team;
 import java.util.ArrayList;
 import java.util.List;
@@ -189,13 +192,23 @@ final class MessageApplier {
             : purge.records().stream()
                 .filter(record -> !copy.getPurgedRecords().contains(record))
                 .toList();
+    List<String> writeIds =
+        records.stream().filter(id -> HeldWrite.findPurgedKey(id) != null).toList();
+    List<String> recordIds = Lists.subtract(records, writeIds);
     if (copy.getRole() != PatientCopy.Role.MIRROR
         && partition.getFeatureLevel() != FeatureLevel.INITIAL) {
       sendToDirectory(
           purge.patient(),
           new Message.ReportFindings(purge.patient(), inspectRecords(copy, records)));
     }
-    for (String record : records) {
+    for (String id : writeIds) {
+      copy.purgeDiscardedWrite(id);
+      // Only reviewers can read the write, so the access log needs no entry.
+      partition.listener.onRemoval(
+          team,
+          new Removal(team.getName(), team.getAccessEpoch(), purge.patient(), id, true, 0, 0));
+    }
+    for (String record : recordIds) {
       partition.listener.onRemoval(
           team, team.purgeRecord(copy, record, purge.actor(), purge.timeMillis()));
     }
@@ -205,14 +218,17 @@ final class MessageApplier {
         copy,
         mirror ->
             new Message.PurgeRecords(
-                mirror, purge.patient(), records, purge.actor(), purge.timeMillis()));
+                mirror, purge.patient(), recordIds, purge.actor(), purge.timeMillis()));
   }
 
   /** A record also exists if only a held or discarded write names it. */
   private PurgeFindings inspectRecords(PatientCopy home, List<String> unpurgedRecords) {
     Hashes hashes = partition.config.hashes();
     List<String> missingRecords = new ArrayList<>(unpurgedRecords);
-    missingRecords.removeIf(record -> home.getImage().getStatus(record) != RecordStatus.MISSING);
+    missingRecords.removeIf(
+        record ->
+            HeldWrite.findPurgedKey(record) != null
+                || home.getImage().getStatus(record) != RecordStatus.MISSING);
     if (!missingRecords.isEmpty()) {
       Set<Long> heldRecordHashes = home.getImage().getLedger().collectHeldRecordHashes(hashes);
       missingRecords.removeIf(record -> heldRecordHashes.contains(hashes.hashText(record)));

@@ -6,7 +6,6 @@ import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.Decision;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.message.Outbox;
-import io.epochsync.core.message.OutboxBudget;
 import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.PatientCopy;
@@ -18,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sequences the writes of the patients whose home is in this partition. */
@@ -26,7 +26,6 @@ final class MutationApplier {
   private static final WriteOutcome REROUTE = new WriteOutcome.Reroute();
 
   private final Partition partition;
-  private final OutboxBudget outboxBudget;
   private final PushDecider decider;
 
   /** The mirrors' outboxes on which the result of the current command depends. */
@@ -34,7 +33,6 @@ final class MutationApplier {
 
   MutationApplier(Partition partition, PushDecider decider) {
     this.partition = partition;
-    outboxBudget = new OutboxBudget(partition.config.partitionCount());
     this.decider = decider;
   }
 
@@ -98,41 +96,60 @@ final class MutationApplier {
     return WriteAccess.findPermittedTeam(partition, push) == null ? null : createResult(outcomes);
   }
 
-  CommandResult resolveHeldWrite(Command.ResolveHeld resolve, long timeMillis) {
-    if (resolve.release()) {
-      return releaseHeldWrites(
-          new Command.ReleaseHeld(
-              resolve.team(),
-              resolve.patient(),
-              List.of(resolve.key()),
-              Command.ReleaseHeld.OnConflict.OVERWRITE,
-              null,
-              false,
-              resolve.actor()),
-          timeMillis);
-    }
-    HeldDecision decision =
-        startDecision(resolve.team(), resolve.patient(), resolve.actor(), timeMillis);
-    return createResult(List.of(decision == null ? REROUTE : decision.discardWrite(resolve.key())));
+  CommandResult releaseGroups(Command.ReleaseGroups release, long timeMillis) {
+    return decideHeldWrites(
+        release.team(),
+        release.patient(),
+        release.keys().size(),
+        release.actor(),
+        timeMillis,
+        decision -> decision.releaseGroups(release));
   }
 
-  CommandResult releaseHeldWrites(Command.ReleaseHeld release, long timeMillis) {
-    HeldDecision decision =
-        startDecision(release.team(), release.patient(), release.actor(), timeMillis);
-    return createResult(
-        decision == null
-            ? Collections.nCopies(release.keys().size(), REROUTE)
-            : decision.releaseWrites(release));
+  CommandResult discardHeldWrites(Command.DiscardHeld discard, long timeMillis) {
+    return decideHeldWrites(
+        discard.team(),
+        discard.patient(),
+        discard.keys().size(),
+        discard.actor(),
+        timeMillis,
+        decision -> decision.discardWrites(discard.keys()));
   }
 
-  /** Returns null if the team cannot sequence a write to {@code patient} now. */
-  private @Nullable HeldDecision startDecision(
-      String teamName, String patient, String actor, long timeMillis) {
+  CommandResult replayResolution(Command.ResolveHeld resolve, long timeMillis) {
+    return decideHeldWrites(
+        resolve.team(),
+        resolve.patient(),
+        1,
+        resolve.actor(),
+        timeMillis,
+        decision -> List.of(decision.toLegacy().resolveWrite(resolve)));
+  }
+
+  CommandResult replayRelease(Command.ReleaseHeld release, long timeMillis) {
+    return decideHeldWrites(
+        release.team(),
+        release.patient(),
+        release.keys().size(),
+        release.actor(),
+        timeMillis,
+        decision -> decision.toLegacy().releaseWrites(release));
+  }
+
+  /** Reroutes all keys if the team cannot sequence a write to {@code patient} now. */
+  private CommandResult decideHeldWrites(
+      String teamName,
+      String patient,
+      int keyCount,
+      String actor,
+      long timeMillis,
+      Function<HeldDecision, List<WriteOutcome>> action) {
     Team team = partition.findTeam(teamName);
     PatientCopy copy = team == null ? null : team.findCopy(patient);
-    return team == null || copy == null || !prepareWrite(copy)
-        ? null
-        : new HeldDecision(partition, team, copy, actor, timeMillis);
+    return createResult(
+        team == null || copy == null || !prepareWrite(copy)
+            ? Collections.nCopies(keyCount, REROUTE)
+            : action.apply(new HeldDecision(partition, team, copy, actor, timeMillis)));
   }
 
   /**
@@ -167,7 +184,7 @@ final class MutationApplier {
     }
     for (TeamRef mirror : copy.getMirrors()) {
       Outbox outbox = partition.getOutbox(mirror.partition());
-      if (outboxBudget.isFull(outbox, partition::getOutboxes, partition.getFeatureLevel())) {
+      if (partition.isFull(outbox)) {
         return false;
       }
       dependencies.add(outbox);

@@ -8,6 +8,7 @@ import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.PatientIndex;
 import io.epochsync.core.patient.RecordStatus;
+import io.epochsync.core.patient.SeenVersions;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -15,7 +16,6 @@ import io.epochsync.protocol.Operation;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,20 +28,18 @@ import org.jspecify.annotations.Nullable;
  */
 record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, boolean isExact) {
   /**
-   * Checks {@code operations} in one pass over {@code index}, which is all that feature level 1
-   * does. Every field that another author than {@code ownHash} wrote after {@code baseVersion}
-   * conflicts. {@code mayRecreate} tests the hash of a deleted record.
+   * Checks {@code operations} in one pass over {@code index}. Every field with a change that is not
+   * {@code seen} conflicts, and none if that is null. {@code mayRecreate} tests the hash of a
+   * deleted record.
    */
-  private static MutationCheck checkIndex(
+  static MutationCheck checkIndex(
       HashedOperations operations,
-      long baseVersion,
+      @Nullable SeenVersions seen,
       PatientIndex index,
-      long ownHash,
       LongPredicate mayRecreate) {
     MutationResult.Reason refusal = null;
     BitSet conflicts = null;
     Map<Long, RecordStatus> changedStatuses = null;
-    boolean hasBase = baseVersion != Mutation.NO_BASE_VERSION;
     boolean isExact = true;
     int fieldNumber = 0;
     for (int position = 0;
@@ -58,7 +56,7 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, 
       boolean isRecreation = kind == Operation.Kind.CREATE && status == RecordStatus.DELETED;
       isExact &=
           !isRecreation
-              && !(hasBase && kind == Operation.Kind.DELETE && stored == RecordStatus.LIVE);
+              && !(seen != null && kind == Operation.Kind.DELETE && stored == RecordStatus.LIVE);
       if (refusal == null && !(isRecreation && mayRecreate.test(recordHash))) {
         refusal = findRefusal(kind, status);
       }
@@ -66,11 +64,15 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, 
         changedStatuses = changedStatuses == null ? new HashMap<>() : changedStatuses;
         changedStatuses.put(recordHash, status.apply(kind));
       }
-      int fieldCount = hasBase ? operations.getFieldCount(position) : 0;
-      isExact &= fieldCount == 0 || !index.mayLackStamps(recordHash, ownHash, baseVersion);
+      if (seen == null) {
+        continue;
+      }
+      isExact &= !index.mayLackStamps(recordHash, seen.getOwnHash(), seen.getLowestVersion());
+      int fieldCount = operations.getFieldCount(position);
       for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++, fieldNumber++) {
         long fieldHash = operations.getFieldHash(position, fieldIndex);
-        if (index.getForeignVersion(fieldHash, ownHash) > baseVersion) {
+        if (index.getForeignVersion(fieldHash, seen.getOwnHash())
+            > seen.getFieldVersion(recordHash, fieldHash)) {
           conflicts = conflicts == null ? new BitSet() : conflicts;
           conflicts.set(fieldNumber);
           isExact &= !index.mayHaveValue(fieldHash, operations.getValueHash(position, fieldIndex));
@@ -81,54 +83,39 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, 
         refusal, conflicts == null ? JournalEntry.NO_CONFLICTS : conflicts.toByteArray(), isExact);
   }
 
-  /** Checks {@code mutation} by the rules of feature level 1. */
-  static MutationCheck checkWithInitialRules(
-      Mutation mutation, HashedOperations operations, WriteView view, long ownHash, Hashes hashes) {
-    PatientIndex index =
-        view.getIndex().hasStampsAfter(0)
-            ? view.getIndex()
-            : PatientIndex.ofRecords(
-                view.getImage(),
-                mutation.operations(),
-                mutation.baseVersion() != Mutation.NO_BASE_VERSION,
-                hashes);
-    return checkIndex(operations, mutation.baseVersion(), index, ownHash, _ -> false);
-  }
-
   /** Checks {@code mutation} against the index of {@code view}, and its image if that is needed. */
   static MutationCheck checkPatient(
-      Mutation mutation, HashedOperations operations, WriteView view, long ownHash, Hashes hashes) {
-    long statedVersion = mutation.baseVersion();
-    // A version above the patient's is from a history that a restore has lost.
-    long baseVersion = statedVersion > view.getVersion() ? 0 : statedVersion;
-    boolean hasSeenImport =
-        statedVersion != Mutation.UNSEEN_PATIENT || !view.getIndex().hasRecords();
-    boolean mayConflict =
-        !hasSeenImport
-            || (baseVersion != Mutation.NO_BASE_VERSION && baseVersion < view.getVersion());
+      Mutation mutation,
+      HashedOperations operations,
+      WriteView view,
+      SeenVersions seen,
+      Hashes hashes) {
     PatientIndex index = view.getIndex();
-    MutationCheck check =
-        checkIndex(
-            operations,
-            mayConflict ? baseVersion : Mutation.NO_BASE_VERSION,
-            index,
-            ownHash,
-            _ -> false);
+    long seenVersion = seen.getLowestVersion();
+    boolean mayConflict =
+        mutation.baseVersion() != Mutation.NO_BASE_VERSION
+            && seenVersion < view.getVersion()
+            && index.hasRecords();
+    MutationCheck check = checkIndex(operations, mayConflict ? seen : null, index, _ -> false);
     if (check.isExact
-        && hasSeenImport
         && index.hasAllRecords()
-        && (!mayConflict || index.hasStampsAfter(baseVersion))) {
+        && (!mayConflict || index.hasStampsAfter(seenVersion))) {
       return check;
     }
     PatientImage image = view.getImage();
     PatientIndex statuses = PatientIndex.ofRecords(image, mutation.operations(), false, hashes);
-    ConflictFinder finder = new ConflictFinder(image, hashes, baseVersion, hasSeenImport, ownHash);
-    Set<Long> unseenDeletions = finder.findUnseenDeletions(mutation.operations());
-    LongPredicate mayRecreate = recordHash -> !unseenDeletions.contains(recordHash);
+    ConflictFinder finder = new ConflictFinder(image, mutation.operations(), seen, hashes);
     return new MutationCheck(
-        checkIndex(operations, Mutation.NO_BASE_VERSION, statuses, ownHash, mayRecreate).refusal,
-        mayConflict ? finder.findPushConflicts(mutation.operations()) : JournalEntry.NO_CONFLICTS,
+        checkIndex(operations, null, statuses, hash -> !finder.hasUnseenDeletion(hash)).refusal,
+        mayConflict ? finder.encodeBits() : JournalEntry.NO_CONFLICTS,
         true);
+  }
+
+  /** Returns why the checked {@code mutation} is held, or null if it is not. */
+  MutationResult.@Nullable Reason findHoldReason(Mutation mutation) {
+    return refusal == null && mutation.holdOnConflict() && conflicts.length > 0
+        ? MutationResult.Reason.CONFLICT
+        : refusal;
   }
 
   private static MutationResult.@Nullable Reason findRefusal(

@@ -9,9 +9,11 @@ import io.epochsync.core.directory.Directory;
 import io.epochsync.core.message.Inbox;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.message.Outbox;
+import io.epochsync.core.message.OutboxBudget;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Invariants;
 import io.epochsync.core.model.PartitionTable;
+import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientStorage;
 import io.epochsync.core.patient.TeamSegments;
@@ -58,10 +60,12 @@ public final class Partition {
   private final HeldListing heldListing;
   private final PartitionTable<Outbox> outboxes = new PartitionTable<>();
   private final PartitionTable<Inbox> inboxes = new PartitionTable<>();
+  private final OutboxBudget outboxBudget;
   private final PushDecider decider;
   private final MutationApplier mutationApplier;
   private final MessageApplier messageApplier;
   private long appliedIndex;
+  private long appliedMillis;
   private long lastContentId;
   private int featureLevel = FeatureLevel.INITIAL;
   private int highestFeatureLevel = FeatureLevel.INITIAL;
@@ -87,6 +91,7 @@ public final class Partition {
             listener,
             auditLog,
             this::getFeatureLevel);
+    outboxBudget = new OutboxBudget(config.partitionCount());
     decider = new PushDecider(this);
     mutationApplier = new MutationApplier(this, decider);
     messageApplier = new MessageApplier(this);
@@ -106,6 +111,7 @@ public final class Partition {
     PartitionHeader header = PartitionHeader.load(store);
     partition.highestFeatureLevel = header.featureLevel();
     partition.appliedIndex = header.appliedIndex();
+    partition.appliedMillis = header.appliedMillis();
     partition.lastContentId = header.lastContentId();
     partition.changes.getDigest().restoreValue(header.appliedIndex(), header.digest());
     partition.timeline.load(store);
@@ -125,6 +131,11 @@ public final class Partition {
 
   public long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  /** Returns the time of the last applied entry, or 0 if release 0.2.0 or earlier applied it. */
+  public long getAppliedMillis() {
+    return appliedMillis;
   }
 
   /** Returns the highest feature level of the applied entries. */
@@ -199,14 +210,14 @@ public final class Partition {
    * thus delays one command, and not every entry behind it.
    */
   public @Nullable Command prepareCommand(
-      Command command, long timeMillis, HoldQuota quota, Prefetch prefetch) {
+      Command command, long timeMillis, Reservation reservation, Prefetch prefetch) {
     new CommandPrefetcher(this, prefetch, FeatureLevel.LATEST).prefetchCommand(command);
     Command redacted = store.attempt(prefetch, () -> CommandRedaction.redactCommand(this, command));
     if (prefetch.hasLoads()) {
       return null;
     }
     return redacted instanceof Command.Push push
-        ? decider.decidePush(push, timeMillis, quota, prefetch)
+        ? decider.decidePush(push, timeMillis, reservation, prefetch)
         : redacted;
   }
 
@@ -240,6 +251,7 @@ public final class Partition {
 
   private List<CommandResult> applyCommands(LogEntry entry) {
     featureLevel = entry.featureLevel();
+    appliedMillis = entry.timeMillis();
     if (highestFeatureLevel == FeatureLevel.INITIAL && featureLevel > FeatureLevel.INITIAL) {
       OutcomeDigest.startDigest(changes.getDigest(), appliedIndex - 1, teams.values());
     }
@@ -266,7 +278,11 @@ public final class Partition {
     Checkpoint checkpoint = storage.segments.captureCheckpoint(changes);
     PartitionHeader header =
         new PartitionHeader(
-            highestFeatureLevel, appliedIndex, lastContentId, changes.getDigest().getValue());
+            highestFeatureLevel,
+            appliedIndex,
+            lastContentId,
+            changes.getDigest().getValue(),
+            appliedMillis);
     checkpoint.addStep((store, batch) -> header.write(batch));
     return checkpoint;
   }
@@ -282,6 +298,21 @@ public final class Partition {
 
   Outbox getOutbox(int destination) {
     return outboxes.computeIfAbsent(destination, _ -> new Outbox(destination, changes));
+  }
+
+  boolean isFull(Outbox outbox) {
+    return outboxBudget.isFull(outbox, this::getOutboxes, featureLevel);
+  }
+
+  /** Returns whether a write to {@code home} must wait for the partition of one of its mirrors. */
+  boolean hasFullOutbox(PatientCopy home) {
+    for (TeamRef mirror : home.getMirrors()) {
+      Outbox outbox = outboxes.get(mirror.partition());
+      if (outbox != null && isFull(outbox)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   long getAppliedSequence(int source) {
@@ -317,11 +348,17 @@ public final class Partition {
       case Command.DecidedPush decided -> {
         return mutationApplier.applyPush(decided.push(), decided, timeMillis);
       }
+      case Command.ReleaseGroups release -> {
+        return mutationApplier.releaseGroups(release, timeMillis);
+      }
+      case Command.DiscardHeld discard -> {
+        return mutationApplier.discardHeldWrites(discard, timeMillis);
+      }
       case Command.ResolveHeld resolve -> {
-        return mutationApplier.resolveHeldWrite(resolve, timeMillis);
+        return mutationApplier.replayResolution(resolve, timeMillis);
       }
       case Command.ReleaseHeld release -> {
-        return mutationApplier.releaseHeldWrites(release, timeMillis);
+        return mutationApplier.replayRelease(release, timeMillis);
       }
       case Command.Deliver deliver -> {
         return new CommandResult.Delivered(

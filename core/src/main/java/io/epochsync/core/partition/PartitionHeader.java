@@ -16,9 +16,10 @@ import java.util.Arrays;
  *
  * @param featureLevel the highest level of the applied entries
  * @param digest see {@link OutcomeDigest}; a row of release 0.1.0 has none
+ * @param appliedMillis the time of the last entry; a row of release 0.2.0 has none
  */
 public record PartitionHeader(
-    int featureLevel, long appliedIndex, long lastContentId, long digest) {
+    int featureLevel, long appliedIndex, long lastContentId, long digest, long appliedMillis) {
   private static final byte[] KEY = Table.PARTITION.getPrefix();
 
   /**
@@ -36,7 +37,7 @@ public record PartitionHeader(
 
   static PartitionHeader load(Store store) {
     byte[] row = store.get(KEY);
-    return row == null ? new PartitionHeader(FeatureLevel.INITIAL, 0, 0, 0) : decode(row);
+    return row == null ? new PartitionHeader(FeatureLevel.INITIAL, 0, 0, 0, 0) : decode(row);
   }
 
   void write(RowBatch batch) {
@@ -48,6 +49,7 @@ public record PartitionHeader(
             .writeVarint(lastContentId)
             .writeLong(digest)
             .writeByte(featureLevel)
+            .writeVarint(appliedMillis)
             .toByteArray());
   }
 
@@ -61,6 +63,7 @@ public record PartitionHeader(
         reader.hasRemaining() ? reader.readByte() : formatLevel,
         appliedIndex,
         lastContentId,
-        digest);
+        digest,
+        reader.hasRemaining() ? reader.readVarint() : 0);
   }
 }

@@ -51,15 +51,36 @@ final class PushDecider {
    * null, and decides nothing, if {@code prefetch} has got loads. The copies must be in memory.
    */
   Command.@Nullable DecidedPush decidePush(
-      Command.Push push, long timeMillis, HoldQuota quota, Prefetch prefetch) {
-    Batch batch = new Batch(push, FeatureLevel.CHECKED_WRITES, timeMillis);
+      Command.Push push, long timeMillis, Reservation reservation, Prefetch prefetch) {
+    Batch batch = new Batch(push, FeatureLevel.LATEST, timeMillis);
     batch.decideSeparately(prefetch);
     if (prefetch.hasLoads()) {
       return null;
     }
-    batch.chainDecisions(quota);
+    batch.chainDecisions(reservation);
     return new Command.DecidedPush(
-        push, List.of(batch.decisions), partition.getAppliedIndex(), timeMillis);
+        removeDependencies(push),
+        List.of(batch.decisions),
+        partition.getAppliedIndex(),
+        timeMillis);
+  }
+
+  /** Only the decision reads {@code after}, so the log and the followers do without it. */
+  private static Command.Push removeDependencies(Command.Push push) {
+    List<Mutation> mutations = new ArrayList<>(push.mutations());
+    mutations.replaceAll(
+        mutation ->
+            mutation.after() == null
+                ? mutation
+                : new Mutation(
+                    mutation.key(),
+                    mutation.patient(),
+                    mutation.operations(),
+                    mutation.baseVersion(),
+                    null,
+                    mutation.holdOnConflict(),
+                    false));
+    return new Command.Push(push.team(), push.author(), push.authority(), mutations);
   }
 
   /** Collects what the pushes that {@code entry} has without decisions will probably need. */
@@ -76,15 +97,20 @@ final class PushDecider {
       HomeWriter writer, Authority authority, PatientCopy copy, Mutation mutation) {
     copy.cancelDecisions();
     return rules.decideMutation(
-        writer, authority, copy.getView(), mutation, hashMutation(mutation));
+        writer, authority, copy.getView(), mutation, hashMutation(mutation), false);
   }
 
   private HashedEntry hashMutation(Mutation mutation) {
     return new HashedEntry(mutation.key(), mutation.operations(), partition.config.hashes());
   }
 
-  /** A mutation whose home can decide it, and its index in the push. */
-  private record Candidate(int index, Mutation mutation, PatientCopy copy, HashedEntry hashed) {}
+  /**
+   * A mutation whose home can decide it, and its index in the push.
+   *
+   * @param isChained whether it directly follows a mutation of the same patient
+   */
+  private record Candidate(
+      int index, Mutation mutation, PatientCopy copy, HashedEntry hashed, boolean isChained) {}
 
   /** The decisions for one push. */
   private final class Batch {
@@ -114,7 +140,8 @@ final class PushDecider {
         Mutation mutation = push.mutations().get(index);
         PatientCopy copy = copies[index];
         if (copy != null && WriteAccess.maySequence(authority, copy, mutation)) {
-          candidates.add(new Candidate(index, mutation, copy, hashMutation(mutation)));
+          boolean isChained = !candidates.isEmpty() && candidates.getLast().copy.equals(copy);
+          candidates.add(new Candidate(index, mutation, copy, hashMutation(mutation), isChained));
         }
       }
       for (Candidate candidate : candidates) {
@@ -124,36 +151,48 @@ final class PushDecider {
 
     /** Decides each mutation as if it were the only one, which changes nothing. */
     void decideSeparately(Prefetch prefetch) {
+      boolean followsHold = false;
       for (Candidate candidate : candidates) {
         boolean mayLoad =
             candidate.index == candidates.getFirst().index
                 || prefetch.getRequestedBytes() < MAX_PREFETCH_BYTES;
-        decisions[candidate.index] =
-            attemptDecision(candidate, mayLoad ? prefetch : new Prefetch());
-        if (decisions[candidate.index] instanceof Decision.Hold) {
+        Decision decision =
+            attemptDecision(candidate, candidate.isChained, mayLoad ? prefetch : new Prefetch());
+        decisions[candidate.index] = decision;
+        if (decision.isHold()) {
           partition.getHeldListing().prefetchPatient(candidate.mutation.patient(), prefetch);
         }
+        followsHold &= candidate.isChained;
+        if (followsHold
+            && mayLoad
+            && WriteRules.hasImplicitDependencies(
+                Objects.requireNonNull(writer).author(), candidate.mutation)) {
+          partition.store.attempt(prefetch, () -> candidate.copy.getView().getImage());
+        }
+        followsHold |= decision.isHold();
       }
     }
 
     /** Advances the views, and decides again what follows another write to the same patient. */
-    void chainDecisions(HoldQuota quota) {
+    void chainDecisions(Reservation reservation) {
       Set<PatientCopy> skippedCopies = new HashSet<>();
       for (Candidate candidate : candidates) {
         PatientCopy copy = candidate.copy;
         Decision decision =
-            !skippedCopies.isEmpty() && skippedCopies.contains(copy)
+            (!skippedCopies.isEmpty() && skippedCopies.contains(copy))
+                    || partition.hasFullOutbox(copy)
                 ? SKIP
                 : decisions[candidate.index];
         if (!(decision instanceof Decision.Skip)
-            && decision.entryCount() != copy.getView().getEntryCount()) {
-          decision = attemptDecision(candidate, new Prefetch());
+            && (candidate.isChained || decision.entryCount() != copy.getView().getEntryCount())) {
+          decision = attemptDecision(candidate, false, new Prefetch());
         }
         boolean exceedsQuota =
-            decision instanceof Decision.Hold
-                && !quota.tryAcquire(
+            decision.isHold()
+                && !reservation.tryReserveHold(
+                    candidate.index,
                     Objects.requireNonNull(writer).author(),
-                    candidate.mutation.operations().getByteCount());
+                    candidate.mutation.estimateBytes());
         decision =
             exceedsQuota ? new Decision.Respond(decision.entryCount(), QUOTA_RESULT) : decision;
         decisions[candidate.index] = decision;
@@ -168,12 +207,12 @@ final class PushDecider {
             Objects.requireNonNull(writer)
                 .createEntry(copy, view.getVersion(), candidate.mutation, decision);
         if (entry != null) {
-          view.addPendingEntry(entry, candidate.hashed);
+          reservation.addPendingEntry(view, entry, candidate.hashed);
         }
       }
     }
 
-    private Decision attemptDecision(Candidate candidate, Prefetch prefetch) {
+    private Decision attemptDecision(Candidate candidate, boolean isTrial, Prefetch prefetch) {
       Decision decision =
           partition.store.attempt(
               prefetch,
@@ -183,7 +222,8 @@ final class PushDecider {
                       authority,
                       candidate.copy.getView(),
                       candidate.mutation,
-                      candidate.hashed));
+                      candidate.hashed,
+                      isTrial));
       return decision == null ? SKIP : decision;
     }
   }

@@ -2,19 +2,24 @@ package io.epochsync.core.partition;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Decision;
+import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
-import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.HashedEntry;
 import io.epochsync.core.patient.IdempotencyKeys;
+import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.KeyOutcome;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.patient.SeenVersions;
 import io.epochsync.core.patient.WriteView;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operations;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,21 +30,27 @@ final class WriteRules {
   /** The index keeps versions in 32 bits. */
   private static final long MAX_VERSION = Integer.MAX_VALUE;
 
+  private static final long LOST_VERSION = -1;
+
   private final Hashes hashes;
 
   WriteRules(Hashes hashes) {
     this.hashes = hashes;
   }
 
+  /**
+   * A {@code isTrial} decision only finds what must be loaded. It assumes that unknown dependencies
+   * precede the mutation in its push.
+   */
   Decision decideMutation(
       HomeWriter writer,
       Authority authority,
       WriteView view,
       Mutation mutation,
-      HashedEntry hashed) {
-    Reason denial = authority instanceof Authority.Denied denied ? denied.reason() : null;
+      HashedEntry hashed,
+      boolean isTrial) {
     if (writer.hasInitialRules()) {
-      return decideWithInitialRules(writer, denial, view, mutation, hashed);
+      return LegacyWriteRules.decideMutation(writer, authority, view, mutation, hashed);
     }
     Set<String> purgedRecords = view.getCopy().findPurgedRecords(mutation.operations());
     Operations operations = mutation.operations().excludeRecords(purgedRecords);
@@ -54,62 +65,120 @@ final class WriteRules {
     if (operations.isEmpty()) {
       return refuseMutation(view, Reason.PURGED, null);
     }
+    List<Basis.Source> sources = findSources(writer, view, mutation, isTrial);
+    if (sources == null) {
+      return refuseMutation(view, Reason.DEPENDENCY_LOST, null);
+    }
+    Basis basis = new Basis(sources, mutation.after() != null, hasLostBase(view, mutation));
+    Reason reason;
     if (view.mayHaveExpired(hashed.keyMillis(), writer.authorHash())) {
-      return holdOperations(view, operations, Reason.KEY_EXPIRED);
+      reason = Reason.KEY_EXPIRED;
+    } else if (authority instanceof Authority.Denied denied) {
+      reason = denied.reason();
+    } else if (!purgedRecords.isEmpty()) {
+      reason = Reason.RECORD_PURGED;
+    } else if (basis.isLost()) {
+      reason = Reason.BASE_LOST;
+    } else if (basis.hasUnappliedSource()) {
+      reason = Reason.DEPENDS_ON_HELD;
+    } else {
+      MutationCheck check =
+          MutationCheck.checkPatient(
+              mutation, hashed.operations(), view, describeSeen(writer, mutation, basis), hashes);
+      reason = check.findHoldReason(mutation);
+      if (reason == null) {
+        return applyWithinLimits(view, operations, check);
+      }
     }
-    if (denial != null || !purgedRecords.isEmpty()) {
-      return holdOperations(view, operations, denial == null ? Reason.RECORD_PURGED : denial);
+    return exceedsHeldLimit(view, operations.getByteCount() + basis.estimateBytes())
+        ? refuseMutation(view, Reason.HELD_WRITE_QUOTA, null)
+        : new Decision.HoldWithBasis(view.getEntryCount(), reason, basis);
+  }
+
+  /** Returns whether {@code mutation} depends on the held writes of its device to its records. */
+  static boolean hasImplicitDependencies(Author author, Mutation mutation) {
+    return mutation.after() == null
+        && mutation.baseVersion() != Mutation.NO_BASE_VERSION
+        && mutation.holdOnConflict()
+        && !author.isAdministrator();
+  }
+
+  /**
+   * Returns what {@code mutation} depends on, or null if a restore has lost an acknowledged write.
+   */
+  private @Nullable List<Basis.Source> findSources(
+      HomeWriter writer, WriteView view, Mutation mutation, boolean isTrial) {
+    if (hasImplicitDependencies(writer.author(), mutation) && view.getHeldCount() > 0) {
+      return view
+          .getImage()
+          .getLedger()
+          .findImplicitDependencies(writer.author(), mutation.operations())
+          .stream()
+          .map(key -> new Basis.Source(key, Basis.Source.NOT_APPLIED, List.of()))
+          .toList();
     }
+    List<Dependency> after = mutation.after();
+    if (after == null || after.isEmpty()) {
+      return List.of();
+    }
+    List<Basis.Source> sources = new ArrayList<>(after.size());
+    for (Dependency dependency : after) {
+      long version = findVersion(writer, view, dependency, isTrial);
+      if (version == LOST_VERSION) {
+        return null;
+      }
+      sources.add(Basis.Source.of(dependency, version, hashes));
+    }
+    return sources;
+  }
+
+  /** The key decides while it is known, because a restore gives version numbers out again. */
+  private long findVersion(
+      HomeWriter writer, WriteView view, Dependency dependency, boolean isTrial) {
+    String key = dependency.key();
+    JournalEntry pending = view.findPendingEntry(key);
+    if (pending != null) {
+      return pending.held() == null ? pending.version() : Basis.Source.NOT_APPLIED;
+    }
+    long keyMillis = IdempotencyKeys.getTimestamp(key);
+    KeyOutcome outcome = view.findOutcome(key, hashes.hashText(key), keyMillis);
+    if (outcome != null) {
+      return outcome.refusal() == null ? outcome.version() : Basis.Source.NOT_APPLIED;
+    }
+    if (dependency.version() == Dependency.UNACKNOWLEDGED) {
+      return isTrial ? view.getVersion() + 1 : Basis.Source.NOT_APPLIED;
+    }
+    return dependency.version() <= view.getVersion()
+            && view.mayHaveExpired(keyMillis, writer.authorHash())
+        ? dependency.version()
+        : LOST_VERSION;
+  }
+
+  private static boolean hasLostBase(WriteView view, Mutation mutation) {
+    long baseVersion = mutation.baseVersion();
+    if (baseVersion <= 0 || baseVersion == Mutation.UNSEEN_PATIENT) {
+      return false;
+    }
+    Long cutoffMillis = mutation.restoreCutoffMillis();
+    return baseVersion > view.getVersion()
+        || (cutoffMillis != null
+            && !view.getImage().getLedger().getCommits().wasCommittedBy(baseVersion, cutoffMillis));
+  }
+
+  private static SeenVersions describeSeen(HomeWriter writer, Mutation mutation, Basis basis) {
+    long baseVersion = mutation.baseVersion();
     // Administrators' programs share subjects, so they have seen only what they state.
-    long ownHash =
-        writer.author().isAdministrator() ? ConflictFinder.NO_AUTHOR : writer.authorHash();
-    return decideChecked(
-        view,
-        mutation,
-        MutationCheck.checkPatient(mutation, hashed.operations(), view, ownHash, hashes));
+    boolean hasSeenOwnWrites = !basis.isStated() && !writer.author().isAdministrator();
+    return new SeenVersions(
+        baseVersion == Mutation.NO_BASE_VERSION || baseVersion == Mutation.UNSEEN_PATIENT
+            ? SeenVersions.NOTHING
+            : baseVersion,
+        basis.sources(),
+        hasSeenOwnWrites ? writer.authorHash() : SeenVersions.NO_AUTHOR);
   }
 
-  /** Decides a mutation that was logged at feature level 1. */
-  private Decision decideWithInitialRules(
-      HomeWriter writer,
-      @Nullable Reason denial,
-      WriteView view,
-      Mutation mutation,
-      HashedEntry hashed) {
-    Operations operations = mutation.operations();
-    MutationCheck check =
-        MutationCheck.checkWithInitialRules(
-            mutation, hashed.operations(), view, writer.authorHash(), hashes);
-    if (check.refusal() == Reason.PURGED) {
-      return refuseMutation(view, Reason.PURGED, null);
-    }
-    KeyOutcome previous = view.findOutcome(mutation.key(), hashed.keyHash(), hashed.keyMillis());
-    if (previous != null) {
-      return describeRepeat(
-          view,
-          previous,
-          operations,
-          previous.contentHash() == KeyOutcome.hashContent(operations, hashes));
-    }
-    if (hashed.keyMillis()
-        < Math.max(
-            view.getCopy().getKeyHorizonMillis(),
-            writer.timeMillis() - IdempotencyKeys.RETENTION_MILLIS)) {
-      return holdOperations(view, operations, Reason.KEY_EXPIRED);
-    }
-    return denial == null
-        ? decideChecked(view, mutation, check)
-        : holdOperations(view, operations, denial);
-  }
-
-  private static Decision decideChecked(WriteView view, Mutation mutation, MutationCheck check) {
-    if (check.refusal() != null || (mutation.holdOnConflict() && check.conflicts().length > 0)) {
-      return holdOperations(
-          view,
-          mutation.operations(),
-          Objects.requireNonNullElse(check.refusal(), Reason.CONFLICT));
-    }
-    String exceededLimit = findExceededLimit(view, mutation.operations());
+  static Decision applyWithinLimits(WriteView view, Operations operations, MutationCheck check) {
+    String exceededLimit = findExceededLimit(view, operations);
     return exceededLimit == null
         ? new Decision.Apply(view.getEntryCount(), check.conflicts())
         : refuseMutation(view, Reason.TOO_LARGE, exceededLimit);
@@ -127,23 +196,19 @@ final class WriteRules {
     return view.getIndex().mayExceedLimit(operations) ? image.findExceededLimit(operations) : null;
   }
 
-  private static Decision holdOperations(WriteView view, Operations operations, Reason reason) {
-    boolean exceedsLimit =
-        view.getHeldCount() >= Limits.MAX_HELD_WRITES_PER_PATIENT
-            || view.getHeldBytes() + operations.getByteCount() > Limits.MAX_PATIENT_BYTES;
-    return exceedsLimit
-        ? refuseMutation(view, Reason.HELD_WRITE_QUOTA, null)
-        : new Decision.Hold(view.getEntryCount(), reason);
+  static boolean exceedsHeldLimit(WriteView view, int byteCount) {
+    return view.getHeldCount() >= Limits.MAX_HELD_WRITES_PER_PATIENT
+        || view.getHeldBytes() + byteCount > Limits.MAX_PATIENT_BYTES;
   }
 
-  private static Decision describeRepeat(
+  static Decision describeRepeat(
       WriteView view, KeyOutcome previous, Operations operations, boolean hasSameContent) {
     return hasSameContent
         ? new Decision.Respond(view.getEntryCount(), previous.toResult(operations))
         : refuseMutation(view, Reason.KEY_REUSED, null);
   }
 
-  private static Decision refuseMutation(WriteView view, Reason reason, @Nullable String detail) {
+  static Decision refuseMutation(WriteView view, Reason reason, @Nullable String detail) {
     return new Decision.Respond(view.getEntryCount(), MutationResult.refused(reason, detail));
   }
 }

@@ -8,89 +8,132 @@ import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.RecordContent;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
- * Finds what operations would replace although their author has not seen it: a field with another
- * value, or a record that they delete, which changed after {@code baseVersion}.
- *
- * @param hasSeenImport false if the records of version 0 count as changes too
- * @param ownHash the author whose changes count as seen, or {@link #NO_AUTHOR}
+ * Finds what the operations of one write would replace although their author has not seen it: a
+ * field with another value, or the deletion of a record. Not thread-safe.
  */
-public record ConflictFinder(
-    PatientImage image, Hashes hashes, long baseVersion, boolean hasSeenImport, long ownHash) {
-  /** Makes the changes of every author conflict. */
-  public static final long NO_AUTHOR = 0;
+public final class ConflictFinder {
+  private final Function<String, RecordState> records;
+  private final long unstampedVersionBound;
+  private final Hashes hashes;
+  private final SeenVersions seen;
+  private final Map<MutationResult.Conflict, Long> versionsByConflict = new LinkedHashMap<>();
+  private final Set<Long> unseenDeletions = new HashSet<>();
+  private final BitSet fieldBits = new BitSet();
+  private final BitSet operationBits = new BitSet();
+  private int fieldCount;
 
-  /** Returns the {@link ConflictBits} of a pushed mutation. */
-  public byte[] findPushConflicts(Operations operations) {
-    return findConflicts(operations, false);
+  /** An unseen change, made at {@code version}. Without a field, it is a record's deletion. */
+  public record Finding(MutationResult.Conflict conflict, long version) {}
+
+  /** Checks {@code operations} against {@code image}. It can miss. */
+  public ConflictFinder(
+      PatientImage image, Operations operations, SeenVersions seen, Hashes hashes) {
+    this(image::getRecord, image.getUnstampedVersionBound(), operations, seen, hashes);
   }
 
-  /** Also finds the deletes that a release would undo, because it recreates missing records. */
-  public List<MutationResult.Conflict> findReleaseConflicts(Operations operations) {
-    return ConflictBits.listConflicts(operations, findConflicts(operations, true));
-  }
-
-  /** Returns the hashes of the named records that were deleted without the author's knowledge. */
-  public Set<Long> findUnseenDeletions(Operations operations) {
-    Set<Long> recordHashes = new HashSet<>();
-    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-      RecordState record = image.getRecord(scanner.getRecord());
-      if (record.status == RecordStatus.DELETED && !hasSeenDeletion(getHistory(record))) {
-        recordHashes.add(HashedOperations.hashRecord(hashes, operations, scanner));
-      }
-    }
-    return recordHashes;
-  }
-
-  private boolean hasSeenDeletion(RecordHistory history) {
-    long deletionVersion =
-        history.getDeletionVersion() == 0
-            ? image.getUnstampedVersionBound()
-            : history.getDeletionVersion();
-    return deletionVersion <= baseVersion || history.isLastWriter(ownHash);
-  }
-
-  private byte[] findConflicts(Operations operations, boolean isRelease) {
-    BitSet bits = new BitSet();
-    BitSet conflictingOperations = new BitSet();
-    int fieldCount = 0;
+  ConflictFinder(
+      Function<String, RecordState> records,
+      long unstampedVersionBound,
+      Operations operations,
+      SeenVersions seen,
+      Hashes hashes) {
+    this.records = records;
+    this.unstampedVersionBound = unstampedVersionBound;
+    this.hashes = hashes;
+    this.seen = seen;
     int operationIndex = 0;
     for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); operationIndex++) {
-      long recordHash = HashedOperations.hashRecord(hashes, operations, scanner);
-      RecordState record = image.getRecord(scanner.getRecord());
-      RecordHistory history = getHistory(record);
-      RecordContent content = record.content;
-      boolean isLive = content != null;
-      boolean changesExistence =
-          scanner.getKind() == Operation.Kind.DELETE ? isLive : isRelease && !isLive;
-      boolean isUnseenImport = !hasSeenImport && isLive && history.getDefaultStamp().version() == 0;
-      conflictingOperations.set(
-          operationIndex,
-          changesExistence && (isUnseenImport || history.getRecordVersion(ownHash) > baseVersion));
-      boolean wasRecreated = isRelease && history.getDeletionVersion() > baseVersion;
-      for (; scanner.nextField(); fieldCount++) {
-        if (content != null && !content.hasValue(scanner)) {
-          boolean isSet = content.getFieldBytes(scanner) > 0;
-          Stamp stamp =
-              history.getFieldStamp(
-                  HashedOperations.hashField(hashes, recordHash, operations, scanner), isSet);
-          if (wasRecreated
-              || (isUnseenImport && isSet && stamp.version() == 0)
-              || stamp.getForeignVersion(ownHash) > baseVersion) {
-            bits.set(fieldCount);
-          }
+      checkOperation(operations, scanner, operationIndex);
+    }
+  }
+
+  /** Returns the {@link ConflictBits} of the live records. */
+  public byte[] encodeBits() {
+    operationBits.stream().forEach(index -> fieldBits.set(fieldCount + index));
+    return fieldBits.toByteArray();
+  }
+
+  /** Returns whether the record is deleted, and the author has not seen that. */
+  public boolean hasUnseenDeletion(long recordHash) {
+    return unseenDeletions.contains(recordHash);
+  }
+
+  List<Finding> listFindings() {
+    return versionsByConflict.entrySet().stream()
+        .map(entry -> new Finding(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  private void checkOperation(Operations operations, OperationScanner scanner, int operationIndex) {
+    long recordHash = HashedOperations.hashRecord(hashes, operations, scanner);
+    RecordState record = records.apply(scanner.getRecord());
+    RecordHistory history = record.history == null ? new RecordHistory() : record.history;
+    RecordContent content = record.content;
+    if (scanner.getKind() != Operation.Kind.DELETE) {
+      checkDeletion(record, recordHash, history, operationIndex);
+    } else if (content != null) {
+      Operations current = RecordContent.encodeCreations(List.of(content));
+      OperationScanner fields = current.scan();
+      for (fields.nextOperation(); fields.nextField(); ) {
+        if (checkField(current, fields, recordHash, history, true)) {
+          operationBits.set(operationIndex);
         }
       }
     }
-    int firstRecordBit = fieldCount;
-    conflictingOperations.stream().forEach(index -> bits.set(firstRecordBit + index));
-    return bits.toByteArray();
+    for (; scanner.nextField(); fieldCount++) {
+      if (content != null
+          && !content.hasValue(scanner)
+          && checkField(
+              operations, scanner, recordHash, history, content.getFieldBytes(scanner) > 0)) {
+        fieldBits.set(fieldCount);
+      }
+    }
   }
 
-  private static RecordHistory getHistory(RecordState record) {
-    return record.history == null ? new RecordHistory() : record.history;
+  /** A record's last deletion counts also after another writer has created the record again. */
+  private void checkDeletion(
+      RecordState record, long recordHash, RecordHistory history, int operationIndex) {
+    long seenVersion = seen.getDeletionVersion(recordHash);
+    long version = history.getDeletionVersion();
+    if (record.status == RecordStatus.DELETED) {
+      version = version == 0 ? unstampedVersionBound : version;
+      if (version <= seenVersion || history.isLastWriter(seen.getOwnHash())) {
+        return;
+      }
+      unseenDeletions.add(recordHash);
+    } else {
+      long creationVersion = history.getDefaultStamp().getForeignVersion(seen.getOwnHash());
+      if (Math.min(version, creationVersion) <= Math.max(0, seenVersion)) {
+        return;
+      }
+      operationBits.set(operationIndex);
+    }
+    versionsByConflict.put(new MutationResult.Conflict(record.id, null), version);
+  }
+
+  /** Returns whether the field at {@code scanner} has an unseen change, and notes that. */
+  private boolean checkField(
+      Operations operations,
+      OperationScanner scanner,
+      long recordHash,
+      RecordHistory history,
+      boolean isSet) {
+    long fieldHash = HashedOperations.hashField(hashes, recordHash, operations, scanner);
+    Stamp stamp = history.getFieldStamp(fieldHash, isSet);
+    long version = stamp.getForeignVersion(seen.getOwnHash());
+    boolean isImported = isSet && stamp.version() == 0;
+    if (version <= seen.getFieldVersion(recordHash, fieldHash) || (version == 0 && !isImported)) {
+      return false;
+    }
+    versionsByConflict.put(
+        new MutationResult.Conflict(scanner.getRecord(), scanner.getFieldName()), version);
+    return true;
   }
 }

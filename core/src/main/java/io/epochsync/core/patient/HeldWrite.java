@@ -4,8 +4,12 @@ import io.epochsync.core.model.Author;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.MutationResult;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
-/** A held mutation without its operations, of which {@code byteCount} is the size on arrival. */
+/**
+ * A held or discarded mutation without its operations, of which {@code byteCount} is the size on
+ * arrival.
+ */
 public record HeldWrite(
     String key, Author author, MutationResult.Reason reason, long heldAtMillis, int byteCount) {
   /** Only writes that were held at feature level 1 can have equal times. */
@@ -13,4 +17,27 @@ public record HeldWrite(
       Comparator.comparingLong(HeldWrite::heldAtMillis).thenComparing(HeldWrite::key);
 
   static final RecordCodec<HeldWrite> CODEC = RecordCodec.of(HeldWrite.class);
+
+  /** No record ID starts with it. */
+  private static final String PURGE_ID_PREFIX = "~";
+
+  /** Returns what stands for the discarded write {@code key} among the records of a purge. */
+  public static String createPurgeId(String key) {
+    return PURGE_ID_PREFIX + key;
+  }
+
+  /** Returns the key that {@code purgedId} stands for, or null if it is a record ID. */
+  public static @Nullable String findPurgedKey(String purgedId) {
+    return purgedId.startsWith(PURGE_ID_PREFIX)
+        ? purgedId.substring(PURGE_ID_PREFIX.length())
+        : null;
+  }
+
+  public boolean isDiscarded() {
+    return reason == MutationResult.Reason.DISCARDED;
+  }
+
+  HeldWrite markDiscarded() {
+    return new HeldWrite(key, author, MutationResult.Reason.DISCARDED, heldAtMillis, byteCount);
+  }
 }

@@ -1,8 +1,7 @@
 package io.epochsync.core.patient;
 
+import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
-import io.epochsync.core.model.Lists;
-import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.MutationResult;
@@ -18,12 +17,17 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The key outcomes and held writes, which only a patient's home keeps. Not thread-safe. */
+/**
+ * The key outcomes, the held and discarded writes and the commit log, which only a patient's home
+ * keeps. Not thread-safe.
+ */
 public final class HomeLedger {
-  private static final RecordCodec<HeldMutation> HELD_CODEC = RecordCodec.of(HeldMutation.class);
-
   private final KeyTable keys = new KeyTable();
   private final Map<String, HeldMutation> heldMutations = new TreeMap<>();
+  private final CommitLog commits = new CommitLog();
+
+  /** Built when a write needs it. */
+  private @Nullable HeldFrontier frontier;
 
   /** The patient version before the first write above feature level 1. */
   long lastInitialVersion = Integer.MAX_VALUE;
@@ -33,25 +37,18 @@ public final class HomeLedger {
 
   private final Set<Long> unerasedRecordHashes = new HashSet<>();
 
-  /**
-   * A held write and its operations.
-   *
-   * @param baseVersion the version after which changes conflict with its release. Feature level 1
-   *     did not store it, so it is 0 for a write that was held then.
-   * @param refusedCallIds the latest calls whose release of it was refused
-   */
-  public record HeldMutation(
-      HeldWrite write, Operations operations, long baseVersion, List<Long> refusedCallIds) {
-    private static final int MAX_REFUSED_CALLS = 64;
-
-    HeldMutation addRefusal(long callId) {
-      List<Long> kept =
-          refusedCallIds.subList(
-              refusedCallIds.size() < MAX_REFUSED_CALLS ? 0 : 1, refusedCallIds.size());
-      return new HeldMutation(write, operations, baseVersion, Lists.append(kept, callId));
-    }
+  public CommitLog getCommits() {
+    return commits;
   }
 
+  /** Returns the keys on which a mutation of {@code author} without {@code after} depends. */
+  public Set<String> findImplicitDependencies(Author author, Operations operations) {
+    Collection<HeldMutation> writes = getHeldMutations();
+    frontier = frontier == null ? new HeldFrontier(writes) : frontier;
+    return frontier.findKeys(author, operations);
+  }
+
+  /** Returns the held or discarded write {@code key}, or null. */
   public @Nullable HeldMutation findHeldMutation(String key) {
     erasePurgedRecords();
     return heldMutations.get(key);
@@ -69,8 +66,8 @@ public final class HomeLedger {
     }
     // The purge of one record erases all record hashes of an outcome.
     for (HeldMutation held : getHeldMutations()) {
-      for (OperationScanner scanner = held.operations.scan(); scanner.nextOperation(); ) {
-        recordHashes.add(HashedOperations.hashRecord(hashes, held.operations, scanner));
+      for (OperationScanner scanner = held.operations().scan(); scanner.nextOperation(); ) {
+        recordHashes.add(HashedOperations.hashRecord(hashes, held.operations(), scanner));
       }
     }
     return recordHashes;
@@ -81,14 +78,17 @@ public final class HomeLedger {
     return keys;
   }
 
-  /** Returns the held mutations in key order. */
-  Collection<HeldMutation> getHeldMutations() {
+  /** Returns the held and discarded mutations in key order. */
+  public Collection<HeldMutation> getHeldMutations() {
     erasePurgedRecords();
     return heldMutations.values();
   }
 
   void addHeldMutation(HeldMutation held) {
-    heldMutations.put(held.write.key(), held);
+    heldMutations.put(held.write().key(), held);
+    if (frontier != null) {
+      frontier.addWrites(List.of(held));
+    }
   }
 
   /** See {@link KeyTable#findOutcome}. A held write that purges have emptied is {@code PURGED}. */
@@ -102,23 +102,33 @@ public final class HomeLedger {
         : outcome;
   }
 
-  void read(ByteReader reader, boolean includesHeldMutations) {
+  /** An image of feature level 2 has {@code isLegacy}. An index needs only the keys. */
+  void read(ByteReader reader, boolean isLegacy, boolean needsOnlyKeys) {
     lastInitialVersion = reader.readVarint();
     keys.read(new CompactReader(reader));
-    if (includesHeldMutations) {
-      reader.readList(HELD_CODEC::read).forEach(this::addHeldMutation);
+    if (needsOnlyKeys) {
+      return;
+    }
+    if (isLegacy) {
+      reader.readList(HeldMutation::readLegacy).forEach(this::addHeldMutation);
+    } else {
+      reader.readList(HeldMutation.CODEC::read).forEach(this::addHeldMutation);
+      commits.read(reader);
     }
   }
 
   void write(ByteWriter writer) {
     getKeyTable().write(new CompactWriter(writer.writeVarint(lastInitialVersion)));
-    writer.writeList(getHeldMutations(), HELD_CODEC::write);
+    commits.write(writer.writeList(getHeldMutations(), HeldMutation.CODEC::write));
   }
 
   /** Records the key and the held write of {@code entry}. */
   void recordEntry(JournalEntry entry, long previousVersion, Hashes hashes) {
-    if (entry.timeMillis() != 0) {
+    if (entry.timeMillis() != 0 && entry.kind() != JournalEntry.Kind.RECORD_PURGED) {
       lastInitialVersion = Math.min(lastInitialVersion, previousVersion);
+    }
+    if (entry.version() > previousVersion) {
+      commits.addCommit(entry);
     }
     switch (entry.kind()) {
       case APPLIED -> getKeyTable().addOutcome(KeyOutcome.of(entry, hashes));
@@ -129,14 +139,13 @@ public final class HomeLedger {
                 Objects.requireNonNull(entry.held()),
                 entry.operations(),
                 entry.baseVersion(),
-                List.of()));
+                List.of(),
+                entry.basis(),
+                null));
       }
       case RELEASED -> resolveHeldWrite(entry, null);
       case DISCARDED -> resolveHeldWrite(entry, MutationResult.Reason.DISCARDED);
-      case RECORD_PURGED -> {
-        unerasedRecords.add(entry.key());
-        unerasedRecordHashes.add(hashes.hashText(entry.key()));
-      }
+      case RECORD_PURGED -> recordPurge(entry.key(), hashes);
       case RELEASE_REFUSED ->
           heldMutations.computeIfPresent(
               entry.key(), (_, held) -> held.addRefusal(entry.authorHash()));
@@ -145,21 +154,31 @@ public final class HomeLedger {
   }
 
   private void resolveHeldWrite(JournalEntry entry, MutationResult.@Nullable Reason refusal) {
-    heldMutations.remove(entry.key());
+    boolean staysReadable = refusal != null && entry.timeMillis() != 0;
+    heldMutations.computeIfPresent(
+        entry.key(),
+        (_, held) -> staysReadable ? held.markDiscarded(entry.user(), entry.timeMillis()) : null);
     keys.resolveKey(entry.key(), refusal, entry.version());
+    frontier = null;
+  }
+
+  private void recordPurge(String purgedId, Hashes hashes) {
+    String key = HeldWrite.findPurgedKey(purgedId);
+    if (key == null) {
+      unerasedRecords.add(purgedId);
+      unerasedRecordHashes.add(hashes.hashText(purgedId));
+    } else {
+      heldMutations.remove(key);
+      keys.eraseContentHash(key);
+    }
   }
 
   private void erasePurgedRecords() {
     if (!unerasedRecordHashes.isEmpty()) {
       keys.eraseHashes(unerasedRecordHashes);
-      heldMutations.replaceAll(
-          (_, held) ->
-              new HeldMutation(
-                  held.write,
-                  held.operations.excludeRecords(unerasedRecords),
-                  held.baseVersion,
-                  held.refusedCallIds));
-      heldMutations.values().removeIf(held -> held.operations.isEmpty());
+      heldMutations.replaceAll((_, held) -> held.excludeRecords(unerasedRecords));
+      heldMutations.values().removeIf(held -> held.operations().isEmpty());
+      frontier = null;
       unerasedRecords.clear();
       unerasedRecordHashes.clear();
     }

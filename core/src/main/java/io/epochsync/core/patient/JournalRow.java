@@ -24,11 +24,24 @@ final class JournalRow {
   private final CompactWriter members = new CompactWriter(new ByteWriter(256));
   private int entryCount;
 
+  /** An entry repeats the user only if it differs from that of the previous one. */
+  private String lastUser = "";
+
   void addEntry(JournalEntry entry) {
     entryCount++;
     boolean hasConflicts = entry.conflicts().length > 0;
     entry.operations().write(operations);
-    members.output.writeByte(entry.kind().ordinal() | (hasConflicts ? HAS_CONFLICTS_FLAG : 0));
+    boolean hasNewUser = !entry.user().equals(lastUser);
+    Basis basis = entry.basis();
+    members.output.writeByte(
+        entry.kind().ordinal()
+            | (hasConflicts ? HAS_CONFLICTS_FLAG : 0)
+            | (hasNewUser ? JournalEntry.HAS_USER_FLAG : 0)
+            | (basis == null ? 0 : JournalEntry.HAS_BASIS_FLAG));
+    if (hasNewUser) {
+      lastUser = entry.user();
+      members.output.writeString(lastUser);
+    }
     members.writeKey(PackedKey.of(entry.key()));
     members.writeVersion(entry.version());
     members.writeHash(entry.authorHash());
@@ -41,6 +54,9 @@ final class JournalRow {
     members.writeTime(entry.timeMillis());
     if (entry.held() != null) {
       members.output.writeVarint(entry.baseVersion());
+    }
+    if (basis != null) {
+      Basis.CODEC.write(basis, members.output);
     }
   }
 
@@ -79,9 +95,11 @@ final class JournalRow {
         marker == PLAIN_MARKER
             ? new ByteReader(input.readBytes())
             : Compression.readSection(input, Integer.MAX_VALUE, SECTION::acquireArray);
+    String user = "";
     for (CompactReader members = new CompactReader(input); input.hasRemaining(); ) {
       int header = input.readByte();
-      JournalEntry.Kind kind = KINDS[header & ~HAS_CONFLICTS_FLAG];
+      JournalEntry.Kind kind = KINDS[header & JournalEntry.KIND_MASK];
+      user = (header & JournalEntry.HAS_USER_FLAG) == 0 ? user : input.readString();
       visitor.accept(
           new JournalEntry(
               kind,
@@ -92,7 +110,9 @@ final class JournalRow {
               Operations.read(operations),
               kind == JournalEntry.Kind.HELD ? HeldWrite.CODEC.read(input) : null,
               members.readTime(),
-              kind == JournalEntry.Kind.HELD ? input.readVarint() : 0));
+              kind == JournalEntry.Kind.HELD ? input.readVarint() : 0,
+              user,
+              (header & JournalEntry.HAS_BASIS_FLAG) == 0 ? null : Basis.CODEC.read(input)));
     }
     return count;
   }

@@ -152,17 +152,20 @@ public record KeyOutcome(
 
   /** Returns the outcome after a purge of the records with {@code purgedHashes}. */
   KeyOutcome eraseHashes(Set<Long> purgedHashes) {
-    return namesAnyRecord(purgedHashes)
-        ? new KeyOutcome(
-            key,
-            refusal,
-            version,
-            0,
-            new long[0],
-            JournalEntry.NO_CONFLICTS,
-            wasHeld,
-            authorHash,
-            timeMillis)
-        : this;
+    return namesAnyRecord(purgedHashes) ? eraseContent(new long[0]) : this;
+  }
+
+  /** Returns the outcome without its content hash, and with only {@code keptRecordHashes}. */
+  KeyOutcome eraseContent(long[] keptRecordHashes) {
+    return new KeyOutcome(
+        key,
+        refusal,
+        version,
+        0,
+        keptRecordHashes,
+        JournalEntry.NO_CONFLICTS,
+        wasHeld,
+        authorHash,
+        timeMillis);
   }
 }

@@ -114,6 +114,12 @@ final class KeyTable {
     heldOutcomes.computeIfPresent(PackedKey.of(key), (_, held) -> held.resolve(refusal, version));
   }
 
+  /** Erases what the outcome of the once held {@code key} derives from its values. */
+  void eraseContentHash(String key) {
+    heldOutcomes.computeIfPresent(
+        PackedKey.of(key), (_, held) -> held.eraseContent(held.recordHashes()));
+  }
+
   void eraseHashes(Set<Long> recordHashes) {
     appliedOutcomes.replaceAll(outcome -> outcome.eraseHashes(recordHashes));
     appliedByKey = null;

@@ -34,7 +34,7 @@ public record LegacyImage(long version, Operations records, Ledger ledger) {
       List<RemovedRecord> removedRecords,
       List<FieldStamp> stamps,
       List<Outcome> outcomes,
-      List<HeldMutation> heldMutations) {}
+      List<StoredHold> heldMutations) {}
 
   record RemovedRecord(String record, RecordStatus status) {}
 
@@ -67,7 +67,7 @@ public record LegacyImage(long version, Operations records, Ledger ledger) {
     }
   }
 
-  record HeldMutation(HeldWrite write, Operations operations) {}
+  record StoredHold(HeldWrite write, Operations operations) {}
 
   /** Returns the image of a patient that an assignment creates. */
   public static byte[] encodeEmptyPatient() {
@@ -101,7 +101,7 @@ public record LegacyImage(long version, Operations records, Ledger ledger) {
   }
 
   List<HeldWrite> listHeldWrites() {
-    return ledger.heldMutations.stream().map(HeldMutation::write).toList();
+    return ledger.heldMutations.stream().map(StoredHold::write).toList();
   }
 
   List<String> listPurgedRecords() {
@@ -125,7 +125,7 @@ public record LegacyImage(long version, Operations records, Ledger ledger) {
       ledger.heldMutations.forEach(
           held ->
               homeLedger.addHeldMutation(
-                  new HomeLedger.HeldMutation(held.write, held.operations, 0, List.of())));
+                  new HeldMutation(held.write, held.operations, 0, List.of())));
     }
   }
 
@@ -179,7 +179,7 @@ public record LegacyImage(long version, Operations records, Ledger ledger) {
         stamps,
         collectOutcomes(image.getLedger().getKeyTable(), keyHorizonMillis),
         image.getLedger().getHeldMutations().stream()
-            .map(held -> new HeldMutation(held.write(), held.operations()))
+            .map(held -> new StoredHold(held.write(), held.operations()))
             .toList());
   }
 

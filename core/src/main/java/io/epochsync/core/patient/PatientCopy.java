@@ -51,6 +51,8 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   private long keyHorizonMillis;
   private @Nullable NavigableSet<HeldWrite> heldWrites;
   private long heldBytes;
+  private int discardedCount;
+  private long discardedBytes;
   private @Nullable Set<String> purgedRecords;
   private @Nullable CachedImage image;
 
@@ -177,7 +179,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return content.getEntryCount();
   }
 
-  /** Returns the held writes in the order of their arrival. */
+  /** Returns the held and discarded writes in the order of their arrival. */
   public NavigableSet<HeldWrite> getHeldWrites() {
     return heldWrites == null ? Collections.emptyNavigableSet() : heldWrites;
   }
@@ -201,8 +203,17 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return found;
   }
 
+  /** Returns the size of the held and discarded writes. */
   public long getHeldBytes() {
     return heldBytes;
+  }
+
+  int getDiscardedCount() {
+    return discardedCount;
+  }
+
+  long getDiscardedBytes() {
+    return discardedBytes;
   }
 
   public ContentSnapshot createSnapshot() {
@@ -362,7 +373,23 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     }
   }
 
-  /** Removes a released or discarded write from the held writes. */
+  /** Discards the held {@code write}, which stays readable. */
+  public void discardHeldWrite(HeldWrite write, String actor, long timeMillis) {
+    appendEntry(
+        JournalEntry.ofAction(
+            JournalEntry.Kind.DISCARDED, write.key(), version, actor, timeMillis));
+    removeHeldWrite(write);
+    addHeldWrite(write.markDiscarded());
+  }
+
+  /** Erases the discarded write that {@code purgeId} stands for. That takes no version. */
+  public void purgeDiscardedWrite(String purgeId) {
+    appendEntry(
+        JournalEntry.of(JournalEntry.Kind.RECORD_PURGED, purgeId, version, Operations.EMPTY));
+    addPurgedRecord(purgeId);
+  }
+
+  /** Removes a write that is no longer held. */
   public void removeHeldWrite(HeldWrite write) {
     Objects.requireNonNull(heldWrites).remove(write);
     heldBytes -= write.byteCount();
@@ -485,6 +512,8 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   private void setHeldWrites(List<HeldWrite> writes) {
     heldWrites = null;
     heldBytes = 0;
+    discardedCount = 0;
+    discardedBytes = 0;
     writes.forEach(this::addHeldWrite);
   }
 
@@ -494,6 +523,10 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     }
     heldWrites.add(write);
     heldBytes += write.byteCount();
+    if (write.isDiscarded()) {
+      discardedCount++;
+      discardedBytes += write.byteCount();
+    }
   }
 
   private void addPurgedRecord(String record) {

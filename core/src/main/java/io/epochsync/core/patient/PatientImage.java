@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * state thread such a lookup can miss, and elsewhere it can throw {@link OutdatedImageException}.
  */
 public final class PatientImage {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /** That of release 0.2.0, whose ledger has no bases and no commit log. */
+  private static final int PREVIOUS_FORMAT_VERSION = 2;
+
   private static final ScratchArray OUTPUT = new ScratchArray();
 
   private final Scope scope;
@@ -87,8 +91,11 @@ public final class PatientImage {
       records.read(reader);
       skippedBytes = scope == Scope.LEDGER ? reader.getPosition() : 0;
       if (scope.hasLedger()) {
-        ledger.read(reader, scope.hasValues());
+        ledger.read(reader, bytes[0] == PREVIOUS_FORMAT_VERSION, !scope.hasValues());
       }
+    }
+    if (bytes[0] != FORMAT_VERSION) {
+      ledger.getCommits().restartAfter(version);
     }
     decodedBytes =
         2L * (bytes.length - skippedBytes)
@@ -148,6 +155,20 @@ public final class PatientImage {
     PackedKey packed = PackedKey.of(key);
     loadPages(() -> ledger.getKeyTable().findUnloadedPages(packed));
     return ledger.findOutcome(packed, initialHorizonMillis);
+  }
+
+  /**
+   * Returns the version of {@code key} if it was applied above feature level 1 and has not expired,
+   * and otherwise 0. The result does not depend on when a replica has folded its journal.
+   */
+  public long findAppliedVersion(String key) {
+    KeyOutcome outcome = findOutcome(key, 0);
+    return outcome != null
+            && outcome.refusal() == null
+            && (outcome.wasHeld() || outcome.timeMillis() != 0)
+            && outcome.getExpiryMillis() >= ledger.getKeyTable().getHorizonMillis()
+        ? outcome.version()
+        : 0;
   }
 
   /** Returns which size limit applying {@code operations} would exceed, or null if none. */
@@ -263,7 +284,9 @@ public final class PatientImage {
   }
 
   private static long readVersion(ByteReader reader) {
-    reader.readFormatVersion("patient image", FORMAT_VERSION);
+    boolean isPrevious = reader.getArray()[0] == PREVIOUS_FORMAT_VERSION;
+    reader.readFormatVersion(
+        "patient image", isPrevious ? PREVIOUS_FORMAT_VERSION : FORMAT_VERSION);
     return reader.readVarint();
   }
 }

@@ -43,6 +43,7 @@ public final class PatientIndex {
   private int keyCapacity;
   private int stampCapacity;
   private int recordCount;
+  private int purgedRecordCount;
   private int keyCount;
   private int stampCount;
   private long patientBytesBound;
@@ -228,9 +229,9 @@ public final class PatientIndex {
         || ((words[findStamp(fieldHash) + 1] ^ valueHash) & VALUE_MASK) == 0;
   }
 
-  /** Returns whether the patient has a live, deleted or purged record. */
+  /** Returns whether the patient has a live or deleted record. */
   public boolean hasRecords() {
-    return recordCount > 0 || lacksRecords;
+    return recordCount > purgedRecordCount || lacksRecords;
   }
 
   /** See {@link KeyTable}. */
@@ -372,6 +373,8 @@ public final class PatientIndex {
     HashTable records = getRecords();
     int index = records.findEntry(recordHash, ~STATUS_MASK);
     boolean isNew = words[index] == 0;
+    boolean wasPurged = (words[index] & STATUS_MASK) == RecordStatus.PURGED.ordinal();
+    purgedRecordCount += status == RecordStatus.PURGED && !wasPurged ? 1 : 0;
     words[index] = (recordHash & ~STATUS_MASK) | status.ordinal();
     if (isNew && records.isFull(++recordCount)) {
       growTables();

@@ -57,6 +57,17 @@ final class PendingEntries {
     return nextSlot;
   }
 
+  /** Returns the entry with {@code key} among those from {@code firstSlot} on, or null. */
+  @Nullable JournalEntry findEntry(int firstSlot, String key) {
+    int keyHash = key.hashCode();
+    for (int slot = firstSlot; slot != NO_SLOT; slot = nextSlots[slot]) {
+      if (keyHashes[slot] == keyHash && Objects.requireNonNull(entries[slot]).key().equals(key)) {
+        return entries[slot];
+      }
+    }
+    return null;
+  }
+
   List<JournalEntry> listEntries(int firstSlot) {
     List<JournalEntry> result = new ArrayList<>();
     for (int slot = firstSlot; slot != NO_SLOT; slot = nextSlots[slot]) {

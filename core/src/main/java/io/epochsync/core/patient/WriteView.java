@@ -31,6 +31,9 @@ public final class WriteView extends Cache.Item {
   private int pendingHeldCount;
   private long pendingHeldBytes;
 
+  /** The pending entries after this many of the copy will never be applied. */
+  private long abandonedEntryCount = Long.MAX_VALUE;
+
   WriteView(PatientCopy copy, PatientStorage storage, PatientIndex index) {
     super(storage.store, storage.store.caches.indexes());
     this.copy = copy;
@@ -56,11 +59,11 @@ public final class WriteView extends Cache.Item {
   }
 
   public int getHeldCount() {
-    return copy.getHeldWrites().size() + pendingHeldCount;
+    return copy.getHeldWrites().size() - copy.getDiscardedCount() + pendingHeldCount;
   }
 
   public long getHeldBytes() {
-    return copy.getHeldBytes() + pendingHeldBytes;
+    return copy.getHeldBytes() - copy.getDiscardedBytes() + pendingHeldBytes;
   }
 
   public PatientImage getImage() {
@@ -87,6 +90,11 @@ public final class WriteView extends Cache.Item {
         : outcome;
   }
 
+  /** Returns the decided entry with {@code key} that is not applied yet, or null. */
+  public @Nullable JournalEntry findPendingEntry(String key) {
+    return storage.pendingEntries.findEntry(firstPendingSlot, key);
+  }
+
   /** Returns whether an unknown key with the timestamp {@code keyMillis} may have been applied. */
   public boolean mayHaveExpired(long keyMillis, long authorHash) {
     return keyMillis < copy.getKeyHorizonMillis()
@@ -106,6 +114,21 @@ public final class WriteView extends Cache.Item {
     pendingVersion = entry.version();
     countHeldWrite(entry, 1);
     applyEntry(entry, hashes);
+  }
+
+  /**
+   * Notes that the pending entry after the first {@code entryCount} will never enter the log, which
+   * voids the later ones too. The view is dropped when the earlier ones have been applied.
+   */
+  public void abandonEntriesAfter(long entryCount) {
+    abandonedEntryCount = Math.min(abandonedEntryCount, entryCount);
+    discardIfAbandoned();
+  }
+
+  private void discardIfAbandoned() {
+    if (hasPendingEntries() && copy.getEntryCount() >= abandonedEntryCount) {
+      discard();
+    }
   }
 
   boolean hasPendingEntries() {
@@ -128,6 +151,7 @@ public final class WriteView extends Cache.Item {
     }
     countHeldWrite(entry, -1);
     removePendingEntry();
+    discardIfAbandoned();
   }
 
   void discard() {
@@ -181,12 +205,10 @@ public final class WriteView extends Cache.Item {
   }
 
   private @Nullable KeyOutcome findRecentOutcome(String key) {
-    for (JournalEntry entry : listPendingEntries()) {
-      if (entry.key().equals(key)) {
-        return KeyOutcome.of(entry, storage.hashes);
-      }
-    }
-    return copy.content.findBufferedOutcome(key, copy.segment, storage);
+    JournalEntry pending = findPendingEntry(key);
+    return pending == null
+        ? copy.content.findBufferedOutcome(key, copy.segment, storage)
+        : KeyOutcome.of(pending, storage.hashes);
   }
 
   private List<JournalEntry> listPendingEntries() {

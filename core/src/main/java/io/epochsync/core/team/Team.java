@@ -14,7 +14,6 @@ import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Mutation;
-import io.epochsync.protocol.Operations;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -236,8 +235,8 @@ public final class Team extends Persistent {
     Removal removal = logRemoval(copy, record, true);
     appendChange(
         copy,
-        JournalEntry.of(
-            JournalEntry.Kind.RECORD_PURGED, record, copy.getVersion() + 1, Operations.EMPTY),
+        JournalEntry.ofAction(
+            JournalEntry.Kind.RECORD_PURGED, record, copy.getVersion() + 1, actor, timeMillis),
         actor,
         timeMillis);
     return removal;

@@ -110,6 +110,7 @@ final class CursorRulesTest {
                   stamps[2],
                   stamps[3],
                   null,
+                  null,
                   null)));
       assertEvents("resync HISTORY_CHANGED", "state p1 v1", "state p2 v0");
     }

@@ -50,7 +50,7 @@ final class ConflictTest extends PatientFixture {
 
   @Test
   void overwritingDeleteAndItsRepeatNameTheRecord() {
-    writeOperations("a", Operation.create("visit"));
+    writeOperations("a", Operation.create("visit", Field.of("note", "1")));
     Mutation mutation =
         new Mutation(
             "b",
@@ -78,9 +78,9 @@ final class ConflictTest extends PatientFixture {
   }
 
   @Test
-  void baseVersionFromALostHistoryHasSeenNothing() {
-    assertThat(writeAtVersion("a", OTHER_DEVICE, 9, updateChart("pulse", 70)).reason())
-        .isEqualTo(Reason.CONFLICT);
+  void baseVersionAboveThePatientsIsLost() {
+    assertThat(writeAtVersion("a", OTHER_DEVICE, 9, updateChart("bed", 1)).reason())
+        .isEqualTo(Reason.BASE_LOST);
   }
 
   @Test
@@ -90,12 +90,25 @@ final class ConflictTest extends PatientFixture {
 
     assertThat(writeAtVersion("b", OTHER_DEVICE, 1, CREATE_CHART).reason())
         .isEqualTo(Reason.RECORD_DELETED);
+    resolveHeldWrite("b", false);
     assertThat(writeAtVersion("c", OTHER_DEVICE, 3, updateChart("bed", 1)).reason())
         .isEqualTo(Reason.RECORD_DELETED);
+    resolveHeldWrite("c", false);
     assertThat(writeAtVersion("d", OTHER_DEVICE, 2, Operation.create("chart")))
         .isEqualTo(createApplied(4));
     assertThat(writeAtVersion("e", OTHER_DEVICE, 0, updateChart("pulse", 70)))
         .isEqualTo(createApplied(5));
+  }
+
+  @Test
+  void deletionConflictsAlsoAfterAnotherWriterHasCreatedTheRecordAgain() {
+    writeOperations("a", DELETE_CHART);
+    writeOperations("b", Operation.create("chart", Field.of("weight", "70")));
+
+    assertThat(writeAtVersion("c", OTHER_DEVICE, 1, updateChart("bed", 1)).reason())
+        .isEqualTo(Reason.CONFLICT);
+    assertThat(writeAtVersion("d", new Author("doctor", "phone"), 2, updateChart("bed", 1)))
+        .isEqualTo(createApplied(4));
   }
 
   @Test
@@ -123,6 +136,7 @@ final class ConflictTest extends PatientFixture {
 
     assertThat(writeAtVersion("a", OTHER_DEVICE, 1, updateChart("weight", 70)).reason())
         .isEqualTo(MutationResult.Reason.CONFLICT);
+    resolveHeldWrite("a", false);
     assertThat(writeAtVersion("b", NURSE, 1, updateChart("f1", 1))).isEqualTo(createApplied(3));
     assertThat(writeAtVersion("c", OTHER_DEVICE, 2, updateChart("weight", 70)))
         .isEqualTo(createApplied(4));

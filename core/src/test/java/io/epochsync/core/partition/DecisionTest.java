@@ -10,6 +10,7 @@ import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.testing.CountingQuota;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
@@ -27,6 +28,7 @@ final class DecisionTest {
   private static final WriteOutcome REROUTE = new WriteOutcome.Reroute();
 
   private final TestCluster cluster = new TestCluster();
+  private final CountingQuota quota = new CountingQuota();
 
   DecisionTest() {
     cluster.setMembership(NORTH, NURSE, true);
@@ -62,6 +64,34 @@ final class DecisionTest {
 
     assertThat(commitWrite(decideWrite(NURSE, "a", 0))).isEqualTo(REROUTE);
     assertThat(commitWrite(decideWrite(NURSE, "a", 0))).isEqualTo(createApplied(1, false));
+  }
+
+  @Test
+  void refusedProposalLeavesNoPendingEntryAndCancelsNoEarlierOne() {
+    Command earlier = decideWrite(NURSE, "a", 0);
+    Reservation refused = new Reservation(quota);
+    decideWrite(DOCTOR, "b", 0, refused);
+    assertThat(quota.getUsedCount()).isEqualTo(1);
+
+    refused.cancelDecisions();
+
+    assertThat(quota.getUsedCount()).isZero();
+    assertThat(commitWrite(earlier)).isEqualTo(createApplied(1, false));
+    assertThat(cluster.getTeam(NORTH).findCopy("p1").hasView()).isFalse();
+    assertThat(commitWrite(decideWrite(DOCTOR, "b", 1))).isEqualTo(createApplied(2, false));
+  }
+
+  @Test
+  void canceledHoldReturnsItsQuota() {
+    commitWrite(decideWrite(NURSE, "a", 0));
+    Reservation reservation = new Reservation(quota);
+    Command hold = decideWrite(DOCTOR, "b", 0, reservation);
+    cluster.setMembership(NORTH, DOCTOR, false);
+    assertThat(quota.getUsedCount()).isEqualTo(1);
+
+    reservation.releaseUnusedQuota(cluster.commitCommand(NORTH.partition(), hold));
+
+    assertThat(quota.getUsedCount()).isZero();
   }
 
   @Test
@@ -116,6 +146,11 @@ final class DecisionTest {
   }
 
   private Command decideWrite(Author author, String key, long baseVersion) {
+    return decideWrite(author, key, baseVersion, new Reservation(new CountingQuota()));
+  }
+
+  private Command decideWrite(
+      Author author, String key, long baseVersion, Reservation reservation) {
     Operations operations =
         Operations.of(Operation.create("chart", TestCluster.createField("dose", key)));
     Mutation mutation = new Mutation(key, "p1", operations, baseVersion, null, true, false);
@@ -123,7 +158,8 @@ final class DecisionTest {
         .getLeader(NORTH)
         .prepareCommand(
             new Command.Push("north", author, new Authority.AsMember(), List.of(mutation)),
-            cluster.getTimeMillis());
+            cluster.getTimeMillis(),
+            reservation);
   }
 
   private WriteOutcome commitWrite(Command command) {

@@ -5,10 +5,16 @@ import static io.epochsync.core.testing.TestCluster.NURSE;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.HeldMutation;
+import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -17,6 +23,8 @@ import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -70,6 +78,44 @@ abstract class PatientFixture {
       String key, Author author, long baseVersion, Operation... operations) {
     return writeMutation(
         author, new Mutation(key, "p1", Operations.of(operations), baseVersion, null, true, false));
+  }
+
+  /** Writes a mutation that states its dependencies. */
+  MutationResult writeAfter(
+      String key, long baseVersion, List<Dependency> after, Operation... operations) {
+    return writeMutation(NURSE, createDependent(key, baseVersion, after, operations));
+  }
+
+  static Mutation createDependent(
+      String key, long baseVersion, List<Dependency> after, Operation... operations) {
+    return new Mutation(
+        key, "p1", Operations.of(operations), baseVersion, null, true, false, null, after);
+  }
+
+  /** Returns an unacknowledged dependency that supplied {@code fields} of the chart. */
+  static Dependency dependOn(String key, String... fields) {
+    return new Dependency(
+        key,
+        Dependency.UNACKNOWLEDGED,
+        Stream.of(fields).map(field -> new Dependency.RecordField("chart", field)).toList(),
+        List.of());
+  }
+
+  List<WriteOutcome> commitDecision(Function<String, Command> createCommand) {
+    applyInterruption();
+    return ((CommandResult.Written)
+            cluster.commitCommand(home.partition(), createCommand.apply(home.name())))
+        .outcomes();
+  }
+
+  /** Returns the review of {@code key}, or null if it is neither held nor discarded. */
+  HeldReview findReview(String key) {
+    applyInterruption();
+    PatientImage image = cluster.getTeam(home).findCopy("p1").getImage();
+    HeldMutation held = image.getLedger().findHeldMutation(key);
+    return held == null
+        ? null
+        : HeldReview.create(image, held, cluster.getLeader(home).getPartition().config.hashes());
   }
 
   MutationResult writeMutation(Author author, Mutation mutation) {

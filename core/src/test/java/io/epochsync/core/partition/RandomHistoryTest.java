@@ -170,8 +170,7 @@ final class RandomHistoryTest {
     for (TeamRef team : TEAMS) {
       Command command =
           isResolution
-              ? new Command.ResolveHeld(
-                  team.name(), patient.id, mutation.key(), random.nextInt(4) > 0, "admin")
+              ? cluster.createResolution(team, patient.id, mutation.key(), random.nextInt(4) > 0)
               : new Command.Push(
                   team.name(), author, new Authority.AsAdministrator(), List.of(mutation));
       cluster.getLeader(team).trimCaches();
@@ -196,7 +195,7 @@ final class RandomHistoryTest {
             "key" + count,
             patient.id,
             operations,
-            random.nextInt(-1, count),
+            random.nextInt(-1, patient.appliedMutations.size() + 2),
             null,
             random.nextInt(8) == 0,
             false));

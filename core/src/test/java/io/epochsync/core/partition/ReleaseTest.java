@@ -2,14 +2,20 @@ package io.epochsync.core.partition;
 
 import static io.epochsync.core.testing.TestCluster.NURSE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.command.Command.ReleaseHeld.OnConflict;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.patient.CommitLog;
+import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.testing.TestCluster;
+import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Conflict;
@@ -25,13 +31,14 @@ import org.junit.jupiter.api.Test;
 final class ReleaseTest extends PatientFixture {
   private static final List<Conflict> DOSE = List.of(new Conflict("chart", "dose"));
 
+  private long lastCallId;
+
   @Test
   void correctionByTheSameAuthorPreventsTheRelease() {
     holdOperations("a", updateChart("dose", 100));
     writeOperations("b", updateChart("dose", 10));
 
-    assertThat(releaseWrites(OnConflict.REFUSE, null, "a"))
-        .containsExactly(new WriteOutcome.Conflicting(2, DOSE));
+    assertThat(releaseWrites(null, "a")).containsExactly(new WriteOutcome.Conflicting(2, DOSE));
     assertThat(readRecords().get("chart")).containsEntry("dose", "10");
   }
 
@@ -40,26 +47,153 @@ final class ReleaseTest extends PatientFixture {
     holdOperations("a", updateChart("dose", 100));
     writeOperations("b", updateChart("dose", 10));
     Supplier<Command> release =
-        () ->
-            new Command.ReleaseHeld(
-                home.name(), "p1", List.of("a"), OnConflict.REFUSE, null, false, "admin", 7L);
+        () -> new Command.ReleaseGroups(home.name(), "p1", List.of("a"), null, false, "admin", -7);
     cluster.commitCommand(home.partition(), release.get());
     writeOperations("c", updateChart("dose", 100));
     applyInterruption();
 
     var repeat = (CommandResult.Written) cluster.commitCommand(home.partition(), release.get());
     assertThat(repeat.outcomes()).containsExactly(new WriteOutcome.Conflicting(3, List.of()));
-    assertThat(releaseWrites(OnConflict.REFUSE, null, "a")).containsExactly(createReleased(4));
+    assertThat(releaseWrites(null, "a")).containsExactly(createReleased(4));
   }
 
   @Test
-  void keepAppliesOnlyWhatHasNotChanged() {
+  void releaseOfFeatureLevel2IsReplayedByItsRules() {
+    cluster.setFeatureLevel(FeatureLevel.CHECKED_WRITES);
     holdOperations("a", updateChart("dose", 100), updateChart("bed", 4), Operation.create("order"));
     writeOperations("b", updateChart("dose", 10), Operation.delete("order"));
 
-    assertThat(releaseWrites(OnConflict.KEEP, null, "a")).containsExactly(createReleased(3));
+    assertThat(
+            commitDecision(
+                team ->
+                    new Command.ReleaseHeld(
+                        team,
+                        "p1",
+                        List.of("a"),
+                        Command.ReleaseHeld.OnConflict.KEEP,
+                        null,
+                        false,
+                        "admin",
+                        1L)))
+        .containsExactly(createReleased(3));
     assertThat(readRecords())
         .isEqualTo(Map.of("chart", Map.of("pulse", "60", "dose", "10", "bed", "4")));
+  }
+
+  @Test
+  void writesThatAnEarlierReleaseHeldFormAGroupForEachRecord() {
+    cluster.setFeatureLevel(FeatureLevel.INITIAL);
+    holdOperations("a", Operation.create("visit", Field.of("note", "1")));
+    holdOperations("b", Operation.update("visit", Field.of("note", "2")));
+    holdOperations("other", Operation.create("order"));
+    cluster.setFeatureLevel(FeatureLevel.LATEST);
+
+    assertThat(releaseWrites(null, "a")).containsExactly(new WriteOutcome.Incomplete(List.of("b")));
+    assertThat(releaseWrites(null, "a", "b")).containsExactly(createReleased(2), createReleased(3));
+  }
+
+  @Test
+  void groupIsReleasedOnlyAsAWhole() {
+    holdGroup();
+
+    assertThat(releaseWrites(2L, "a")).containsExactly(new WriteOutcome.Incomplete(List.of("b")));
+    assertThat(releaseWrites(2L, "b")).containsExactly(new WriteOutcome.Incomplete(List.of("a")));
+    assertThat(releaseWrites(2L, "b", "a")).containsExactly(createReleased(4), createReleased(3));
+    assertThat(readRecords().get("chart")).containsEntry("dose", "500");
+  }
+
+  @Test
+  void reviewShowsTheGroupWholeRecordsAndTheLastWriter() {
+    long commitMillis = cluster.getTimeMillis();
+    holdGroup();
+    cluster.advanceTime(1000);
+
+    HeldReview review = findReview("b");
+    assertThat(review.plan().steps())
+        .extracting(
+            ReleasePlan.Step::getKey, ReleasePlan.Step::dependsOn, ReleasePlan.Step::conflicts)
+        .containsExactly(
+            tuple("a", List.of(), List.of(new ConflictFinder.Finding(DOSE.getFirst(), 2))),
+            tuple("b", List.of("a"), List.of()));
+    assertThat(review.commits()).containsEntry(2L, new CommitLog.Commit("doctor", commitMillis));
+    assertThat(review.plan().current()).isEqualTo(describeChart(1));
+    assertThat(review.plan().result()).isEqualTo(describeChart(500));
+  }
+
+  @Test
+  void twoAuthorsInOneReleaseConflict() {
+    holdOperations("a", updateChart("dose", 100));
+    holdOperations(OTHER_DEVICE, "b", updateChart("dose", 10));
+
+    assertThat(releaseWrites(null, "a", "b"))
+        .containsExactly(
+            new WriteOutcome.Conflicting(1, List.of()), new WriteOutcome.Conflicting(1, DOSE));
+    assertThat(releaseWrites(1L, "a", "b")).containsExactly(createReleased(2), createReleased(3));
+  }
+
+  @Test
+  void dependentOfADiscardedWriteCanOnlyBeCopied() {
+    holdGroup();
+    resolveHeldWrite("a", false);
+
+    assertThat(findReview("b").plan().steps().getFirst().missingDependencies())
+        .containsExactly("a");
+    assertThat(releaseWrites(2L, "b"))
+        .containsExactly(
+            new WriteOutcome.Decided(
+                MutationResult.refused(Reason.DEPENDS_ON_HELD, "copy or discard it")));
+    assertThat(
+            commitDecision(
+                team -> new Command.ReleaseGroups(team, "p1", List.of("b"), 2L, true, "admin", -1)))
+        .containsExactly(createReleased(3));
+    assertThat(writeAfter("b", 1, List.of(), updateChart("dose", 500)).reason())
+        .isEqualTo(Reason.DISCARDED);
+  }
+
+  @Test
+  void writeThatArrivedBeforeItsDependencyIsReleasedAfterIt() {
+    writeAfter("b", 1, List.of(dependOn("a", "dose")), updateChart("dose", 500));
+    holdOperations("a", updateChart("dose", 100));
+
+    assertThat(releaseWrites(null, "a", "b")).containsExactly(createReleased(2), createReleased(3));
+  }
+
+  @Test
+  void writesThatDependOnEachOtherNeedACopy() {
+    writeAfter("a", 1, List.of(dependOn("b")), updateChart("dose", 1));
+    writeAfter("b", 1, List.of(dependOn("a")), updateChart("bed", 2));
+
+    assertThat(findReview("a").plan().steps()).hasSize(2).allMatch(ReleasePlan.Step::isCopy);
+  }
+
+  @Test
+  void deviceHasNotSeenItsReleasedWrite() {
+    holdOperations("a", updateChart("dose", 100));
+    releaseWrites(null, "a");
+
+    assertThat(writeAtVersion("b", NURSE, 1, updateChart("dose", 10)).reason())
+        .isEqualTo(Reason.CONFLICT);
+  }
+
+  @Test
+  void discardedWriteStaysReadableUntilItsKeyOrRecordIsPurged() {
+    holdOperations("a", Operation.create("visit"));
+    holdOperations("b", Operation.create("order"));
+    commitDecision(team -> new Command.DiscardHeld(team, "p1", List.of("a", "b"), "admin"));
+
+    assertThat(findReview("a").held().operations())
+        .isEqualTo(Operations.of(Operation.create("visit")));
+    assertThat(findReview("a").held().discard().user()).isEqualTo("admin");
+    assertThat(cluster.getTeam(home).findCopy("p1").getView().getHeldBytes()).isZero();
+    cluster.purgePatient("p1", HeldWrite.createPurgeId("a"));
+    assertThat(findReview("a")).isNull();
+    assertThat(findReview("b")).isNotNull();
+    assertThat(writeOperations("a", Operation.create("visit")).reason())
+        .isEqualTo(Reason.DISCARDED);
+    assertThat(writeOperations("c", Operation.create("visit"))).isEqualTo(createApplied(2));
+    cluster.purgePatient("p1", "order");
+    assertThat(findReview("b")).isNull();
+    assertThat(cluster.getTeam(home).findCopy("p1").getHeldWrites()).isEmpty();
   }
 
   @Test
@@ -69,11 +203,9 @@ final class ReleaseTest extends PatientFixture {
     writeOperations("c", updateChart("dose", 20));
     writeOperations("d", updateChart("bed", 4));
 
-    assertThat(releaseWrites(OnConflict.OVERWRITE, 2L, "a"))
-        .containsExactly(new WriteOutcome.Conflicting(4, DOSE));
-    assertThat(releaseWrites(OnConflict.OVERWRITE, 5L, "a"))
-        .containsExactly(new WriteOutcome.Conflicting(4, List.of()));
-    assertThat(releaseWrites(OnConflict.OVERWRITE, 3L, "a")).containsExactly(createReleased(5));
+    assertThat(releaseWrites(2L, "a")).containsExactly(new WriteOutcome.Conflicting(4, DOSE));
+    assertThat(releaseWrites(5L, "a")).containsExactly(new WriteOutcome.Conflicting(4, List.of()));
+    assertThat(releaseWrites(3L, "a")).containsExactly(createReleased(5));
     assertThat(readRecords().get("chart")).containsEntry("dose", "100");
   }
 
@@ -82,8 +214,7 @@ final class ReleaseTest extends PatientFixture {
     writeOperations("a", updateChart("dose", 10));
     writeAtVersion("b", OTHER_DEVICE, 1, updateChart("dose", 100));
 
-    assertThat(releaseWrites(OnConflict.REFUSE, null, "b"))
-        .containsExactly(new WriteOutcome.Conflicting(2, DOSE));
+    assertThat(releaseWrites(null, "b")).containsExactly(new WriteOutcome.Conflicting(2, DOSE));
   }
 
   @Test
@@ -91,10 +222,9 @@ final class ReleaseTest extends PatientFixture {
     holdOperations("z", updateChart("dose", 100));
     holdOperations("a", updateChart("dose", 10));
 
-    assertThat(releaseWrites(OnConflict.REFUSE, null, "a", "unknown"))
+    assertThat(releaseWrites(null, "a", "unknown"))
         .containsExactly(new WriteOutcome.Conflicting(1, List.of()), new WriteOutcome.NotHeld());
-    assertThat(releaseWrites(OnConflict.REFUSE, null, "a", "z"))
-        .containsExactly(createReleased(3), createReleased(2));
+    assertThat(releaseWrites(null, "a", "z")).containsExactly(createReleased(3), createReleased(2));
     assertThat(readRecords().get("chart")).containsEntry("dose", "10");
   }
 
@@ -109,8 +239,7 @@ final class ReleaseTest extends PatientFixture {
     for (boolean isRepeat : List.of(false, true)) {
       applyInterruption();
       Command copy =
-          new Command.ReleaseHeld(
-              home.name(), "p1", List.of(key), OnConflict.REFUSE, null, true, "admin");
+          new Command.ReleaseGroups(home.name(), "p1", List.of(key), null, true, "admin", 1);
       assertThat(TestCluster.getResult(cluster.commitCommand(home.partition(), copy)))
           .isEqualTo(MutationResult.applied(4, isRepeat, List.of()));
     }
@@ -121,21 +250,35 @@ final class ReleaseTest extends PatientFixture {
     return new WriteOutcome.Decided(createApplied(version));
   }
 
+  /** Holds "a" for a conflict with version 2, and "b" behind it. */
+  private void holdGroup() {
+    writeAtVersion("colleague", new Author("doctor", "phone"), 1, updateChart("dose", 1));
+    writeAfter("a", 1, List.of(), updateChart("dose", 100));
+    writeAfter("b", 1, List.of(dependOn("a", "dose")), updateChart("dose", 500));
+  }
+
+  private static Operations describeChart(int dose) {
+    return Operations.of(
+        Operation.create("chart", Field.of("pulse", "60"), Field.of("dose", "" + dose)));
+  }
+
   private void holdOperations(String key, Operation... operations) {
+    holdOperations(NURSE, key, operations);
+  }
+
+  private void holdOperations(Author author, String key, Operation... operations) {
     long epoch = cluster.getTeam(home).findCopy("p1").getAssignment().epoch();
     cluster.pushMutation(
         home,
-        NURSE,
+        author,
         new Authority.Denied(Reason.ACCESS_REVOKED, epoch),
         Mutation.of(key, "p1", Operations.of(operations)));
   }
 
-  private List<WriteOutcome> releaseWrites(
-      OnConflict onConflict, Long reviewedVersion, String... keys) {
-    applyInterruption();
-    Command release =
-        new Command.ReleaseHeld(
-            home.name(), "p1", List.of(keys), onConflict, reviewedVersion, false, "admin");
-    return ((CommandResult.Written) cluster.commitCommand(home.partition(), release)).outcomes();
+  private List<WriteOutcome> releaseWrites(Long overwrittenVersion, String... keys) {
+    return commitDecision(
+        team ->
+            new Command.ReleaseGroups(
+                team, "p1", List.of(keys), overwrittenVersion, false, "admin", ++lastCallId));
   }
 }

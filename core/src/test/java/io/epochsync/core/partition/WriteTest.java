@@ -5,6 +5,7 @@ import static io.epochsync.core.testing.TestCluster.createField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.model.Author;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.Field;
@@ -121,8 +122,9 @@ final class WriteTest extends PatientFixture {
                 .getPartition()
                 .getHeldListing()
                 .streamHomesFrom("")
-                .map(PatientCopy::getPatient))
-        .isEmpty();
+                .flatMap(copy -> copy.getHeldWrites().stream()))
+        .extracting(HeldWrite::reason)
+        .containsExactly(Reason.DISCARDED);
   }
 
   @Test

@@ -70,7 +70,9 @@ final class HomeLedgerTest {
             Operations.of(operations),
             held,
             1,
-            0));
+            0,
+            "",
+            null));
   }
 
   private static void assertHeldWritesErased(HomeLedger ledger) {

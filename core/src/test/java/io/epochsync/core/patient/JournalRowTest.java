@@ -52,6 +52,10 @@ final class JournalRowTest {
         Operations.of(Operation.update("chart", Field.of("pulse", "" + random.nextInt(200)))),
         isHeld ? new HeldWrite(key, TestCluster.NURSE, MutationResult.Reason.CONFLICT, 1, 2) : null,
         random.nextLong(1, 1L << 42),
-        isHeld ? random.nextInt(1000) : 0);
+        isHeld ? random.nextInt(1000) : 0,
+        List.of("", "nurse", "doctor").get(random.nextInt(3)),
+        isHeld && random.nextBoolean()
+            ? new Basis(List.of(new Basis.Source(uuid, 3, List.of(random.nextLong()))), true, false)
+            : null);
   }
 }

@@ -23,6 +23,7 @@ import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.core.patient.ContentExport;
 import io.epochsync.core.patient.Handoff;
+import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
@@ -280,9 +281,25 @@ public final class TestCluster {
   public MutationResult resolveHeldWrite(
       TeamRef home, String patient, String key, boolean release) {
     return getResult(
-        commitCommand(
-            home.partition(),
-            new Command.ResolveHeld(home.name(), patient, key, release, "admin")));
+        commitCommand(home.partition(), createResolution(home, patient, key, release)));
+  }
+
+  /** Returns a discard, or a release that overwrites everything. */
+  public Command createResolution(TeamRef home, String patient, String key, boolean release) {
+    if (featureLevel < FeatureLevel.DEPENDENT_WRITES) {
+      return new Command.ResolveHeld(home.name(), patient, key, release, "admin");
+    }
+    PatientCopy copy = getLeader(home).getPartition().findCopy(home.name(), patient);
+    return release
+        ? new Command.ReleaseGroups(
+            home.name(),
+            patient,
+            List.of(key),
+            copy == null ? 0 : copy.getVersion(),
+            false,
+            "admin",
+            ++lastId)
+        : new Command.DiscardHeld(home.name(), patient, List.of(key), "admin");
   }
 
   /** Moves the tombstone horizon of {@code team} to the head of its feed. */

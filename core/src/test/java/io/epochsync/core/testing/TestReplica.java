@@ -17,6 +17,7 @@ import io.epochsync.core.model.Author;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.partition.PartitionListener;
+import io.epochsync.core.partition.Reservation;
 import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.InMemoryStore;
@@ -81,11 +82,15 @@ public final class TestReplica implements BuildCache, PartitionListener {
 
   /** Returns what this replica would propose for {@code command}. */
   public Command prepareCommand(Command command, long timeMillis) {
+    return prepareCommand(command, timeMillis, new Reservation(new CountingQuota()));
+  }
+
+  public Command prepareCommand(Command command, long timeMillis, Reservation reservation) {
     Prefetch prefetch = new Prefetch();
-    Command prepared = partition.prepareCommand(command, timeMillis, (_, _) -> true, prefetch);
+    Command prepared = partition.prepareCommand(command, timeMillis, reservation, prefetch);
     while (prepared == null) {
       prefetch.takeLoads().forEach(load -> load.job().apply(store).install());
-      prepared = partition.prepareCommand(command, timeMillis, (_, _) -> true, prefetch);
+      prepared = partition.prepareCommand(command, timeMillis, reservation, prefetch);
     }
     prefetch.releaseItems();
     return prepared;

@@ -6,6 +6,7 @@ import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
@@ -146,28 +147,29 @@ final class AccessRoutes {
   private static ObjectNode describeResult(AccessResult result, String unchangedReason) {
     AccessOutcome.Status status = result.outcome().status();
     return Documents.describeChange(
-        status == AccessOutcome.Status.CHANGED,
+        // A purge of unknown records blocks their IDs.
+        status == AccessOutcome.Status.CHANGED || status == AccessOutcome.Status.NO_SUCH_RECORDS,
         switch (status) {
           case OUTDATED -> "outdated_source_version";
-          case NO_SUCH_RECORDS -> "no_such_records";
           default -> unchangedReason;
         });
   }
 
   private static AdminService.PurgeRequest parsePurge(Request request) {
-    Parameters body = request.parseBody("scope", "patient", "records", "reference");
+    Parameters body = request.parseBody("scope", "patient", "records", "key", "reference");
     List<String> records =
         body.hasMember("records") ? body.getIdentifiers("records", MAX_PURGED_RECORDS) : List.of();
     boolean isScopeValid =
         switch (body.getString("scope")) {
-          case "patient" -> !body.hasMember("records");
-          case "records" -> !records.isEmpty();
+          case "patient" -> !body.hasMember("records") && !body.hasMember("key");
+          case "records" -> !records.isEmpty() && !body.hasMember("key");
+          case "write" -> !body.hasMember("records") && body.hasMember("key");
           default -> false;
         };
     if (!isScopeValid) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST,
-          "scope must be either patient, without records, or records, with at least one element in records");
+          "scope must be patient, records with at least one element in records, or write with key");
     }
     String reference = body.findString("reference");
     if (reference != null && reference.length() > MAX_REFERENCE_LENGTH) {
@@ -175,7 +177,12 @@ final class AccessRoutes {
           ErrorCode.INVALID_REQUEST,
           "reference must have at most " + MAX_REFERENCE_LENGTH + " characters");
     }
-    return new AdminService.PurgeRequest(body.getIdentifier("patient"), records, reference);
+    return new AdminService.PurgeRequest(
+        body.getIdentifier("patient"),
+        body.hasMember("key")
+            ? List.of(HeldWrite.createPurgeId(body.getIdentifier("key")))
+            : records,
+        reference);
   }
 
   private static @Nullable Long findSourceVersion(Parameters body) {

@@ -3,6 +3,7 @@ package io.epochsync.server.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.server.auth.Permission;
 import io.epochsync.server.http.Request;
 import io.epochsync.server.http.Response;
@@ -84,11 +85,18 @@ final class ErasureRoutes {
 
   private static ObjectNode describePurge(Purge purge) {
     boolean isErased = purge.stage() == Purge.Stage.ERASED;
-    return Documents.createObject()
-        .put("purge", purge.id())
-        .put("scope", purge.records().isEmpty() ? "patient" : "records")
+    String key =
+        purge.records().isEmpty() ? null : HeldWrite.findPurgedKey(purge.records().getFirst());
+    ObjectNode description = Documents.createObject().put("purge", purge.id());
+    if (key == null) {
+      description.put("scope", purge.records().isEmpty() ? "patient" : "records");
+    } else {
+      description.put("scope", "write").put("key", key);
+    }
+    return description
         .put("patient", purge.patient())
-        .putPOJO("records", purge.records())
+        .putPOJO("records", key == null ? purge.records() : List.of())
+        .putPOJO("missingRecords", purge.listMissingRecords())
         .put("status", isErased ? "erased" : "fenced")
         .put("actor", purge.actor())
         .put("reference", purge.reference())

@@ -4,7 +4,6 @@ import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.HeldWriteService.Release;
 import io.epochsync.cluster.api.HeldWriteService.ReleaseResult;
 import io.epochsync.cluster.api.ResponseChannel;
-import io.epochsync.core.command.Command.ReleaseHeld.OnConflict;
 import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -17,10 +16,14 @@ import io.epochsync.server.http.Route;
 import io.epochsync.server.json.HeldDocuments;
 import io.epochsync.server.json.Parameters;
 import io.epochsync.server.json.Push;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The calls of administrators that review held writes. */
 final class HeldRoutes {
@@ -30,28 +33,35 @@ final class HeldRoutes {
     this.service = service;
   }
 
+  /** The keys of a call, and the encoder of their results. */
+  private record Selection(
+      List<String> keys, Parameters body, Function<List<MutationResult>, byte[]> encoder) {}
+
   List<Route> getRoutes() {
-    return List.of(
+    List<Route> routes = new ArrayList<>();
+    routes.add(
         Route.create(
-            "GET /v1/admin/held?team&patient&after&limit", this::listHeldWrites, Permission.READ),
+            "GET /v1/admin/held?team&patient&status&after&limit",
+            this::listHeldWrites,
+            Permission.READ));
+    routes.add(
         Route.createGated(
-            "GET /v1/admin/patients/{patient}/held/{key}", this::readHeldWrite, Permission.READ),
-        Route.create(
-            "POST /v1/admin/patients/{patient}/held/{key}/release",
-            request -> releaseHeldWrite(request, false),
-            Permission.WRITE),
-        Route.create(
-            "POST /v1/admin/patients/{patient}/held/{key}/copy",
-            request -> releaseHeldWrite(request, true),
-            Permission.WRITE),
-        Route.create(
-            "POST /v1/admin/patients/{patient}/held/release",
-            this::releaseHeldWrites,
-            Permission.WRITE),
-        Route.create(
-            "POST /v1/admin/patients/{patient}/held/{key}/discard",
-            this::discardHeldWrite,
-            Permission.WRITE));
+            "GET /v1/admin/patients/{patient}/held/{key}", this::readHeldWrite, Permission.READ));
+    for (boolean hasKey : List.of(true, false)) {
+      String prefix = "POST /v1/admin/patients/{patient}/held/" + (hasKey ? "{key}/" : "");
+      routes.add(
+          Route.create(
+              prefix + "release",
+              request -> releaseWrites(request, hasKey, false),
+              Permission.WRITE));
+      routes.add(
+          Route.create(
+              prefix + "copy", request -> releaseWrites(request, hasKey, true), Permission.WRITE));
+      routes.add(
+          Route.create(
+              prefix + "discard", request -> discardWrites(request, hasKey), Permission.WRITE));
+    }
+    return routes;
   }
 
   private void readHeldWrite(Request request, ResponseChannel channel) {
@@ -62,41 +72,26 @@ final class HeldRoutes {
   }
 
   private CompletableFuture<Response> listHeldWrites(Request request) {
+    String status = Objects.requireNonNullElse(request.findQuery("status"), "held");
+    if (!status.equals("held") && !status.equals("discarded")) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, "status must be held or discarded");
+    }
     return service
         .get()
         .listHeldWrites(
             request.findQueryIdentifier("team"),
             request.findQueryIdentifier("patient"),
+            status.equals("discarded"),
             request.findQuery("after"),
             request.getLimit())
         .thenApply(
             listing -> Response.createListing("held", listing, HeldDocuments::describeWrite));
   }
 
-  private CompletableFuture<Response> releaseHeldWrite(Request request, boolean isCopy) {
-    String key = request.getPathParameter("key");
-    return executeRelease(
-        request,
-        parseRelease(request.parseBody("onConflict", "version"), List.of(key), isCopy),
-        results -> Push.encodeResult(key, results.getFirst()));
-  }
-
-  private CompletableFuture<Response> releaseHeldWrites(Request request) {
-    Parameters body = request.parseBody("keys", "onConflict", "version");
-    List<String> keys = body.getIdentifiers("keys", Limits.MAX_MUTATIONS_PER_PUSH);
-    if (keys.isEmpty()) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, "keys must have at least one element");
-    }
-    return executeRelease(
-        request,
-        parseRelease(body, keys, false),
-        results ->
-            Push.encodeStatuses(
-                keys, results.stream().map(result -> new WriteStatus(result, List.of())).toList()));
-  }
-
-  private CompletableFuture<Response> executeRelease(
-      Request request, Release release, Function<List<MutationResult>, byte[]> encoder) {
+  private CompletableFuture<Response> releaseWrites(
+      Request request, boolean hasKey, boolean isCopy) {
+    Selection selection = parseSelection(request, hasKey, "onConflict", "version");
+    Release release = new Release(selection.keys, findOverwrittenVersion(selection.body), isCopy);
     return service
         .get()
         .releaseHeldWrites(request.getCall(), request.getPathParameter("patient"), release)
@@ -104,40 +99,60 @@ final class HeldRoutes {
             result ->
                 switch (result) {
                   case ReleaseResult.Released released ->
-                      Response.createJson(() -> encoder.apply(released.results()));
+                      Response.createJson(() -> selection.encoder.apply(released.results()));
                   case ReleaseResult.Conflicting refusal ->
-                      new Response(
-                          ErrorCode.CONFLICT.getHttpStatus(),
-                          Response.PROBLEM_JSON,
-                          "",
-                          () -> HeldDocuments.encodeConflicts(refusal));
+                      createRefusal(() -> HeldDocuments.encodeConflicts(refusal));
+                  case ReleaseResult.Incomplete refusal ->
+                      createRefusal(() -> HeldDocuments.encodeMissingKeys(refusal));
                 });
   }
 
-  private CompletableFuture<Response> discardHeldWrite(Request request) {
-    request.parseBody();
-    String key = request.getPathParameter("key");
+  private CompletableFuture<Response> discardWrites(Request request, boolean hasKey) {
+    Selection selection = parseSelection(request, hasKey);
     return service
         .get()
-        .discardHeldWrite(request.getCall(), request.getPathParameter("patient"), key)
-        .thenApply(result -> Response.createJson(() -> Push.encodeResult(key, result)));
+        .discardHeldWrites(request.getCall(), request.getPathParameter("patient"), selection.keys)
+        .thenApply(results -> Response.createJson(() -> selection.encoder.apply(results)));
   }
 
-  private static Release parseRelease(Parameters body, List<String> keys, boolean isCopy) {
-    OnConflict onConflict =
-        !body.hasMember("onConflict")
-            ? OnConflict.REFUSE
-            : switch (body.getString("onConflict")) {
-              case "keep" -> OnConflict.KEEP;
-              case "overwrite" -> OnConflict.OVERWRITE;
-              default ->
-                  throw new ApiException(
-                      ErrorCode.INVALID_REQUEST, "onConflict must be keep or overwrite");
-            };
-    Long version =
-        body.hasMember("version") || onConflict == OnConflict.OVERWRITE
-            ? body.getInteger("version", 0, Long.MAX_VALUE)
-            : null;
-    return new Release(keys, onConflict, version, isCopy);
+  /** Takes the key from the path if it {@code hasKey}, and otherwise the keys from the body. */
+  private static Selection parseSelection(Request request, boolean hasKey, String... members) {
+    if (hasKey) {
+      String key = request.getPathParameter("key");
+      return new Selection(
+          List.of(key),
+          request.parseBody(members),
+          results -> Push.encodeResult(key, results.getFirst()));
+    }
+    Parameters body =
+        request.parseBody(
+            Stream.concat(Stream.of("keys"), Stream.of(members)).toArray(String[]::new));
+    List<String> keys = body.getIdentifiers("keys", Limits.MAX_HELD_WRITES_PER_PATIENT);
+    if (keys.isEmpty()) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, "keys must have at least one element");
+    }
+    return new Selection(
+        keys,
+        body,
+        results ->
+            Push.encodeStatuses(
+                keys, results.stream().map(result -> new WriteStatus(result, List.of())).toList()));
+  }
+
+  private static @Nullable Long findOverwrittenVersion(Parameters body) {
+    if (!body.hasMember("onConflict")) {
+      body.findInteger("version", 0, Long.MAX_VALUE);
+      return null;
+    }
+    if (!body.getString("onConflict").equals("overwrite")) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "onConflict must be overwrite; a write is released whole, or discarded");
+    }
+    return body.getInteger("version", 0, Long.MAX_VALUE);
+  }
+
+  private static Response createRefusal(Supplier<byte[]> body) {
+    return new Response(ErrorCode.CONFLICT.getHttpStatus(), Response.PROBLEM_JSON, "", body);
   }
 }

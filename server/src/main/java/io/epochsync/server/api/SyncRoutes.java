@@ -139,7 +139,9 @@ final class SyncRoutes {
   }
 
   private void pullPages(Request request, ResponseChannel channel) {
-    Parameters body = request.parseBody("cursor", "from", "maxBytes", "waitSeconds", "follow");
+    Parameters body =
+        request.parseBody(
+            "cursor", "from", "maxBytes", "waitSeconds", "follow", "store", "isErasurePending");
     if (body.hasMember("from")
         && (!body.getString("from").equals("head") || body.hasMember("cursor"))) {
       throw new ApiException(
@@ -159,7 +161,9 @@ final class SyncRoutes {
                 body.findInteger("maxBytes", Limits.MIN_PAGE_BYTES, Limits.MAX_PAGE_BYTES)
                     .orElse(Limits.DEFAULT_PAGE_BYTES),
             (int) body.findInteger("waitSeconds", 0, MAX_WAIT_SECONDS).orElse(0),
-            body.getFlag("follow"));
+            body.getFlag("follow"),
+            body.hasMember("store") ? body.getIdentifier("store") : null,
+            body.getFlag("isErasurePending"));
     if (request.acceptsOnlyOutdatedFrames()) {
       service.get().pullForOutdatedClient(request.getCaller(), pull, channel);
       return;

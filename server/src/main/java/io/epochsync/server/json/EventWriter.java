@@ -9,6 +9,7 @@ import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.Page;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Transcodes the frames of a page into the pieces of a JSON page. */
 final class EventWriter {
@@ -118,11 +119,7 @@ final class EventWriter {
 
   /** Writes create operations as an array of records with their fields. */
   static void writeRecords(JsonOutput output, Operations records) {
-    writeRecordElements(output.writeSymbol('['), records);
-    output.writeSymbol(']');
-  }
-
-  static void writeRecordElements(JsonOutput output, Operations records) {
+    output.writeSymbol('[');
     byte[] bytes = records.getBytes();
     for (OperationScanner scanner = records.scan(); scanner.nextOperation(); ) {
       output
@@ -135,6 +132,21 @@ final class EventWriter {
       }
       output.writeSymbol('}').writeSymbol('}');
     }
+    output.writeSymbol(']');
+  }
+
+  /** Writes the fields of the one record that {@code creation} creates, or null. */
+  static void writeFields(JsonOutput output, @Nullable Operations creation) {
+    if (creation == null) {
+      output.writeRaw(NULL);
+      return;
+    }
+    output.writeSymbol('{');
+    OperationScanner scanner = creation.scan();
+    for (scanner.nextOperation(); scanner.nextField(); ) {
+      writeField(output, creation.getBytes(), scanner);
+    }
+    output.writeSymbol('}');
   }
 
   static void writeOperations(JsonOutput output, Operations operations) {

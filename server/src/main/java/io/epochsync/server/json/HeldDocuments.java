@@ -7,12 +7,17 @@ import io.epochsync.cluster.api.HeldWriteService.HeldSummary;
 import io.epochsync.cluster.api.HeldWriteService.KeyConflict;
 import io.epochsync.cluster.api.HeldWriteService.ReleaseResult;
 import io.epochsync.core.partition.HeldReview;
+import io.epochsync.core.partition.ReleasePlan;
+import io.epochsync.core.patient.CommitLog;
+import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.HeldMutation;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
-import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Encodes the response bodies of the calls on held writes. */
 public final class HeldDocuments {
@@ -26,6 +31,9 @@ public final class HeldDocuments {
             .put("user", summary.user())
             .put("device", summary.device())
             .put("reason", summary.reason().getWireName())
+            .put(
+                "status",
+                summary.reason() == MutationResult.Reason.DISCARDED ? "discarded" : "held")
             .put("heldAt", Documents.formatTime(summary.heldAtMillis()));
     return summary.admissionTeam() == null
         ? description
@@ -35,11 +43,7 @@ public final class HeldDocuments {
   /** Returns the problem of a release that changed nothing. */
   public static byte[] encodeConflicts(ReleaseResult.Conflicting refusal) {
     ObjectNode problem =
-        Documents.createObject()
-            .put("status", ErrorCode.CONFLICT.getHttpStatus())
-            .put("code", ErrorCode.CONFLICT.getWireName())
-            .put("detail", formatDetail(refusal))
-            .put("version", refusal.version());
+        createProblem(ErrorCode.CONFLICT, formatDetail(refusal)).put("version", refusal.version());
     ArrayNode conflicts = problem.putArray("conflicts");
     refusal
         .conflicts()
@@ -48,34 +52,91 @@ public final class HeldDocuments {
     return Documents.encode(problem);
   }
 
+  /** Returns the problem of a release that lacks writes of its groups. */
+  public static byte[] encodeMissingKeys(ReleaseResult.Incomplete refusal) {
+    String detail =
+        "held write %s belongs to the same group; review the group, and release all its keys together"
+            .formatted(refusal.missingKeys().getFirst());
+    return Documents.encode(
+        createProblem(ErrorCode.INCOMPLETE_GROUP, detail)
+            .putPOJO("missingKeys", refusal.missingKeys()));
+  }
+
   static byte[] encodeWrite(GatedResponse.HeldWrite heldWrite) {
     HeldReview review = heldWrite.review();
-    ObjectNode description =
-        describeWrite(heldWrite.summary())
-            .put("baseVersion", review.baseVersion())
-            .put("version", review.version());
-    ArrayNode conflicts = description.putArray("conflicts");
-    review.conflicts().forEach(conflict -> putConflict(conflicts.addObject(), conflict));
-    JsonOutput output = Documents.openObject(description);
-    EventWriter.writeOperations(output.writeName("operations"), heldWrite.operations());
-    EventWriter.writeRecordElements(output.writeName("current").writeSymbol('['), review.current());
-    Set<String> absentRecords = listRecords(heldWrite.operations());
-    absentRecords.removeAll(listRecords(review.current()));
-    for (String record : absentRecords) {
+    ObjectNode description = describeWrite(heldWrite.summary()).put("version", review.version());
+    CommitLog.Commit discard = review.held().discard();
+    if (discard != null) {
+      description
+          .put("discardedBy", discard.user())
+          .put("discardedAt", Documents.formatTime(discard.timeMillis()));
+    }
+    JsonOutput output = openWrite(description, review.held());
+    output.writeName("group").writeSymbol('[');
+    for (ReleasePlan.Step step : review.plan().steps()) {
       output
           .writeSeparator()
           .writeRaw(
-              Documents.encode(Documents.createObject().put("record", record).putNull("fields")));
+              openWrite(describeStep(step, review), step.held()).writeSymbol('}').toByteArray());
+    }
+    output.writeSymbol(']').writeName("records").writeSymbol('[');
+    Map<String, Operations> current = splitRecords(review.plan().current());
+    Map<String, Operations> result = splitRecords(review.plan().result());
+    for (String record : review.plan().records()) {
+      output.writeSeparator().writeSymbol('{').writeMember("record", record);
+      EventWriter.writeFields(output.writeName("current"), current.get(record));
+      EventWriter.writeFields(output.writeName("result"), result.get(record));
+      output.writeSymbol('}');
     }
     return output.writeSymbol(']').writeSymbol('}').toByteArray();
   }
 
-  private static Set<String> listRecords(Operations operations) {
-    Set<String> records = new LinkedHashSet<>();
-    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
-      records.add(scanner.getRecord());
+  /** Starts an object with the members of {@code description} and the content of {@code held}. */
+  private static JsonOutput openWrite(ObjectNode description, HeldMutation held) {
+    long baseVersion = held.baseVersion() == Mutation.UNSEEN_PATIENT ? 0 : held.baseVersion();
+    JsonOutput output = Documents.openObject(description.put("baseVersion", baseVersion));
+    EventWriter.writeOperations(output.writeName("operations"), held.operations());
+    return output;
+  }
+
+  private static ObjectNode describeStep(ReleasePlan.Step step, HeldReview review) {
+    HeldWrite write = step.held().write();
+    ObjectNode description =
+        Documents.createObject()
+            .put("key", write.key())
+            .put("user", write.author().user())
+            .put("device", write.author().device())
+            .put("reason", write.reason().getWireName())
+            .put("heldAt", Documents.formatTime(write.heldAtMillis()))
+            .putPOJO("dependsOn", step.dependsOn())
+            .putPOJO("missingDependencies", step.missingDependencies())
+            .put("action", step.isCopy() ? "copy" : "release");
+    ArrayNode conflicts = description.putArray("conflicts");
+    for (ConflictFinder.Finding finding : step.conflicts()) {
+      ObjectNode conflict = conflicts.addObject();
+      putConflict(conflict, finding.conflict());
+      conflict.put("version", finding.version());
+      CommitLog.Commit commit = review.commits().get(finding.version());
+      if (commit != null && !commit.user().isEmpty()) {
+        conflict
+            .put("user", commit.user())
+            .put("changedAt", Documents.formatTime(commit.timeMillis()));
+      }
     }
-    return records;
+    return description;
+  }
+
+  private static Map<String, Operations> splitRecords(Operations creations) {
+    return creations.split().stream()
+        .collect(
+            Collectors.toMap(creation -> creation.listRecords().getFirst(), creation -> creation));
+  }
+
+  private static ObjectNode createProblem(ErrorCode code, String detail) {
+    return Documents.createObject()
+        .put("status", code.getHttpStatus())
+        .put("code", code.getWireName())
+        .put("detail", detail);
   }
 
   private static void putConflict(ObjectNode target, MutationResult.Conflict conflict) {
@@ -91,7 +152,7 @@ public final class HeldDocuments {
           + refusal.version();
     }
     KeyConflict first = refusal.conflicts().getFirst();
-    return "held write %s conflicts with a later change to record %s; review it, then keep the current values or overwrite them at version %s"
+    return "held write %s conflicts with a later change to record %s; review it, then discard it or overwrite the current values at version %s"
         .formatted(first.key(), first.conflict().record(), refusal.version());
   }
 }

@@ -2,6 +2,7 @@ package io.epochsync.server.json;
 
 import com.fasterxml.jackson.core.JsonToken;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Limits;
@@ -15,17 +16,28 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the body of a push into canonical mutations. */
 public final class PushParser {
-  private static final List<String> BODY_MEMBERS = List.of("mutations");
+  private static final List<String> BODY_MEMBERS = List.of("mutations", "histories");
   private static final List<String> MUTATION_MEMBERS =
-      List.of("key", "patient", "operations", "baseVersion", "team", "onConflict", "createPatient");
+      List.of(
+          "key",
+          "patient",
+          "operations",
+          "baseVersion",
+          "team",
+          "onConflict",
+          "createPatient",
+          "history",
+          "after");
   private static final List<String> OPERATION_MEMBERS = List.of("op", "record", "set", "unset");
   private static final List<String> OPERATION_KINDS = List.of("update", "create", "delete");
   private static final List<String> CONFLICT_POLICIES = List.of("hold", "overwrite");
 
   private final JsonInput input;
+  private final BasisParser basisParser;
   private final Push push = new Push(new ArrayList<>(), new ArrayList<>());
 
   /** The last valid team, if any, which the next mutation probably repeats. */
@@ -40,8 +52,10 @@ public final class PushParser {
     }
   }
 
-  private PushParser(JsonInput input) {
+  /** {@code histories} is null until they have been read. */
+  private PushParser(JsonInput input, @Nullable List<Mutation.History> histories) {
     this.input = input;
+    basisParser = new BasisParser(input, histories);
   }
 
   /** Returns the push, or throws {@link ApiException} if the whole request is refused. */
@@ -64,30 +78,52 @@ public final class PushParser {
   }
 
   private static Push readDocument(byte[] body, int maxMutations) {
-    return JsonInput.readDocument(
-        ByteBuffer.wrap(body), "body", input -> new PushParser(input).readPush(maxMutations));
+    PushParser parser = runParser(body, maxMutations, null);
+    List<Mutation.History> lateHistories = parser.basisParser.findLateHistories();
+    return lateHistories == null ? parser.push : runParser(body, maxMutations, lateHistories).push;
   }
 
-  private Push readPush(int maxMutations) {
+  private static PushParser runParser(
+      byte[] body, int maxMutations, @Nullable List<Mutation.History> histories) {
+    return JsonInput.readDocument(
+        ByteBuffer.wrap(body),
+        "body",
+        input -> new PushParser(input, histories).readPush(maxMutations));
+  }
+
+  private PushParser readPush(int maxMutations) {
+    boolean hasMutations = false;
+    boolean hasHistories = false;
     String name = input.isAt(JsonToken.START_OBJECT) ? input.nextMember(BODY_MEMBERS) : null;
-    if ("mutations".equals(name)) {
-      if (!input.isAt(JsonToken.START_ARRAY)) {
-        throw JsonInput.createInvalid("mutations must be an array");
-      }
-      while (input.nextElement()) {
-        if (push.entries().size() == maxMutations) {
-          throw new MutationLimitException();
-        }
-        readMutation();
-      }
-      name = input.nextMember(BODY_MEMBERS);
-      if (name == null) {
-        return push;
+    for (; name != null; name = input.nextMember(BODY_MEMBERS)) {
+      if (name.equals("mutations") && !hasMutations) {
+        hasMutations = true;
+        readMutations(maxMutations);
+      } else if (name.equals("histories") && !hasHistories) {
+        hasHistories = true;
+        basisParser.readHistories();
+      } else {
+        break;
       }
     }
-    throw JsonInput.createInvalid(
-        "body must be an object whose only member is mutations"
-            + (name == null ? "" : ", but it has " + JsonInput.quoteName(name)));
+    if (name != null || !hasMutations) {
+      throw JsonInput.createInvalid(
+          "body must be an object whose only members are mutations and optionally histories"
+              + (name == null ? "" : ", but it has " + JsonInput.quoteName(name)));
+    }
+    return this;
+  }
+
+  private void readMutations(int maxMutations) {
+    if (!input.isAt(JsonToken.START_ARRAY)) {
+      throw JsonInput.createInvalid("mutations must be an array");
+    }
+    while (input.nextElement()) {
+      if (push.entries().size() == maxMutations) {
+        throw new MutationLimitException();
+      }
+      readMutation();
+    }
   }
 
   private void readMutation() {
@@ -98,6 +134,8 @@ public final class PushParser {
     String team = null;
     boolean holdOnConflict = true;
     boolean createPatient = false;
+    Mutation.History history = null;
+    List<Dependency> after = null;
     input.limitFieldBytes(Limits.MAX_MUTATION_BYTES);
     int seenMask = 0;
     for (String name =
@@ -117,6 +155,8 @@ public final class PushParser {
         case "team" -> team = readTeam();
         case "onConflict" -> holdOnConflict = readHoldOnConflict();
         case "createPatient" -> createPatient = input.readBoolean(name);
+        case "history" -> history = basisParser.readHistory();
+        case "after" -> after = basisParser.readAfter();
         default -> input.skipValue();
       }
     }
@@ -139,18 +179,22 @@ public final class PushParser {
             createPatient && baseVersion == 0 ? Mutation.UNSEEN_PATIENT : baseVersion,
             team,
             holdOnConflict,
-            createPatient));
+            createPatient,
+            history,
+            after));
   }
 
   private void addMutation(Mutation mutation) {
     String fault = input.takeFault();
     MutationResult rejection = null;
-    if (input.exceedsFieldLimit()
-        || mutation.operations().getByteCount() > Limits.MAX_MUTATION_BYTES) {
+    if (input.exceedsFieldLimit() || mutation.estimateBytes() > Limits.MAX_MUTATION_BYTES) {
       rejection =
           MutationResult.refused(
               MutationResult.Reason.TOO_LARGE,
-              "operations exceed the limit of " + Limits.MAX_MUTATION_BYTES + " bytes");
+              (mutation.after() == null ? "operations" : "operations and after")
+                  + " exceed the limit of "
+                  + Limits.MAX_MUTATION_BYTES
+                  + " bytes");
     } else if (fault != null) {
       rejection = MutationResult.refused(MutationResult.Reason.INVALID, fault);
     } else {

@@ -238,7 +238,7 @@ class AuthorizationTest {
             endpoint
                     .path()
                     .matches(
-                        ".*/(copy|held/release|drain|remove|replace|loss-assessment|declare-lost)")
+                        ".*/(copy|held/release|held/discard|drain|remove|replace|loss-assessment|declare-lost)")
                 ? List.of(404, 409)
                 : List.of(200));
   }

@@ -57,21 +57,95 @@ class HeldWriteApiTest {
     JsonNode write = patient.callAsAdmin("GET", "/held/k", "");
     assertThat(write.get("baseVersion").asInt()).isZero();
     assertThat(write.get("version").asInt()).isOne();
-    assertJson(write.get("conflicts"), "[{'record':'chart','field':'note'}]");
+    JsonNode conflict = write.at("/group/0/conflicts/0");
+    assertThat(conflict.get("field").asText()).isEqualTo("note");
+    assertThat(conflict.get("user").asText()).isEqualTo(patient.id + "-colleague");
+    assertThat(conflict.has("changedAt")).isTrue();
     assertJson(
-        write.get("current"),
-        "[{'record':'chart','fields':{'note':'newer'}},{'record':'visit','fields':null}]");
+        write.get("records"),
+        "[{'record':'chart','current':{'note':'newer'},'result':{'note':'old'}},"
+            + "{'record':'visit','current':null,'result':{'note':'seen'}}]");
     assertThat(patient.sendAsAdmin("GET", "/held/unknown", "").statusCode()).isEqualTo(404);
   }
 
-  @ParameterizedTest
-  @CsvSource({"keep, 10 mg", "overwrite, 100 mg"})
-  void releaseDoesNotUndoACorrectionUnreviewed(String onConflict, String expectedNote)
-      throws Exception {
+  @Test
+  void groupIsReleasedOrCopiedOnlyAsAWhole() throws Exception {
+    TestPatient patient = createChangedPatient();
+    patient.push("nurse", "a", "'baseVersion':0,'after':[],", setNote("a"));
+    patient.push(
+        "nurse",
+        "b",
+        "'baseVersion':0,'after':[{'key':'a','fields':{'chart':['note']}}],",
+        setNote("b"));
+    patient.push(
+        "nurse",
+        "c",
+        "'baseVersion':0,'after':[{'key':'b','fields':{'chart':['note']}}],",
+        setNote("c"));
+
+    JsonNode problem = TestNode.parseJson(patient.sendAsAdmin("POST", "/held/a/release", ""));
+    assertThat(problem.get("code").asText()).isEqualTo("incomplete_group");
+    assertJson(problem.get("missingKeys"), "['b','c']");
+    patient.callAsAdmin("POST", "/held/discard", "{'keys':['a']}");
+    assertThat(patient.callAsAdmin("GET", "/held/c", "").findValuesAsText("action"))
+        .containsExactly("copy", "copy");
+    String body = "{'keys':['b','c'],'onConflict':'overwrite','version':1}";
+    assertThat(patient.sendAsAdmin("POST", "/held/release", body).body())
+        .contains("copy or discard it");
+    patient.callAsAdmin("POST", "/held/copy", body);
+    assertThat(patient.readNotes()).containsExactly("c");
+  }
+
+  @Test
+  void discardedWriteIsListedAndReadableUntilItIsPurgedByItsKey() throws Exception {
+    TestPatient patient = createChangedPatient();
+    patient.push("nurse", "k", "'baseVersion':0,", setNote("discarded text"));
+    String purge = "{'scope':'write','patient':'" + patient.id + "','key':'k'}";
+    String listing = "GET /v1/admin/held?patient=" + patient.id;
+    assertThat(
+            node.sendRequest(
+                    "POST /v1/admin/purges",
+                    purge.replace('\'', '"'),
+                    node.createAdminToken("admin"))
+                .statusCode())
+        .isEqualTo(409);
+
+    patient.callAsAdmin("POST", "/held/k/discard", "");
+    assertThat(node.callAsAdmin(listing, "").get("held")).isEmpty();
+    assertThat(node.callAsAdmin(listing + "&status=discarded", "").findValuesAsText("key"))
+        .containsExactly("k");
+    assertThat(patient.callAsAdmin("GET", "/held/k", "").findValuesAsText("note"))
+        .containsExactly("discarded text");
+
+    String id = node.callAsAdmin("POST /v1/admin/purges", purge).get("purge").asText();
+    assertThat(node.callAsAdmin("GET /v1/admin/purges/" + id, "").get("key").asText())
+        .isEqualTo("k");
+    assertThat(patient.sendAsAdmin("GET", "/held/k", "").statusCode()).isEqualTo(404);
+    assertThat(node.callAsAdmin(listing + "&status=discarded", "").get("held")).isEmpty();
+    assertThat(patient.callAsAdmin("GET", "", "").get("version").asInt()).isOne();
+  }
+
+  @Test
+  void importFillsAPatientWhoseRecordsWerePurgedWithoutThem() throws Exception {
+    TestPatient patient = createChangedPatient();
+    patient.purge("'scope':'records','records':['chart']");
+    String line =
+        "{'patient':'%1$s','teams':['%1$s'],'records':[{'record':'chart','fields':{'note':'purged'}},{'record':'intake','fields':{'note':'new'}}]}";
+
+    assertThat(
+            node.callAsAdmin("POST /v1/admin/import", line.formatted(patient.id))
+                .get("filled")
+                .asInt())
+        .isOne();
+    assertThat(patient.readNotes()).containsExactly("new");
+  }
+
+  @Test
+  void releaseDoesNotUndoACorrectionUnreviewed() throws Exception {
     TestPatient patient = createChangedPatient();
     patient.push("nurse", "k", "'baseVersion':0,", setNote("100 mg"), VISIT);
-    patient.push("nurse", "correction", "'baseVersion':1,", setNote("10 mg"));
-    String decision = "{'onConflict':'" + onConflict + "','version':";
+    patient.push("nurse", "correction", "'baseVersion':1,'after':[],", setNote("10 mg"));
+    String decision = "{'onConflict':'overwrite','version':";
     for (String body : List.of("", "{'version':2}", decision + "1}")) {
       HttpResponse<String> refusal = patient.sendAsAdmin("POST", "/held/k/release", body);
       assertThat(refusal.statusCode()).as(body).isEqualTo(409);
@@ -87,7 +161,7 @@ class HeldWriteApiTest {
                   .asInt())
           .isEqualTo(3);
     }
-    assertThat(patient.readNotes()).containsExactlyInAnyOrder(expectedNote, "seen");
+    assertThat(patient.readNotes()).containsExactlyInAnyOrder("100 mg", "seen");
   }
 
   @Test
@@ -126,10 +200,10 @@ class HeldWriteApiTest {
       textBlock =
           """
       /held/k/release | {'onConflict':'overwrite'} | 400 | version is required
-      /held/k/release | {'onConflict':'hold'} | 400 | onConflict must be
+      /held/k/release | {'onConflict':'keep'} | 400 | onConflict must be
       /held/k/release | {'onConflict':'overwrite','version':9} | 409 | version is above
       /held/release | {'keys':[]} | 400 | keys must have
-      /held/k/copy | {'onConflict':'keep'} | 409 | cannot be copied
+      /held/k/copy | {} | 409 | cannot be copied
       """)
   void refusedReleaseChangesNothing(String path, String body, int status, String expectedDetail)
       throws Exception {

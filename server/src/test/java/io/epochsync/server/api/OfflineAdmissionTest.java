@@ -46,7 +46,11 @@ class OfflineAdmissionTest {
     assertThat(listing.findValuesAsText("reason")).containsExactly(reason, reason);
     assertThat(patient.callAsAdmin("GET", "/held/visit", "").get("admissionTeam").asText())
         .isEqualTo(patient.id);
-    assertThat(patient.sendAsAdmin("POST", "/held/chart/release", "{'version':9}").statusCode())
+    assertThat(
+            patient
+                .sendAsAdmin(
+                    "POST", "/held/chart/release", "{'onConflict':'overwrite','version':9}")
+                .statusCode())
         .isEqualTo(409);
     assertThat(patient.pullTeam().findValuesAsText("patient")).isEmpty();
     patient.callAsAdmin("POST", "/held/release", "{'keys':['chart','visit']}");
@@ -92,10 +96,8 @@ class OfflineAdmissionTest {
     assertThat(patient.callAsAdmin("GET", "", "").get("teams").toString()).isEqualTo(teams);
   }
 
-  @ParameterizedTest
-  @CsvSource({"keep, imported", "overwrite, allergy"})
-  void admissionConflictsWithImportedValues(String onConflict, String expectedNote)
-      throws Exception {
+  @Test
+  void admissionConflictsWithImportedValues() throws Exception {
     TestPatient patient = new TestPatient(node);
     patient.importChart();
 
@@ -103,16 +105,15 @@ class OfflineAdmissionTest {
         .isEqualTo("conflict");
     assertThat(
             patient
-                .push("nurse", "delete", UNSEEN, "{'op':'delete','record':'chart'}")
+                .push("nurse", "delete", UNSEEN + "'after':[],", "{'op':'delete','record':'chart'}")
                 .path("reason")
                 .asText())
         .isEqualTo("conflict");
     assertThat(patient.callAsAdmin("GET", "/held/chart", "").get("baseVersion").asLong()).isZero();
     assertThat(patient.sendAsAdmin("POST", "/held/chart/release", "").statusCode()).isEqualTo(409);
 
-    patient.callAsAdmin(
-        "POST", "/held/chart/release", "{'version':0,'onConflict':'" + onConflict + "'}");
-    assertThat(patient.readNotes()).containsExactly(expectedNote);
+    patient.callAsAdmin("POST", "/held/chart/release", "{'version':0,'onConflict':'overwrite'}");
+    assertThat(patient.readNotes()).containsExactly("allergy");
   }
 
   @Test

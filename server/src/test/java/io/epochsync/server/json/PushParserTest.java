@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Mutation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +81,13 @@ class PushParserTest {
       'patient':'p' | 'patient':'p','baseVersion':9223372036854775808 | baseVersion must be
       'patient':'p' | 'patient':'p','onConflict':'merge' | onConflict must be
       'patient':'p' | 'patient':'p','createPatient':true | requires team
+      'patient':'p' | 'patient':'p','history':0 | history must be an index
+      'patient':'p' | 'patient':'p','after':{} | after must be an array
+      'patient':'p' | 'patient':'p','after':[{}] | after.key must match
+      'patient':'p' | 'patient':'p','after':[{'key':'a','version':0}] | after.version must be
+      'patient':'p' | 'patient':'p','after':[{'key':'a','fields':['f']}] | after.fields must be an object
+      'patient':'p' | 'patient':'p','after':[{'key':'a','fields':{'r':[1]}}] | each field of after.fields
+      'patient':'p' | 'patient':'p','after':[{'key':'a','deletions':['a b']}] | each element of after.deletions
       'key':'k' | 'key':'' | key must match
       'update' | 'upsert' | op must be
       'update' | 'delete' | a delete must not have
@@ -90,6 +99,29 @@ class PushParserTest {
       """)
   void faultRejectsOnlyItsMutation(String original, String replacement, String expectedDetail) {
     assertOnlyFirstIsRejected(VALID_MUTATION.replace(original, replacement), expectedDetail);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{%1$s,%2$s}", "{%2$s,%1$s}"})
+  void readsHistoriesBeforeOrAfterTheMutations(String template) {
+    String body =
+        template.formatted(
+            "'histories':[{'team':'a','cursor':'x'},{'team':'b','cursor':'y'}]",
+            "'mutations':["
+                + VALID_MUTATION.replace(
+                    "'patient':'p'",
+                    "'patient':'p','history':1,'after':[{'key':'a','version':2,'fields':{'r':['f']},'deletions':['r']}]")
+                + "]");
+
+    Mutation mutation =
+        PushParser.parse(body.replace('\'', '"').getBytes(StandardCharsets.UTF_8))
+            .mutations()
+            .getFirst();
+
+    assertThat(mutation.history()).isEqualTo(new Mutation.History("b", "y"));
+    assertThat(mutation.after())
+        .containsExactly(
+            new Dependency("a", 2, List.of(new Dependency.RecordField("r", "f")), List.of("r")));
   }
 
   @Test

@@ -123,12 +123,16 @@ public final class LogChecker {
       case Command.Push push when push.authority() instanceof Authority.AsImporter ->
           checkImport(push.mutations().getFirst().patient(), outcomes.getFirst());
       case Command.Push push -> checkPush(push, outcomes);
-      case Command.ReleaseHeld release -> {
+      case Command.ReleaseGroups release -> {
         if (!(outcomes.getFirst() instanceof WriteOutcome.Reroute)) {
           new ReleaseChecker(checkers, release, outcomes).checkOutcomes();
         }
       }
-      case Command.ResolveHeld discard -> checkDiscard(discard, outcomes.getFirst());
+      case Command.DiscardHeld discard -> {
+        for (int index = 0; index < outcomes.size(); index++) {
+          checkDiscard(discard.keys().get(index), outcomes.get(index));
+        }
+      }
       default -> violations.require(false, "the model does not know a write command", command);
     }
   }
@@ -153,9 +157,9 @@ public final class LogChecker {
       statistics.countEvent(isFilled ? "imports that filled a patient" : "skipped imports");
       violations.require(
           isFilled
-              ? !history.hasEverHadRecord()
-              : history.hasEverHadRecord()
-                  || !checkers.access().getPurgedRecords(patient).isEmpty()
+              ? !history.hasEverHadRecord(checkers.access().getPurgedRecords(patient))
+              : history.hasEverHadRecord(Set.of())
+                  || checkers.access().mayBeFullyPurged(patient, history.laterImport)
                   || checkers.access().getLifetime(patient).isRevokeStarted(),
           "I14: an import must fill exactly the patients that never had a record",
           patient,
@@ -167,9 +171,8 @@ public final class LogChecker {
     }
   }
 
-  private void checkDiscard(Command.ResolveHeld discard, WriteOutcome outcome) {
-    violations.require(!discard.release(), "I13: a release is not checked", discard);
-    WriteTrace write = writes.getTrace(discard.key());
+  private void checkDiscard(String key, WriteOutcome outcome) {
+    WriteTrace write = writes.getTrace(key);
     if (write.isHeld()
         && outcome instanceof WriteOutcome.Decided(MutationResult result)
         && result.reason() == MutationResult.Reason.DISCARDED) {

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /**
  * The model of one patient. The cluster chooses the version of a write; the content of every
@@ -65,8 +64,9 @@ final class PatientHistory {
             .toList());
   }
 
-  boolean hasEverHadRecord() {
+  boolean hasEverHadRecord(Set<String> ignoredRecords) {
     return revisionsByRecord.keySet().stream()
+        .filter(record -> !ignoredRecords.contains(record))
         .anyMatch(record -> getRecord(record, Long.MAX_VALUE).hasExisted());
   }
 
@@ -81,16 +81,14 @@ final class PatientHistory {
     return model.getRecords();
   }
 
-  /** See {@link RecordModel#findConflicts}. The operations must name distinct records. */
-  Set<Conflict> findConflicts(
-      List<Operation> operations,
-      long version,
-      Predicate<RecordModel.Revision> isUnseen,
-      boolean isRelease) {
+  /** Returns the conflicts of a push. The operations must name distinct records. */
+  Set<Conflict> findConflicts(List<Operation> operations, AuthorView view) {
     Set<Conflict> conflicts = new LinkedHashSet<>();
     for (Operation operation : operations) {
       conflicts.addAll(
-          getRecord(operation.record(), version).findConflicts(operation, isUnseen, isRelease));
+          getRecord(operation.record(), Long.MAX_VALUE)
+              .findConflicts(operation, view, false)
+              .keySet());
     }
     return conflicts;
   }

@@ -2,14 +2,16 @@ package io.epochsync.simulation.check;
 
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.core.partition.HeldReview;
+import io.epochsync.core.partition.ReleasePlan;
+import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.testing.PatientModel;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.MutationResult;
-import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Checks an administrator's read of a patient or of one of its held writes. */
 record PatientReadChecker(Checkers checkers, String patient, long requestTime)
@@ -31,8 +33,7 @@ record PatientReadChecker(Checkers checkers, String patient, long requestTime)
     } else {
       GatedResponse.HeldWrite held = (GatedResponse.HeldWrite) response;
       checkReview(checkers.writes().getTrace(held.summary().key()), held);
-      fence.addPatientData(patient, held.operations());
-      fence.addPatientData(patient, held.review().current());
+      held.review().listRecordData().forEach(data -> fence.addPatientData(patient, data));
     }
     return fence;
   }
@@ -43,46 +44,54 @@ record PatientReadChecker(Checkers checkers, String patient, long requestTime)
     Violations violations = checkers.violations();
     Set<String> purgedRecords = checkers.access().getPurgedRecords(patient);
     violations.require(
-        held.operations()
+        review
+            .held()
+            .operations()
             .excludeRecords(purgedRecords)
             .equals(write.mutation.operations().excludeRecords(purgedRecords)),
         "I6: a held write differs from its mutation",
         write,
         this);
-    Set<MutationResult.Conflict> conflicts =
-        checkers
-            .writes()
-            .getHistory(patient)
-            .findConflicts(
-                held.operations().decode(),
-                review.version(),
-                revision -> revision.version() > write.getReleaseBaseVersion(),
-                true);
-    violations.require(
-        conflicts.equals(Set.copyOf(review.conflicts())),
-        "I13: a held write shows the wrong conflicts",
-        write,
-        review,
-        conflicts);
-    var records = checkers.writes().computeRecords(patient, review.version());
-    Map<String, Map<String, String>> expected = new TreeMap<>();
-    for (Operation operation : held.operations().decode()) {
-      Map<String, String> fields = records.get(operation.record());
-      if (fields != null) {
-        if (operation.kind() != Operation.Kind.DELETE) {
-          fields.keySet().retainAll(RecordModel.listFields(operation).keySet());
-        }
-        expected.put(operation.record(), fields);
-      }
+    ReleaseModel model = new ReleaseModel(checkers.writes(), patient, review.version());
+    PatientModel expected = new PatientModel(0);
+    expected.getRecords().putAll(checkers.writes().computeRecords(patient, review.version()));
+    expected.getRecords().keySet().retainAll(review.plan().records());
+    checkRecords(review.plan().current(), expected, "I13: a review shows the wrong current values");
+    for (ReleasePlan.Step step : review.plan().steps()) {
+      Operations operations = step.held().operations();
+      Map<MutationResult.Conflict, Long> conflicts =
+          model.applyWrite(checkers.writes().getTrace(step.getKey()), operations.decode());
+      conflicts.replaceAll(
+          (_, version) ->
+              version > ReleaseModel.PLANNED_VERSION
+                  ? version - ReleaseModel.PLANNED_VERSION + review.version()
+                  : version);
+      violations.require(
+          conflicts.equals(
+              step.conflicts().stream()
+                  .collect(
+                      Collectors.toMap(
+                          ConflictFinder.Finding::conflict, ConflictFinder.Finding::version))),
+          "I13: a held write shows the wrong conflicts",
+          write,
+          step,
+          conflicts);
+      expected.applyOperations(PatientModel.convertUpdatesToCreates(operations));
     }
-    PatientModel shown = new PatientModel(review.version());
-    shown.applyOperations(review.current());
-    violations.require(
-        shown.getRecords().equals(expected),
-        "I13: a held write shows the wrong current values",
-        write,
-        shown.getRecords(),
-        expected);
+    checkRecords(review.plan().result(), expected, "I13: a review shows the wrong result");
+  }
+
+  private void checkRecords(Operations creations, PatientModel expected, String rule) {
+    PatientModel shown = new PatientModel(0);
+    shown.applyOperations(creations);
+    checkers
+        .violations()
+        .require(
+            shown.getRecords().equals(expected.getRecords()),
+            rule,
+            this,
+            shown.getRecords(),
+            expected.getRecords());
   }
 
   @Override

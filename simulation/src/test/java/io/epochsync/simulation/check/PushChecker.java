@@ -5,10 +5,12 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Conflict;
 import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operation;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeSet;
 
 /** Checks the result of one pushed mutation when its log entry first applies (I4, I5, I6). */
 final class PushChecker {
@@ -20,6 +22,8 @@ final class PushChecker {
   private final PatientHistory patient;
   private final MutationResult result;
   private final List<Operation> operations;
+  private final AuthorView view;
+  private final Set<String> unappliedDependencies;
   private final Set<Conflict> conflicts;
 
   /** {@code logged} only says which copy of the mutation the server has received. */
@@ -36,7 +40,13 @@ final class PushChecker {
         mutation.operations().decode().stream()
             .filter(operation -> records.contains(operation.record()) || !isPurgeStarted(operation))
             .toList();
-    conflicts = findConflicts(this::isUnseen);
+    view =
+        new AuthorView(
+            write.getSeenVersion(),
+            write.resolveDependencies(writes::findVersion),
+            revision -> write.hasSeenWritesOf(revision.author()));
+    unappliedDependencies = findUnappliedDependencies();
+    conflicts = findConflicts(view);
   }
 
   void checkResult() {
@@ -53,7 +63,7 @@ final class PushChecker {
     } else if (result.reason() == Reason.KEY_EXPIRED && !write.isHeld()) {
       require(write.mayBeForgotten(writes.getMaxEntryMillis()), "I4: a key is forgotten too early");
       checkers.statistics().countEvent("repeats of forgotten keys");
-      writes.recordHold(write, operations, result.reason());
+      writes.recordHold(write, operations, result.reason(), unappliedDependencies);
     } else {
       require(
           result.reason() == write.getReason()
@@ -84,7 +94,7 @@ final class PushChecker {
           result.reason() == Reason.CONFLICT
               && conflicts.stream().allMatch(conflict -> conflict.field() == null),
           "writes held for a conflict of a whole record");
-      writes.recordHold(write, operations, result.reason());
+      writes.recordHold(write, operations, result.reason(), unappliedDependencies);
     }
   }
 
@@ -101,6 +111,9 @@ final class PushChecker {
                 .takeWhile(other -> other != write)
                 .noneMatch(later -> later.author.equals(write.author) && !later.outcomes.isEmpty()),
         "I5: a device's writes are applied out of order");
+    require(
+        unappliedDependencies.isEmpty(),
+        "I13: a write is applied without one that it was built on");
     require(listRecordFaults().isEmpty(), "I6: a write is applied to a deleted or missing record");
 
     require(
@@ -113,11 +126,13 @@ final class PushChecker {
 
   private void countApplication() {
     countEventIf(isAdmission(), "applied admissions");
+    countEventIf(!view.after().isEmpty(), "applied writes with stated dependencies");
     countEventIf(!conflicts.isEmpty(), "writes that overwrite a conflict");
     countEventIf(write.hasOldKey(writes.getEntryMillis()), "applied writes with old keys");
     countEventIf(
         mutation.holdOnConflict()
-            && !findConflicts(revision -> revision.version() > write.getSeenVersion()).isEmpty(),
+            && !findConflicts(new AuthorView(write.getSeenVersion(), List.of(), _ -> false))
+                .isEmpty(),
         "writes over a device's own later write");
     for (Operation operation : operations) {
       RecordModel record = getRecord(operation);
@@ -127,7 +142,7 @@ final class PushChecker {
       countEventIf(
           mutation.holdOnConflict()
               && mutation.baseVersion() != Mutation.NO_BASE_VERSION
-              && record.repeatsUnseenValue(operation, this::isUnseen),
+              && record.repeatsUnseenValue(operation, view),
           "writes of an equal unseen value");
     }
   }
@@ -141,6 +156,7 @@ final class PushChecker {
                   .isCertainSince(write.firstPushTime)
               : !access.hasCertainAccess(write.author, mutation.patient(), write.firstPushTime);
       case DEVICE_REVOKED -> access.getLifetime(write.author).isRevokeStarted();
+      case DEPENDS_ON_HELD -> !unappliedDependencies.isEmpty();
       case CONFLICT -> mutation.holdOnConflict() && !conflicts.isEmpty();
       case RECORD_DELETED, RECORD_NOT_FOUND -> listRecordFaults().contains(result.reason());
       case RECORD_PURGED ->
@@ -169,9 +185,7 @@ final class PushChecker {
 
   private List<Reason> listRecordFaults() {
     return operations.stream()
-        .map(
-            operation ->
-                getRecord(operation).findFault(operation, write.getSeenVersion(), this::isUnseen))
+        .map(operation -> getRecord(operation).findFault(operation, view))
         .filter(Objects::nonNull)
         .toList();
   }
@@ -180,14 +194,31 @@ final class PushChecker {
     return patient.getRecord(operation.record(), Long.MAX_VALUE);
   }
 
-  private Set<Conflict> findConflicts(Predicate<RecordModel.Revision> isUnseen) {
+  private Set<Conflict> findConflicts(AuthorView seen) {
     return mutation.baseVersion() == Mutation.NO_BASE_VERSION
         ? Set.of()
-        : patient.findConflicts(operations, Long.MAX_VALUE, isUnseen, false);
+        : patient.findConflicts(operations, seen);
   }
 
-  private boolean isUnseen(RecordModel.Revision revision) {
-    return revision.version() > write.getSeenVersion() && write.isOtherWriter(revision.author());
+  private Set<String> findUnappliedDependencies() {
+    Set<String> keys = new TreeSet<>();
+    view.after().stream()
+        .filter(entry -> entry.version() < 0)
+        .forEach(entry -> keys.add(entry.key()));
+    if (write.hasSeenWritesOf(write.author)
+        && mutation.holdOnConflict()
+        && mutation.baseVersion() != Mutation.NO_BASE_VERSION) {
+      List<String> records = new ArrayList<>(WriteChecker.listRecords(operations));
+      records.removeAll(result.purgedRecords());
+      patient.writes.stream()
+          .filter(other -> other.isHeld() && other.author.equals(write.author))
+          .filter(
+              other ->
+                  !Collections.disjoint(
+                      records, WriteChecker.listRecords(other.committedOperations)))
+          .forEach(other -> keys.add(other.mutation.key()));
+    }
+    return keys;
   }
 
   private boolean isPurgeStarted(Operation operation) {

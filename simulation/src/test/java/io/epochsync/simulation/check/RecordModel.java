@@ -5,12 +5,12 @@ import io.epochsync.protocol.Field;
 import io.epochsync.protocol.MutationResult.Conflict;
 import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operation;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -43,49 +43,64 @@ record RecordModel(List<Revision> revisions) {
   }
 
   /** Returns why the record does not permit a push of {@code operation}, or null. */
-  Reason findFault(Operation operation, long baseVersion, Predicate<Revision> isUnseen) {
+  Reason findFault(Operation operation, AuthorView view) {
     if (isLive() || operation.kind() == Operation.Kind.DELETE) {
       return null;
     }
     if (operation.kind() == Operation.Kind.UPDATE) {
       return hasExisted() ? Reason.RECORD_DELETED : Reason.RECORD_NOT_FOUND;
     }
-    // A device's own delete counts as seen only until another writer deletes the record too.
-    return streamEffectiveDeletes().anyMatch(delete -> delete.version > baseVersion)
-            && isUnseen.test(revisions.getFirst())
-        ? Reason.RECORD_DELETED
-        : null;
+    return findUnseenDeletion(view).isPresent() ? Reason.RECORD_DELETED : null;
   }
 
   /**
-   * Returns the conflicts of {@code operation}. Only a release conflicts with a delete, because a
-   * push replaces no value of a deleted record.
+   * Returns the conflicts of {@code operation} with the version of each change. A push reports a
+   * delete's conflicts as the whole record, and one with a record that is still deleted as a fault.
    */
-  List<Conflict> findConflicts(
-      Operation operation, Predicate<Revision> isUnseen, boolean isRelease) {
-    List<Conflict> conflicts = new ArrayList<>();
+  Map<Conflict, Long> findConflicts(Operation operation, AuthorView view, boolean isRelease) {
+    Map<Conflict, Long> conflicts = new LinkedHashMap<>();
     boolean isDelete = operation.kind() == Operation.Kind.DELETE;
-    if ((isLive() ? isDelete : isRelease && !isDelete)
-        && revisions.stream().anyMatch(excludeImportAfter(Revision::isDelete, isUnseen))) {
-      conflicts.add(new Conflict(operation.record(), null));
+    Map<String, Field> written = listFields(operation);
+    if (isDelete) {
+      revisions.forEach(
+          revision ->
+              listFields(revision.operation).keySet().forEach(name -> written.put(name, null)));
+    } else if (isLive() || isRelease) {
+      findUnseenDeletion(view)
+          .ifPresent(
+              delete -> conflicts.put(new Conflict(operation.record(), null), delete.version));
     }
-    boolean wasRecreated = isRelease && isLive() && streamEffectiveDeletes().anyMatch(isUnseen);
-    listFields(operation)
-        .forEach(
-            (name, field) -> {
-              if (!Objects.equals(field, getField(name))
-                  && (wasRecreated || hasWrite(name, isUnseen))) {
-                conflicts.add(new Conflict(operation.record(), name));
-              }
-            });
+    written.forEach(
+        (name, field) -> {
+          if (!Objects.equals(field, getField(name))) {
+            findUnseenWrite(name, view)
+                .ifPresent(
+                    write ->
+                        conflicts.put(
+                            new Conflict(operation.record(), isDelete && !isRelease ? null : name),
+                            write.version));
+          }
+        });
     return conflicts;
   }
 
   /** Returns whether {@code operation} sets a field with an unseen write to its current value. */
-  boolean repeatsUnseenValue(Operation operation, Predicate<Revision> isUnseen) {
+  boolean repeatsUnseenValue(Operation operation, AuthorView view) {
     return operation.set().stream()
         .anyMatch(
-            field -> field.equals(getField(field.name())) && hasWrite(field.name(), isUnseen));
+            field ->
+                field.equals(getField(field.name()))
+                    && findUnseenWrite(field.name(), view).isPresent());
+  }
+
+  /** A device has seen the last deletion if it deleted the record last, or created it again. */
+  private Optional<Revision> findUnseenDeletion(AuthorView view) {
+    List<Revision> current =
+        revisions.stream().takeWhile(revision -> !revision.isDelete()).toList();
+    return streamEffectiveDeletes()
+        .findFirst()
+        .filter(delete -> delete.version > view.getDeletionVersion(delete.operation.record()))
+        .filter(_ -> !view.isOwn().test(isLive() ? current.getLast() : revisions.getFirst()));
   }
 
   private Stream<Revision> streamEffectiveDeletes() {
@@ -95,32 +110,27 @@ record RecordModel(List<Revision> revisions) {
         .map(List::getFirst);
   }
 
-  private boolean hasWrite(String name, Predicate<Revision> filter) {
-    Predicate<Revision> writesField = revision -> listFields(revision.operation).containsKey(name);
-    return streamWrites(name, excludeImportAfter(writesField, filter)).findAny().isPresent();
-  }
-
   /** The import counts only until a later revision replaces what it wrote. */
-  private Predicate<Revision> excludeImportAfter(
-      Predicate<Revision> isReplacement, Predicate<Revision> filter) {
-    Predicate<Revision> followsImport = revision -> revision.version > 0;
-    return revisions.stream().anyMatch(followsImport.and(isReplacement))
-        ? followsImport.and(filter)
-        : filter;
+  private Optional<Revision> findUnseenWrite(String name, AuthorView view) {
+    boolean isImportReplaced = streamWrites(name).anyMatch(revision -> revision.version > 0);
+    return streamWrites(name)
+        .filter(
+            revision ->
+                (revision.version > 0 || !isImportReplaced) && view.missesField(revision, name))
+        .findFirst();
   }
 
   private Field getField(String name) {
-    return streamWrites(name, _ -> true).findFirst().map(fields -> fields.get(name)).orElse(null);
+    return streamWrites(name)
+        .findFirst()
+        .map(write -> listFields(write.operation).get(name))
+        .orElse(null);
   }
 
-  /**
-   * Returns the fields of each revision since the last delete that writes the field {@code name}.
-   */
-  private Stream<Map<String, Field>> streamWrites(String name, Predicate<Revision> filter) {
+  /** Returns the revisions since the last delete that write the field {@code name}. */
+  private Stream<Revision> streamWrites(String name) {
     return revisions.stream()
         .takeWhile(revision -> !revision.isDelete())
-        .filter(filter)
-        .map(revision -> listFields(revision.operation))
-        .filter(fields -> fields.containsKey(name));
+        .filter(revision -> listFields(revision.operation).containsKey(name));
   }
 }

@@ -1,37 +1,37 @@
 package io.epochsync.simulation.check;
 
 import io.epochsync.core.command.Command;
-import io.epochsync.core.command.Command.ReleaseHeld.OnConflict;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Conflict;
-import io.epochsync.protocol.Operation;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Checks a release or copy of held writes when its log entry first applies (I4, I5, I13). */
 final class ReleaseChecker {
   private final Checkers checkers;
   private final WriteChecker writes;
-  private final Command.ReleaseHeld release;
+  private final Command.ReleaseGroups release;
+  private final ReleaseModel model;
 
   /** In the order in which the writes were held. */
   private final Map<WriteTrace, WriteOutcome> outcomes = new LinkedHashMap<>();
 
-  ReleaseChecker(Checkers checkers, Command.ReleaseHeld release, List<WriteOutcome> keyOutcomes) {
+  ReleaseChecker(Checkers checkers, Command.ReleaseGroups release, List<WriteOutcome> keyOutcomes) {
     this.checkers = checkers;
     this.release = release;
     writes = checkers.writes();
+    model = new ReleaseModel(writes, release.patient(), Long.MAX_VALUE);
     IntStream.range(0, keyOutcomes.size())
         .mapToObj(
             index -> Map.entry(writes.getTrace(release.keys().get(index)), keyOutcomes.get(index)))
@@ -40,13 +40,13 @@ final class ReleaseChecker {
   }
 
   void checkOutcomes() {
-    Map<WriteTrace, MutationResult> applied = new LinkedHashMap<>();
+    Map<Long, WriteTrace> applied = new TreeMap<>();
     outcomes.forEach(
         (write, outcome) -> {
           if (outcome instanceof WriteOutcome.Decided(MutationResult result)
               && result.reason() == null
               && !result.duplicate()) {
-            applied.put(write, result);
+            applied.put(result.version(), write);
           }
         });
     if (applied.isEmpty()) {
@@ -55,12 +55,17 @@ final class ReleaseChecker {
     }
     require(
         outcomes.keySet().stream()
-            .allMatch(write -> applied.containsKey(write) || !isReleasable(write)),
+            .allMatch(write -> applied.containsValue(write) || !isReleasable(write)),
         "I5: a release applies only some of its writes");
-    // The writes of one release do not conflict with each other, so all are checked first.
-    Map<WriteTrace, List<Operation>> operations =
-        applied.keySet().stream().collect(Collectors.toMap(write -> write, this::checkApplication));
-    applied.forEach((write, result) -> recordApplication(write, operations.get(write), result));
+    applied.values().forEach(this::checkApplication);
+    applied.forEach(this::recordApplication);
+    for (WriteTrace other : writes.getHistory(release.patient()).writes) {
+      require(
+          !isReleasable(other)
+              || Collections.disjoint(other.unappliedDependencies, release.keys())
+              || writes.listGroup(other.mutation.key()).stream().anyMatch(this::mayNeedCopy),
+          "I5: a release leaves a dependent write behind");
+    }
     if (applied.size() > 1) {
       checkers.statistics().countEvent("releases of several writes");
     }
@@ -70,105 +75,127 @@ final class ReleaseChecker {
     boolean hasCause = false;
     for (Map.Entry<WriteTrace, WriteOutcome> entry : outcomes.entrySet()) {
       WriteTrace write = entry.getKey();
-      boolean isRepeat = !write.refusedCallIds.add(release.callId());
-      hasCause |= isRepeat || !isReleasable(write);
-      if (entry.getValue() instanceof WriteOutcome.Conflicting refusal
+      hasCause |= !write.refusedCallIds.add(release.callId()) || !isReleasable(write);
+      if (entry.getValue() instanceof WriteOutcome.Incomplete(List<String> missingKeys)) {
+        require(
+            outcomes.keySet().stream()
+                .flatMap(member -> writes.listGroup(member.mutation.key()).stream())
+                .filter(key -> !release.keys().contains(key))
+                .toList()
+                .containsAll(missingKeys),
+            "I6: a release must include an independent write");
+        checkers.statistics().countEvent("refused releases of a part of a group");
+        return;
+      }
+    }
+    List<String> heldKeys = release.keys().stream().filter(writes::isHeld).toList();
+    hasCause |=
+        release.isCopy()
+            ? heldKeys.stream().noneMatch(writes::needsCopy)
+            : heldKeys.stream().anyMatch(this::mayNeedCopy);
+    // The model does not know which operations a running purge has already erased.
+    boolean isExact = heldKeys.stream().noneMatch(writes::mayBeFullyPurged);
+    for (WriteTrace write : orderHeldWrites()) {
+      Set<Conflict> blocking = findBlockingConflicts(write);
+      if (outcomes.get(write) instanceof WriteOutcome.Conflicting refusal
           && !refusal.conflicts().isEmpty()) {
         hasCause = true;
         require(
-            findBlockingConflicts(write).containsAll(refusal.conflicts())
-                && excludePurged(findBlockingConflicts(write))
-                    .allMatch(refusal.conflicts()::contains),
+            !isExact || excludePurged(blocking).equals(excludePurged(refusal.conflicts())),
             "I13: a refusal has the wrong conflicts");
-        checkers.statistics().countEvent("refused releases " + release.onConflict());
+        checkers
+            .statistics()
+            .countEvent(
+                release.overwrittenVersion() == null ? "refused releases" : "refused overwrites");
       }
     }
     require(hasCause, "I6: a release is refused without cause");
   }
 
-  /** Returns the operations that the release must apply for {@code write}. */
-  private List<Operation> checkApplication(WriteTrace write) {
-    require(write.isHeld() && matchesCall(write), "I4: a release applies a write that it must not");
+  private void checkApplication(WriteTrace write) {
+    require(write.isHeld(), "I4: a release applies a write that it must not");
     require(
         !write.refusedCallIds.contains(release.callId()),
         "I14: a release applies after its refusal");
     require(
-        excludePurged(findBlockingConflicts(write)).findAny().isEmpty(),
+        excludePurged(findBlockingConflicts(write)).isEmpty(),
         "I13: a release replaces a value that its administrator has not seen");
-    Set<Conflict> conflicts = findConflictsSince(write, write.getReleaseBaseVersion());
     checkers
         .statistics()
         .countEvent(
-            "releases "
-                + (excludePurged(conflicts).findAny().isEmpty()
-                    ? "without conflicts"
-                    : release.onConflict()));
-    return excludeConflicts(
-        write.committedOperations, release.onConflict() == OnConflict.KEEP ? conflicts : Set.of());
+            release.overwrittenVersion() == null
+                ? "releases without conflicts"
+                : "overwriting releases");
   }
 
-  private void recordApplication(
-      WriteTrace write, List<Operation> operations, MutationResult result) {
-    if (release.isCopy()) {
-      writes.recordDiscard(write);
-      writes.recordVersion(
-          release.patient(), result.version(), new Author(release.actor(), ""), operations);
-      checkers.statistics().countEvent("copies of writes with expired keys");
-    } else {
-      writes.recordApplication(write, operations, result.version());
+  private void recordApplication(long version, WriteTrace write) {
+    if (write.getReason() != MutationResult.Reason.KEY_EXPIRED
+        && write.unappliedDependencies.stream().allMatch(key -> writes.findVersion(key) > 0)) {
+      writes.recordApplication(write, write.committedOperations, version);
+      return;
     }
+    require(release.isCopy(), "I13: a write is released without one that it was built on");
+    checkers
+        .statistics()
+        .countEvent(
+            write.getReason() == MutationResult.Reason.KEY_EXPIRED
+                ? "copies of writes with expired keys"
+                : "copies of writes with missing dependencies");
+    writes.recordDiscard(write);
+    writes.recordVersion(
+        release.patient(), version, new Author(release.actor(), ""), write.committedOperations);
+  }
+
+  /** Returns the held writes in order of arrival, except that each follows its dependencies. */
+  private List<WriteTrace> orderHeldWrites() {
+    List<WriteTrace> remaining =
+        new ArrayList<>(outcomes.keySet().stream().filter(WriteTrace::isHeld).toList());
+    List<WriteTrace> ordered = new ArrayList<>();
+    while (!remaining.isEmpty()) {
+      ordered.add(
+          remaining.stream()
+              .filter(
+                  write ->
+                      remaining.stream()
+                          .noneMatch(
+                              other -> write.unappliedDependencies.contains(other.mutation.key())))
+              .findFirst()
+              .orElse(remaining.getFirst()));
+      remaining.remove(ordered.getLast());
+    }
+    return ordered;
   }
 
   private boolean isReleasable(WriteTrace write) {
-    return write.isHeld() && matchesCall(write) && !writes.mayBeFullyPurged(write.mutation.key());
+    return write.isHeld() && !writes.mayBeFullyPurged(write.mutation.key());
   }
 
-  /** A write with an expired key can only be copied, and any other only released. */
-  private boolean matchesCall(WriteTrace write) {
-    return release.isCopy() == (write.getReason() == MutationResult.Reason.KEY_EXPIRED);
+  private boolean mayNeedCopy(String key) {
+    return writes.needsCopy(key)
+        || writes.mayBeFullyPurged(key)
+        || writes.getTrace(key).unappliedDependencies.stream()
+            .filter(writes::isHeld)
+            .anyMatch(writes::mayBeFullyPurged);
   }
 
+  /** Advances the model by {@code write}. */
   private Set<Conflict> findBlockingConflicts(WriteTrace write) {
-    long reviewedVersion = Objects.requireNonNullElse(release.reviewedVersion(), Long.MAX_VALUE);
-    return findConflictsSince(
-        write,
-        release.onConflict() == OnConflict.REFUSE
-            ? write.getReleaseBaseVersion()
-            : Math.max(reviewedVersion, write.getReleaseBaseVersion()));
-  }
-
-  /** A release conflicts with the changes of any author, that of {@code write} included. */
-  private Set<Conflict> findConflictsSince(WriteTrace write, long baseVersion) {
-    return writes
-        .getHistory(release.patient())
-        .findConflicts(
-            write.committedOperations,
-            Long.MAX_VALUE,
-            revision -> revision.version() > baseVersion,
-            true);
-  }
-
-  private Stream<Conflict> excludePurged(Set<Conflict> conflicts) {
-    Set<String> purgedRecords = checkers.access().getPurgedRecords(release.patient());
-    return conflicts.stream().filter(conflict -> !purgedRecords.contains(conflict.record()));
-  }
-
-  private static List<Operation> excludeConflicts(
-      List<Operation> operations, Set<Conflict> conflicts) {
-    List<Operation> remaining = new ArrayList<>();
-    for (Operation operation : operations) {
-      Predicate<String> isApplied =
-          field -> !conflicts.contains(new Conflict(operation.record(), field));
-      if (isApplied.test(null)) {
-        remaining.add(
-            new Operation(
-                operation.kind(),
-                operation.record(),
-                operation.set().stream().filter(field -> isApplied.test(field.name())).toList(),
-                operation.unset().stream().filter(isApplied).toList()));
-      }
+    Map<Conflict, Long> conflicts = model.applyWrite(write, write.committedOperations);
+    Long overwrittenVersion = release.overwrittenVersion();
+    if (overwrittenVersion != null) {
+      conflicts
+          .values()
+          .removeIf(
+              version -> version <= overwrittenVersion || version > ReleaseModel.PLANNED_VERSION);
     }
-    return remaining;
+    return conflicts.keySet();
+  }
+
+  private Set<Conflict> excludePurged(Collection<Conflict> conflicts) {
+    Set<String> purgedRecords = checkers.access().getPurgedRecords(release.patient());
+    return conflicts.stream()
+        .filter(conflict -> !purgedRecords.contains(conflict.record()))
+        .collect(Collectors.toSet());
   }
 
   private void require(boolean condition, String rule) {
@@ -181,11 +208,7 @@ final class ReleaseChecker {
               release,
               outcomes,
               outcomes.keySet().stream()
-                  .map(
-                      write ->
-                          List.of(
-                              write.committedOperations,
-                              findConflictsSince(write, write.getReleaseBaseVersion())))
+                  .map(write -> List.of(write.committedOperations, write.unappliedDependencies))
                   .toList());
     }
   }

@@ -10,9 +10,11 @@ import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -157,6 +159,46 @@ public final class WriteChecker {
         .toList();
   }
 
+  /** Returns the held writes that are connected to the held write {@code key} by dependencies. */
+  public List<String> listGroup(String key) {
+    Set<String> group = new LinkedHashSet<>(List.of(key));
+    List<WriteTrace> held =
+        getHistory(getTrace(key).mutation.patient()).writes.stream()
+            .filter(WriteTrace::isHeld)
+            .toList();
+    for (int previousSize = 0; previousSize < group.size(); ) {
+      previousSize = group.size();
+      for (WriteTrace write : held) {
+        List<String> linked = new ArrayList<>(List.of(write.mutation.key()));
+        write.unappliedDependencies.stream().filter(this::isHeld).forEach(linked::add);
+        if (!Collections.disjoint(group, linked)) {
+          group.addAll(linked);
+        }
+      }
+    }
+    return List.copyOf(group);
+  }
+
+  /**
+   * Returns whether the held write {@code key} itself has a cause to be copied, if no purge adds
+   * one.
+   */
+  public boolean needsCopy(String key) {
+    return getReason(key) == Reason.KEY_EXPIRED
+        || getTrace(key).unappliedDependencies.stream()
+            .anyMatch(other -> !isHeld(other) && findVersion(other) < 0);
+  }
+
+  /** Returns the version of {@code key} if it is applied now, and otherwise -1. */
+  public long findVersion(String key) {
+    WriteTrace write = getTrace(key);
+    return write != null && write.isApplied() ? write.version : -1;
+  }
+
+  boolean isHeld(String key) {
+    return getTrace(key) != null && getTrace(key).isHeld();
+  }
+
   /** Returns every operation that was sent for {@code patient}, whatever its outcome. */
   public List<Operation> listOperations(String patient) {
     List<Operation> operations = new ArrayList<>(getHistory(patient).getOperations(0).decode());
@@ -217,7 +259,12 @@ public final class WriteChecker {
     return maxEntryMillis;
   }
 
-  void recordHold(WriteTrace write, List<Operation> operations, Reason reason) {
+  void recordHold(
+      WriteTrace write,
+      List<Operation> operations,
+      Reason reason,
+      Set<String> unappliedDependencies) {
+    write.unappliedDependencies = unappliedDependencies;
     write.outcomes.add(new WriteTrace.Outcome(reason, entryMillis));
     write.committedOperations = operations;
     write.heldAtVersion = getLastWriteVersion(write.mutation.patient());
@@ -230,12 +277,17 @@ public final class WriteChecker {
 
   void recordApplication(WriteTrace write, List<Operation> operations, long version) {
     violations.require(write.version == 0, "I4: a key is applied twice", write, version);
-    if (write.outcomes.isEmpty()) {
+    boolean isRelease = !write.outcomes.isEmpty();
+    if (!isRelease) {
       write.committedOperations = operations;
     }
     write.outcomes.add(new WriteTrace.Outcome(null, entryMillis));
     write.version = version;
-    recordVersion(write.mutation.patient(), version, write.author, operations);
+    recordVersion(
+        write.mutation.patient(),
+        version,
+        isRelease ? new Author(write.author.user(), "") : write.author,
+        operations);
   }
 
   void recordVersion(String patient, long version, Author author, List<Operation> operations) {

@@ -1,6 +1,7 @@
 package io.epochsync.simulation.check;
 
 import io.epochsync.core.model.Author;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operation;
@@ -8,8 +9,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.ToLongFunction;
 
 /** What was sent, committed and answered for one idempotency key. */
 final class WriteTrace {
@@ -54,6 +57,9 @@ final class WriteTrace {
   /** The position among all held writes, in the order of their arrival. */
   int arrivalIndex;
 
+  /** The keys of the writes that it depends on, and that were not applied when it was held. */
+  Set<String> unappliedDependencies = Set.of();
+
   boolean isRejected;
 
   WriteTrace(Author author, Mutation mutation, long firstPushTime) {
@@ -94,9 +100,26 @@ final class WriteTrace {
     return keyMillis < nowMillis - KEY_RETENTION_MILLIS;
   }
 
-  /** A device does not conflict with its own writes, but an administrator does. */
-  boolean isOtherWriter(Author writer) {
-    return author.device().isEmpty() || !author.equals(writer);
+  boolean isApplied() {
+    return !outcomes.isEmpty() && getReason() == null;
+  }
+
+  /** Without {@code after}, a device has seen its own writes, but an administrator has not. */
+  boolean hasSeenWritesOf(Author writer) {
+    return mutation.after() == null && !author.isAdministrator() && author.equals(writer);
+  }
+
+  /** Returns {@code after}, with the versions that {@code findVersion} gives for the keys. */
+  List<Dependency> resolveDependencies(ToLongFunction<String> findVersion) {
+    return Objects.requireNonNullElse(mutation.after(), List.<Dependency>of()).stream()
+        .map(
+            entry ->
+                new Dependency(
+                    entry.key(),
+                    findVersion.applyAsLong(entry.key()),
+                    entry.fields(),
+                    entry.deletions()))
+        .toList();
   }
 
   /** Returns whether the server may have forgotten this key by the wall time {@code nowMillis}. */

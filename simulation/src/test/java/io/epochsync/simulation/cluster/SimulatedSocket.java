@@ -63,7 +63,7 @@ public final class SimulatedSocket implements ResponseChannel {
             case GatedResponse.Frames page ->
                 page.frames().stream().mapToInt(Frame::getByteCount).sum();
             case GatedResponse.Patient patient -> patient.records().getByteCount();
-            case GatedResponse.HeldWrite write -> write.operations().getByteCount();
+            case GatedResponse.HeldWrite write -> write.review().held().operations().getByteCount();
           };
     }
   }

@@ -1,19 +1,22 @@
 package io.epochsync.simulation.workload;
 
 import io.epochsync.core.model.Author;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.check.Checkers;
+import io.epochsync.simulation.check.WriteChecker;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /**
- * Pushes without the client library: with any base version and key timestamp, in any order, and
- * with repeats at any later time.
+ * Pushes without the client library: with any base version, dependencies and key timestamp, in any
+ * order, and with repeats at any later time.
  */
 final class DirectWriter {
   private static final long MAX_KEY_AGE_MILLIS = Duration.ofDays(30).toMillis();
@@ -44,26 +47,63 @@ final class DirectWriter {
         default -> sendPush(push);
       }
     } else if (!patients.isEmpty()) {
-      pushes.add(
-          Stream.generate(() -> createMutation(choices.selectElement(patients)))
-              .limit(choices.drawBoolean(0.05) ? choices.drawLogUniform(10, maxPushSize) : 1)
-              .toList());
+      pushes.add(new ArrayList<>());
+      int count = choices.drawBoolean(0.05) ? choices.drawLogUniform(10, maxPushSize) : 1;
+      while (pushes.getLast().size() < count) {
+        pushes.getLast().add(createMutation(choices.selectElement(patients)));
+      }
       sendPush(pushes.getLast());
     }
   }
 
   private Mutation createMutation(String patient) {
     long version = checkers.writes().getLastWriteVersion(patient);
+    List<Operation> operations = generator.createMutation();
     return new Mutation(
         createKey(),
         patient,
-        Operations.encode(generator.createMutation()),
+        Operations.encode(operations),
         choices.drawBoolean(0.5)
             ? Mutation.NO_BASE_VERSION
             : Math.max(0, version + 1 - choices.drawLogUniform(1, 20)),
         null,
         choices.drawBoolean(0.7),
-        false);
+        false,
+        null,
+        choices.drawBoolean(0.5)
+            ? null
+            : selectDependencies(patient, WriteChecker.listRecords(operations)));
+  }
+
+  /** Returns recent own writes that are committed or in the same push, with what each supplies. */
+  private List<Dependency> selectDependencies(String patient, List<String> records) {
+    List<Mutation> current = pushes.getLast();
+    return pushes.reversed().stream()
+        .flatMap(push -> push.reversed().stream())
+        .filter(other -> other.patient().equals(patient))
+        .limit(choices.random().nextInt(4))
+        .filter(
+            other ->
+                checkers.writes().findCommitted(other.key()) != null || current.contains(other))
+        .filter(other -> !Collections.disjoint(records, other.operations().listRecords()))
+        .map(this::describeDependency)
+        .toList();
+  }
+
+  private Dependency describeDependency(Mutation other) {
+    List<Dependency.RecordField> fields = new ArrayList<>();
+    List<String> deletions = new ArrayList<>();
+    for (Operation operation : other.operations().decode()) {
+      operation
+          .set()
+          .forEach(
+              field -> fields.add(new Dependency.RecordField(operation.record(), field.name())));
+      if (operation.kind() == Operation.Kind.DELETE) {
+        deletions.add(operation.record());
+      }
+    }
+    long version = Math.max(Dependency.UNACKNOWLEDGED, checkers.writes().findVersion(other.key()));
+    return new Dependency(other.key(), version, fields, deletions);
   }
 
   /** Returns a key without a timestamp, or a UUIDv7 of the present, the past or the future. */
@@ -86,16 +126,7 @@ final class DirectWriter {
         mutation
             .operations()
             .excludeRecords(checkers.access().getFencedRecords(mutation.patient()));
-    return rest.isEmpty()
-        ? mutation
-        : new Mutation(
-            mutation.key(),
-            mutation.patient(),
-            rest,
-            mutation.baseVersion(),
-            null,
-            mutation.holdOnConflict(),
-            false);
+    return rest.isEmpty() ? mutation : mutation.withOperations(rest);
   }
 
   private void sendPush(List<Mutation> mutations) {

@@ -2,15 +2,16 @@ package io.epochsync.simulation.workload;
 
 import io.epochsync.cluster.api.HeldWriteService.Release;
 import io.epochsync.cluster.api.HeldWriteService.ReleaseResult;
-import io.epochsync.core.command.Command.ReleaseHeld.OnConflict;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.simulation.check.WriteChecker;
 import io.epochsync.simulation.cluster.SimulatedCluster;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Discards, releases and copies held writes, with at most one call for a key at a time. */
 final class HeldWriteReviewer {
@@ -38,17 +39,26 @@ final class HeldWriteReviewer {
     String patient = selected.patient();
     boolean isDiscard = choices.drawBoolean(0.2);
     List<String> keys =
-        isDiscard || isKeyExpired(selected) || choices.drawBoolean(0.6)
+        isDiscard || choices.drawBoolean(0.1)
             ? List.of(selected.key())
-            : choices.selectElements(
-                held.stream()
-                    .filter(write -> write.patient().equals(patient) && !isKeyExpired(write))
-                    .map(Mutation::key)
-                    .toList(),
-                choices.random().nextInt(2, 6));
+            : Stream.concat(
+                    Stream.of(selected),
+                    choices
+                        .selectElements(
+                            held.stream().filter(write -> write.patient().equals(patient)).toList(),
+                            choices.drawBoolean(0.6) ? 0 : choices.random().nextInt(1, 5))
+                        .stream())
+                .flatMap(write -> writes.listGroup(write.key()).stream())
+                .distinct()
+                .toList();
+    if (!Collections.disjoint(keys, busyKeys)) {
+      return;
+    }
     busyKeys.addAll(keys);
     CompletableFuture<?> decision =
-        isDiscard ? discardWrite(selected) : releaseWrites(patient, keys, isKeyExpired(selected));
+        isDiscard
+            ? discardWrite(selected)
+            : releaseWrites(patient, keys, keys.stream().anyMatch(writes::needsCopy));
     cluster.handleResult(
         decision,
         _ -> keys.forEach(busyKeys::remove),
@@ -57,8 +67,14 @@ final class HeldWriteReviewer {
                 .getCheckers()
                 .violations()
                 .require(
-                    keys.stream().anyMatch(writes::mayBeFullyPurged),
-                    "I6: a decision on held writes is refused without a purge",
+                    keys.stream()
+                        .anyMatch(
+                            key ->
+                                writes.mayBeFullyPurged(key)
+                                    || writes.needsCopy(key)
+                                    || writes.listGroup(key).stream()
+                                        .anyMatch(writes::mayBeFullyPurged)),
+                    "I6: a decision on held writes is refused without a purge or a missing dependency",
                     keys,
                     failure));
   }
@@ -68,18 +84,19 @@ final class HeldWriteReviewer {
     return administrator.repeatChange(
         "discard " + write.key(),
         (process, call) ->
-            process.getHeldWriteService().discardHeldWrite(call, write.patient(), write.key()),
-        result -> writes.checkResponse(write.key(), result, requestTime));
+            process
+                .getHeldWriteService()
+                .discardHeldWrites(call, write.patient(), List.of(write.key())),
+        results -> writes.checkResponse(write.key(), results.getFirst(), requestTime));
   }
 
   private CompletableFuture<?> releaseWrites(String patient, List<String> keys, boolean isCopy) {
-    OnConflict onConflict = choices.selectElement(List.of(OnConflict.values()));
-    Long reviewedVersion =
-        onConflict == OnConflict.OVERWRITE || choices.drawBoolean(0.3)
+    Long overwrittenVersion =
+        choices.drawBoolean(0.5)
             ? Long.valueOf(
                 Math.max(0, writes.getLastWriteVersion(patient) + 1 - choices.drawLogUniform(1, 4)))
             : null;
-    Release release = new Release(keys, onConflict, reviewedVersion, isCopy);
+    Release release = new Release(keys, overwrittenVersion, isCopy);
     long requestTime = cluster.getScheduler().getTimeMicros();
     return administrator.repeatChange(
         release + " of " + patient,
@@ -88,7 +105,7 @@ final class HeldWriteReviewer {
           if (answer instanceof ReleaseResult.Released(List<MutationResult> results)) {
             for (int index = 0; index < keys.size(); index++) {
               MutationResult result = results.get(index);
-              if (isCopy) {
+              if (writes.getReason(keys.get(index)) == MutationResult.Reason.DISCARDED) {
                 writes.recordAcknowledgement(patient, result.version());
               } else {
                 writes.checkResponse(keys.get(index), result, requestTime);
@@ -96,9 +113,5 @@ final class HeldWriteReviewer {
             }
           }
         });
-  }
-
-  private boolean isKeyExpired(Mutation write) {
-    return writes.getReason(write.key()) == MutationResult.Reason.KEY_EXPIRED;
   }
 }

@@ -6,33 +6,31 @@ import io.epochsync.protocol.ByteWriter;
 /**
  * The content of the file of a {@link StateCache}.
  *
- * @param isInitialFormat whether release 0.1.0 wrote the file. That release refuses to start on the
- *     current format version, so the file is rewritten before the write-ahead log is opened.
+ * @param formatVersion earlier releases refuse to start on the current one, so their file is
+ *     rewritten before the write-ahead log is opened
  * @param changes the output of {@link ClusterState#encodeChanges} for version 0
  */
-public record CacheContent(boolean isInitialFormat, int node, long diskId, byte[] changes) {
+public record CacheContent(int formatVersion, int node, long diskId, byte[] changes) {
   public static final String FILE_NAME = "cluster-view";
-  private static final int INITIAL_FORMAT_VERSION = 1;
-  private static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   public static CacheContent decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
-    boolean isInitialFormat = bytes[0] == INITIAL_FORMAT_VERSION;
-    reader.readFormatVersion(FILE_NAME, getFormatVersion(isInitialFormat));
+    reader.readFormatVersion(FILE_NAME, Math.clamp(bytes[0], 1, FORMAT_VERSION));
     return new CacheContent(
-        isInitialFormat, reader.readVarintAsInt(), reader.readLong(), reader.readBytes());
+        bytes[0], reader.readVarintAsInt(), reader.readLong(), reader.readBytes());
+  }
+
+  public boolean isFromEarlierRelease() {
+    return formatVersion < FORMAT_VERSION;
   }
 
   byte[] encode() {
     return new ByteWriter()
-        .writeByte(getFormatVersion(isInitialFormat))
+        .writeByte(formatVersion)
         .writeVarint(node)
         .writeLong(diskId)
         .writeBytes(changes)
         .toByteArray();
-  }
-
-  private static int getFormatVersion(boolean isInitialFormat) {
-    return isInitialFormat ? INITIAL_FORMAT_VERSION : FORMAT_VERSION;
   }
 }

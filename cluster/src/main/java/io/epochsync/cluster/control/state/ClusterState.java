@@ -50,7 +50,7 @@ public final class ClusterState {
   }
 
   /** A cluster that release 0.1.0 created has no record, and all its nodes upgrade at once. */
-  private int featureLevel = FeatureLevel.CHECKED_WRITES;
+  private int featureLevel = FeatureLevel.DEPENDENT_WRITES;
 
   /** Returns the version of the latest record, or 0 if the state is empty. */
   public long getVersion() {
@@ -205,7 +205,10 @@ public final class ClusterState {
       case ClusterSettings newSettings -> settings = newSettings;
       case RecentCalls calls -> recentCalls = calls;
       case CursorKeyRing ring -> cursorKeys = ring;
-      case FeatureLevelRecord(int level) -> featureLevel = level;
+      // Release 0.2.0 recorded this level, and all its nodes upgrade at once too.
+      case FeatureLevelRecord(int level) ->
+          featureLevel =
+              level == FeatureLevel.CHECKED_WRITES ? FeatureLevel.DEPENDENT_WRITES : level;
       case NodeRecord node -> {
         nodes.put(node.getId(), node);
         clientUrls =

@@ -49,7 +49,7 @@ public final class StateCache {
           if (content.bytes().length > 0) {
             CacheContent stored = CacheContent.decode(content.bytes());
             cache.restoreContent(stored);
-            if (stored.isInitialFormat()) {
+            if (stored.isFromEarlierRelease()) {
               cache.saveAndContinue(continuation);
             } else {
               continuation.accept(cache);
@@ -150,7 +150,8 @@ public final class StateCache {
   }
 
   private byte[] encodeFile() {
-    return new CacheContent(false, localNode, diskId, state.encodeChanges(0)).encode();
+    return new CacheContent(CacheContent.FORMAT_VERSION, localNode, diskId, state.encodeChanges(0))
+        .encode();
   }
 
   private void restoreContent(CacheContent content) {

@@ -16,10 +16,14 @@ import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +34,13 @@ public final class Purges {
   public static final PartitionCall<Query, Answer> READ =
       PartitionCall.create(RpcTypes.READ_PURGE, Query.class, Answer.class, Purges::readInPartition);
 
+  public static final PartitionCall<WriteQuery, WriteAnswer> FIND_DISCARDED_WRITE =
+      PartitionCall.createQuery(
+          RpcTypes.FIND_DISCARDED_WRITE,
+          WriteQuery.class,
+          WriteAnswer.class,
+          Purges::findDiscardedWrite);
+
   /** The directory's partition, and a hash of the request so that a repeat has the same ID. */
   private static final Pattern ID = Pattern.compile("([0-9]{1,4})-[0-9a-f]{16}");
 
@@ -39,11 +50,61 @@ public final class Purges {
 
   record Answer(@Nullable Purge purge) {}
 
+  record WriteQuery(String home, String patient, String key) {}
+
+  record WriteAnswer(boolean isAtHome, boolean wasDiscarded) {}
+
   Purges(DataContext context) {
     this.context = context;
   }
 
   CompletableFuture<AccessResult> purge(AdminCall call, AdminService.PurgeRequest request) {
+    String key =
+        request.records().isEmpty() ? null : HeldWrite.findPurgedKey(request.records().getFirst());
+    return key == null
+        ? submitPurge(call, request)
+        : requireDiscardedWrite(request.patient(), key)
+            .thenCompose(_ -> submitPurge(call, request));
+  }
+
+  /** A discard is final, so the answer still holds when the purge runs. */
+  private CompletableFuture<Void> requireDiscardedWrite(String patient, String key) {
+    return context
+        .directories
+        .callHome(
+            patient,
+            home ->
+                context
+                    .router
+                    .callLeader(
+                        home.partition(),
+                        FIND_DISCARDED_WRITE,
+                        new WriteQuery(home.name(), patient, key))
+                    .thenApply(answer -> Optional.of(answer).filter(WriteAnswer::isAtHome)))
+        .thenAccept(
+            answer -> {
+              if (!answer.wasDiscarded) {
+                throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "patient " + patient + " has no discarded write with key " + key);
+              }
+            });
+  }
+
+  private static WriteAnswer findDiscardedWrite(Partition state, WriteQuery query) {
+    PatientCopy home = state.findCopy(query.home, query.patient);
+    if (home == null || home.getRole() == PatientCopy.Role.MIRROR) {
+      return new WriteAnswer(false, false);
+    }
+    return new WriteAnswer(
+        true,
+        home.getPurgedRecords().contains(HeldWrite.createPurgeId(query.key))
+            || home.getHeldWrites().stream()
+                .anyMatch(write -> write.isDiscarded() && write.key().equals(query.key)));
+  }
+
+  private CompletableFuture<AccessResult> submitPurge(
+      AdminCall call, AdminService.PurgeRequest request) {
     List<String> records = request.records().stream().distinct().sorted().toList();
     String description =
         request.patient()

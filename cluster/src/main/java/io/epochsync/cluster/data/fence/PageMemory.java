@@ -7,6 +7,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.Operations;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.IdentityHashMap;
@@ -262,7 +263,7 @@ public final class PageMemory {
       case GatedResponse.Frames page -> page.frames().stream().map(Frame::payload).toList();
       case GatedResponse.Patient patient -> List.of(patient.records().getBytes());
       case GatedResponse.HeldWrite held ->
-          List.of(held.operations().getBytes(), held.review().current().getBytes());
+          held.review().listRecordData().stream().map(Operations::getBytes).toList();
     };
   }
 }

@@ -6,6 +6,7 @@ import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.HeldWriteQuota;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -14,7 +15,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.model.Author;
+import io.epochsync.core.partition.Reservation;
 import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.protocol.ApiException;
 import java.util.ArrayDeque;
@@ -38,9 +39,6 @@ public final class CommandQueue {
   /** The creation of an empty patient, as a push requests it, weighs less. */
   private static final int MIN_IMPORT_WEIGHT = 256;
 
-  /** A larger held write counts several times toward the quota of its device. */
-  private static final int HELD_WRITE_UNIT_BYTES = 4 << 10;
-
   private final DataContext context;
   private final PartitionReplica replica;
   private final Deque<Pending> queue = new ArrayDeque<>();
@@ -52,6 +50,7 @@ public final class CommandQueue {
       byte[] command,
       long weight,
       CommandDeadline deadline,
+      Reservation reservation,
       CompletableFuture<CommandResult> result) {}
 
   CommandQueue(DataContext context, PartitionReplica replica) {
@@ -103,7 +102,9 @@ public final class CommandQueue {
   void close(UnavailableException failure) {
     closure = failure;
     while (!queue.isEmpty()) {
-      queue.remove().result.completeExceptionally(failure);
+      Pending pending = queue.remove();
+      pending.reservation.cancelDecisions();
+      pending.result.completeExceptionally(failure);
     }
   }
 
@@ -149,25 +150,20 @@ public final class CommandQueue {
   /** The command is prepared here, because a purge can overtake a command that awaits admission. */
   private CompletableFuture<CommandResult> enqueue(
       Command command, CommandDeadline deadline, long bulkWeight) {
+    Reservation reservation = new Reservation(new HeldWriteQuota(context.heldWriteQuota));
     return replica.loader.runOperation(
         bulkWeight > 0 ? EventLoop.Priority.READ : EventLoop.Priority.URGENT,
         prefetch ->
             closure == null
                 ? replica
                     .getState()
-                    .prepareCommand(
-                        command, context.loop.getWallMillis(), this::acquireHold, prefetch)
+                    .prepareCommand(command, context.loop.getWallMillis(), reservation, prefetch)
                 : command,
-        prepared -> enqueuePrepared(prepared, deadline, bulkWeight));
-  }
-
-  private boolean acquireHold(Author author, int byteCount) {
-    return context.heldWriteQuota.tryAcquire(
-        author, Math.ceilDiv(byteCount, HELD_WRITE_UNIT_BYTES));
+        prepared -> enqueuePrepared(prepared, reservation, deadline, bulkWeight));
   }
 
   private CompletableFuture<CommandResult> enqueuePrepared(
-      Command command, CommandDeadline deadline, long bulkWeight) {
+      Command command, Reservation reservation, CommandDeadline deadline, long bulkWeight) {
     if (closure != null) {
       return failedFuture(closure);
     }
@@ -175,7 +171,11 @@ public final class CommandQueue {
     replica.addLoad(1 + encoded.length / 1024);
     Pending pending =
         new Pending(
-            encoded, Math.max(encoded.length, bulkWeight), deadline, new CompletableFuture<>());
+            encoded,
+            Math.max(encoded.length, bulkWeight),
+            deadline,
+            reservation,
+            new CompletableFuture<>());
     queue.add(pending);
     scheduleFlush();
     return pending.result;
@@ -200,35 +200,44 @@ public final class CommandQueue {
 
   private void proposeEntry() {
     List<byte[]> commands = new ArrayList<>();
-    List<CompletableFuture<CommandResult>> futures = new ArrayList<>();
+    List<Pending> proposed = new ArrayList<>();
     long timeMillis = context.loop.getWallMillis();
     for (long weight = 0; weight < MAX_ENTRY_WEIGHT && !queue.isEmpty(); ) {
       Pending pending = queue.remove();
       if (pending.deadline.hasPassed(context.view.getLocalNode(), timeMillis)) {
+        pending.reservation.cancelDecisions();
         context.loop.execute(
             () -> pending.result.completeExceptionally(CommandDeadline.createFailure()));
         continue;
       }
       commands.add(pending.command);
-      futures.add(pending.result);
+      proposed.add(pending);
       weight += pending.weight;
     }
     if (commands.isEmpty()) {
       return;
     }
     uncommittedEntries++;
+    CompletableFuture<Object> proposal =
+        replica.getGroup().propose(LogEntry.encode(replica.getWriteLevel(), timeMillis, commands));
+    // Only an immediate failure is a refusal. After a later one, the entry can still commit.
+    if (proposal.isCompletedExceptionally()) {
+      proposed.forEach(pending -> pending.reservation.cancelDecisions());
+    }
     Futures.onComplete(
         context.loop,
-        replica.getGroup().propose(LogEntry.encode(replica.getWriteLevel(), timeMillis, commands)),
+        proposal,
         results -> {
           finishEntry();
-          for (int index = 0; index < futures.size(); index++) {
-            futures.get(index).complete((CommandResult) ((List<?>) results).get(index));
+          for (int index = 0; index < proposed.size(); index++) {
+            CommandResult result = (CommandResult) ((List<?>) results).get(index);
+            proposed.get(index).reservation.releaseUnusedQuota(result);
+            proposed.get(index).result.complete(result);
           }
         },
         failure -> {
           finishEntry();
-          futures.forEach(future -> future.completeExceptionally(failure));
+          proposed.forEach(pending -> pending.result.completeExceptionally(failure));
         });
   }
 

@@ -83,8 +83,10 @@ public final class NodeSyncService implements SyncService {
             throw refusal;
           }
           pendingPushBytes += byteCount;
-          return new PushJob(context, caller, mutations, isBulk, deadline)
-              .run()
+          return HistoryCheck.checkAndPush(
+                  context,
+                  mutations,
+                  checked -> new PushJob(context, caller, checked, isBulk, deadline).run())
               .whenComplete(
                   (_, _) -> {
                     pendingPushBytes -= byteCount;
@@ -146,7 +148,7 @@ public final class NodeSyncService implements SyncService {
   private static long estimateBytes(List<Mutation> mutations) {
     long byteCount = 0;
     for (Mutation mutation : mutations) {
-      byteCount += MUTATION_OVERHEAD_BYTES + mutation.operations().getByteCount();
+      byteCount += MUTATION_OVERHEAD_BYTES + mutation.estimateBytes();
     }
     return byteCount;
   }

@@ -229,23 +229,28 @@ final class PushJob {
   }
 
   private void receiveOutcomes(PatientQueue queue, Iterator<WriteOutcome> outcomes) {
-    boolean exceedsQuota = false;
+    MutationResult.Reason retryReason = null;
     for (int count = 0; count < queue.sentCount; count++) {
       switch (outcomes.next()) {
         case WriteOutcome.Decided decided -> {
           decideHead(queue, decided.result());
-          exceedsQuota |= decided.result().reason() == MutationResult.Reason.HELD_WRITE_QUOTA;
+          if (decided.result().status() == MutationResult.Status.RETRY) {
+            retryReason = decided.result().reason();
+          }
         }
         case WriteOutcome.Forward forward ->
             queue.route =
                 new WriteRoute.ToTeam(forward.home(), new Authority.ViaMirror(forward.mirror()));
-        case WriteOutcome.Reroute _, WriteOutcome.NotHeld _, WriteOutcome.Conflicting _ ->
+        case WriteOutcome.Reroute _,
+            WriteOutcome.NotHeld _,
+            WriteOutcome.Conflicting _,
+            WriteOutcome.Incomplete _ ->
             queue.route = null;
       }
     }
     // The leader has skipped the patient's later mutations.
-    if (exceedsQuota) {
-      refuseRemaining(queue, MutationResult.Reason.HELD_WRITE_QUOTA);
+    if (retryReason != null) {
+      refuseRemaining(queue, retryReason);
     }
   }
 
@@ -354,7 +359,7 @@ final class PushJob {
         isBulk ? context.pushedPatients.submit(1, deadline, call) : call.get();
     // Otherwise the retries during an outage would use up the quota.
     Futures.onComplete(
-        context.loop, outcome, _ -> {}, _ -> context.createdPatientQuota.releaseOne(author));
+        context.loop, outcome, _ -> {}, _ -> context.createdPatientQuota.release(author, 1));
     continueWith(queues, outcome, _ -> dispatch(queues));
   }
 

@@ -1,0 +1,193 @@
+package io.epochsync.cluster.data.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ApiCalls;
+import io.epochsync.cluster.api.HeldWriteService.HeldSummary;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.MutationResult.Reason;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Lists held or discarded writes. Owned by the event loop. */
+public final class HeldWriteListing {
+  public static final PartitionCall<Query, Answer> LIST =
+      PartitionCall.createQuery(
+          RpcTypes.LIST_HELD_WRITES, Query.class, Answer.class, HeldWriteListing::listInPartition);
+
+  /** The patient, arrival time and key of a held write. No identifier contains a tilde. */
+  private static final Pattern POSITION = Pattern.compile("([^~]*)~([0-9]{1,18})~(.*)");
+
+  private static final String START_POSITION = "~0~";
+
+  /** Bounds the pages that a query loads while its team matches no patient. */
+  private static final int MAX_VISITED_PATIENTS = 128;
+
+  private static final Comparator<HeldSummary> LISTING_ORDER =
+      Comparator.comparing(HeldSummary::patient)
+          .thenComparingLong(HeldSummary::heldAtMillis)
+          .thenComparing(HeldSummary::key);
+
+  private final DataContext context;
+
+  /** {@code home} is the expected home of {@code patient}. */
+  record Query(
+      @Nullable String team,
+      @Nullable String patient,
+      @Nullable String home,
+      boolean isDiscarded,
+      String afterPatient,
+      long afterMillis,
+      String afterKey,
+      int limit) {}
+
+  /** The writes up to the position of {@code end}, or all if that is null. */
+  record Answer(List<HeldSummary> writes, @Nullable HeldSummary end, boolean isMoving) {}
+
+  HeldWriteListing(DataContext context) {
+    this.context = context;
+  }
+
+  CompletableFuture<AdminService.Listing<HeldSummary>> listWrites(
+      @Nullable String team,
+      @Nullable String patient,
+      boolean isDiscarded,
+      @Nullable String after,
+      int limit) {
+    MatchResult position =
+        MergedListing.parsePosition(POSITION, after == null ? START_POSITION : after);
+    // All writes of a patient or a team can be in one partition, so each may fill the page.
+    MergedListing listing = new MergedListing(limit, 1);
+    Function<@Nullable String, Query> createQuery =
+        home ->
+            new Query(
+                team,
+                patient,
+                home,
+                isDiscarded,
+                position.group(1),
+                Long.parseLong(position.group(2)),
+                position.group(3),
+                listing.getPartitionLimit());
+    return (patient == null
+            ? context.router.callAllLeaders(LIST, createQuery.apply(null))
+            : listAtHome(patient, createQuery))
+        .thenApply(
+            answers -> {
+              AdminService.Listing<HeldSummary> page =
+                  listing.mergeParts(
+                      answers.stream()
+                          .map(answer -> new MergedListing.Part<>(answer.writes, answer.end))
+                          .toList(),
+                      LISTING_ORDER,
+                      _ -> 0,
+                      last -> last.patient() + "~" + last.heldAtMillis() + "~" + last.key());
+              // A patient that changes its home between two answers can appear in both.
+              Set<HeldSummary> writes = new TreeSet<>(LISTING_ORDER);
+              writes.addAll(page.items());
+              return new AdminService.Listing<>(List.copyOf(writes), page.next());
+            });
+  }
+
+  /** Awaits the end of a handoff, during which no partition lists the patient. */
+  private CompletableFuture<List<Answer>> listAtHome(
+      String patient, Function<@Nullable String, Query> createQuery) {
+    return context
+        .directories
+        .callHome(
+            patient,
+            home ->
+                context
+                    .router
+                    .callLeader(home.partition(), LIST, createQuery.apply(home.name()))
+                    .thenApply(
+                        answer -> Optional.of(List.of(answer)).filter(_ -> !answer.isMoving)))
+        .exceptionallyCompose(
+            failure ->
+                ApiCalls.toApiException(failure).getCode() == ErrorCode.NOT_FOUND
+                    ? completedFuture(List.of())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static Answer listInPartition(Partition state, Query query) {
+    if (query.home != null && query.patient != null) {
+      PatientCopy home = state.findCopy(query.home, query.patient);
+      if (home == null || home.getRole() == PatientCopy.Role.MIRROR) {
+        return new Answer(List.of(), null, true);
+      }
+    }
+    // Only the time and the key take part in the order.
+    HeldWrite afterWrite =
+        new HeldWrite(query.afterKey, new Author("", ""), Reason.CONFLICT, query.afterMillis, 0);
+    List<HeldSummary> writes = new ArrayList<>();
+    // A patient's ID is at or after the position of each page of its own listing.
+    String firstPatient =
+        query.patient == null || query.patient.compareTo(query.afterPatient) < 0
+            ? query.afterPatient
+            : query.patient;
+    int visitedCount = 0;
+    for (var homes = state.getHeldListing().streamHomesFrom(firstPatient).iterator();
+        homes.hasNext(); ) {
+      PatientCopy copy = homes.next();
+      String patient = copy.getPatient();
+      if (query.patient != null && !query.patient.equals(patient)) {
+        break;
+      }
+      // The home of a patient without a team is in the partition of its directory entry.
+      PatientEntry entry = state.getDirectory().findPatient(patient);
+      TeamRef admissionTeam = entry == null ? null : entry.findAdmissionTeam();
+      if (query.team == null
+          || copy.getAssignment().includesTeam(query.team)
+          || (admissionTeam != null && admissionTeam.name().equals(query.team))) {
+        for (HeldWrite write :
+            patient.equals(query.afterPatient)
+                ? copy.getHeldWrites().tailSet(afterWrite, false)
+                : copy.getHeldWrites()) {
+          if (write.isDiscarded() != query.isDiscarded) {
+            continue;
+          }
+          if (writes.size() == query.limit) {
+            return new Answer(writes, writes.getLast(), false);
+          }
+          writes.add(summarizeWrite(patient, write, admissionTeam));
+        }
+      }
+      if (++visitedCount == MAX_VISITED_PATIENTS) {
+        return new Answer(
+            writes, summarizeWrite(patient, copy.getHeldWrites().last(), null), false);
+      }
+    }
+    return new Answer(writes, null, false);
+  }
+
+  static HeldSummary summarizeWrite(
+      String patient, HeldWrite write, @Nullable TeamRef admissionTeam) {
+    return new HeldSummary(
+        patient,
+        write.key(),
+        write.author().user(),
+        write.author().device(),
+        write.reason(),
+        write.heldAtMillis(),
+        admissionTeam == null ? null : admissionTeam.name());
+  }
+}

@@ -1,0 +1,168 @@
+package io.epochsync.cluster.data.sync;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.cursor.Cursor;
+import io.epochsync.core.cursor.CursorCodec;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.partition.Timeline;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.Mutation.History;
+import io.epochsync.protocol.MutationResult;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the mutations of a push whose history a restore has lost. The node that receives a push
+ * usually has a replica of each team that it names, and then asks no other. Owned by the event
+ * loop.
+ */
+public final class HistoryCheck {
+  public static final PartitionCall<Query, Answer> FIND_LOST =
+      PartitionCall.createQuery(
+          RpcTypes.FIND_LOST_HISTORIES,
+          Query.class,
+          Answer.class,
+          (state, query) ->
+              new Answer(
+                  query.positions.stream()
+                      .filter(position -> !state.hasInHistory(position))
+                      .toList()));
+
+  private static final MutationResult UNAVAILABLE =
+      MutationResult.refused(MutationResult.Reason.UNAVAILABLE);
+
+  private final DataContext context;
+
+  /** The cutoff time of each lost history. */
+  private final Map<History, Long> cutoffs = new HashMap<>();
+
+  /** The histories that are neither confirmed nor lost, with their cursors. */
+  private final Map<History, Cursor> unconfirmed = new LinkedHashMap<>();
+
+  record Query(List<Timeline.Position> positions) {}
+
+  record Answer(List<Timeline.Position> lostPositions) {}
+
+  private HistoryCheck(DataContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Passes {@code mutations} to {@code push}, with a restore cutoff where their history is lost. If
+   * a partition does not answer, the mutations that name it and their patients' later ones get
+   * {@code retry}.
+   */
+  static CompletableFuture<List<MutationResult>> checkAndPush(
+      DataContext context,
+      List<Mutation> mutations,
+      Function<List<Mutation>, CompletableFuture<List<MutationResult>>> push) {
+    HistoryCheck check = new HistoryCheck(context);
+    Set<History> visited = new HashSet<>();
+    for (Mutation mutation : mutations) {
+      History history = mutation.history();
+      if (history != null && visited.add(history)) {
+        check.checkLocally(history);
+      }
+    }
+    if (check.unconfirmed.isEmpty() && check.cutoffs.isEmpty()) {
+      return push.apply(mutations);
+    }
+    Map<String, List<History>> byTeam =
+        check.unconfirmed.keySet().stream()
+            .collect(Collectors.groupingBy(History::team, TreeMap::new, Collectors.toList()));
+    return Futures.callAll(List.copyOf(byTeam.values()), check::askLeader)
+        .thenCompose(_ -> check.pushChecked(mutations, push));
+  }
+
+  /** A replica that lacks the position can be merely behind. */
+  private void checkLocally(History history) {
+    Cursor cursor = CursorCodec.decodeUnverified(history.cursor());
+    if (cursor == null) {
+      cutoffs.put(history, 0L);
+      return;
+    }
+    TeamRef team = context.view.findCachedTeam(history.team());
+    PartitionReplica replica = team == null ? null : context.replicas.get(team.partition());
+    if (replica == null || !replica.getState().hasInHistory(cursor.timeline())) {
+      unconfirmed.put(history, cursor);
+    }
+  }
+
+  /** {@code histories} are of one team. They stay unconfirmed if the call fails. */
+  private CompletableFuture<Boolean> askLeader(List<History> histories) {
+    Query query =
+        new Query(histories.stream().map(history -> getCursor(history).timeline()).toList());
+    return context
+        .view
+        .resolveTeam(histories.getFirst().team())
+        .thenCompose(
+            team ->
+                team.isEmpty()
+                    ? completedFuture(new Answer(query.positions))
+                    : context.router.callLeader(team.get().partition(), FIND_LOST, query))
+        .thenApply(
+            answer -> {
+              Set<Timeline.Position> lostPositions = Set.copyOf(answer.lostPositions);
+              for (History history : histories) {
+                Cursor cursor = getCursor(history);
+                if (lostPositions.contains(cursor.timeline())) {
+                  cutoffs.put(history, Objects.requireNonNullElse(cursor.timeMillis(), 0L));
+                }
+                unconfirmed.remove(history);
+              }
+              return true;
+            })
+        .exceptionally(_ -> false);
+  }
+
+  private Cursor getCursor(History history) {
+    return Objects.requireNonNull(unconfirmed.get(history));
+  }
+
+  private CompletableFuture<List<MutationResult>> pushChecked(
+      List<Mutation> mutations,
+      Function<List<Mutation>, CompletableFuture<List<MutationResult>>> push) {
+    Set<String> blockedPatients = new HashSet<>();
+    List<Mutation> checked = new ArrayList<>();
+    BitSet isBlocked = new BitSet();
+    for (int index = 0; index < mutations.size(); index++) {
+      Mutation mutation = mutations.get(index);
+      if (unconfirmed.containsKey(mutation.history())) {
+        blockedPatients.add(mutation.patient());
+      }
+      Long cutoffMillis = cutoffs.get(mutation.history());
+      if (blockedPatients.contains(mutation.patient())) {
+        isBlocked.set(index);
+      } else {
+        checked.add(cutoffMillis == null ? mutation : mutation.withRestoreCutoff(cutoffMillis));
+      }
+    }
+    return push.apply(checked)
+        .thenApply(
+            results -> {
+              Iterator<MutationResult> remaining = results.iterator();
+              return IntStream.range(0, mutations.size())
+                  .mapToObj(index -> isBlocked.get(index) ? UNAVAILABLE : remaining.next())
+                  .toList();
+            });
+  }
+}

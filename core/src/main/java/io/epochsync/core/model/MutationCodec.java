@@ -1,0 +1,77 @@
+package io.epochsync.core.model;
+
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Dependency;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.Operations;
+import java.util.List;
+
+/**
+ * The encoding of a mutation in commands. Every replica decodes every mutation, so it avoids
+ * reflection. It leaves out {@code team}, {@code createPatient} and {@code history}, which only the
+ * receiving node uses.
+ */
+final class MutationCodec {
+  private static final int HOLD_ON_CONFLICT_FLAG = 1;
+  private static final int HAS_AFTER_FLAG = 2;
+  private static final int HAS_CUTOFF_FLAG = 4;
+
+  private MutationCodec() {}
+
+  static void writeMutation(Mutation mutation, ByteWriter writer) {
+    List<Dependency> after = mutation.after();
+    Long cutoffMillis = mutation.restoreCutoffMillis();
+    mutation.operations().write(writer.writeString(mutation.key()).writeString(mutation.patient()));
+    writer
+        .writeSignedVarint(mutation.baseVersion())
+        .writeByte(
+            (mutation.holdOnConflict() ? HOLD_ON_CONFLICT_FLAG : 0)
+                | (after == null ? 0 : HAS_AFTER_FLAG)
+                | (cutoffMillis == null ? 0 : HAS_CUTOFF_FLAG));
+    if (after != null) {
+      writer.writeList(after, MutationCodec::writeDependency);
+    }
+    if (cutoffMillis != null) {
+      writer.writeVarint(cutoffMillis);
+    }
+  }
+
+  static Mutation readMutation(ByteReader reader) {
+    String key = reader.readString();
+    String patient = reader.readString();
+    Operations operations = Operations.read(reader);
+    long baseVersion = reader.readSignedVarint();
+    int flags = reader.readBoundedInt(2 * HAS_CUTOFF_FLAG - 1);
+    return new Mutation(
+        key,
+        patient,
+        operations,
+        baseVersion,
+        null,
+        (flags & HOLD_ON_CONFLICT_FLAG) != 0,
+        false,
+        null,
+        (flags & HAS_AFTER_FLAG) == 0 ? null : reader.readList(MutationCodec::readDependency),
+        (flags & HAS_CUTOFF_FLAG) == 0 ? null : reader.readVarint());
+  }
+
+  private static void writeDependency(Dependency dependency, ByteWriter writer) {
+    writer
+        .writeString(dependency.key())
+        .writeVarint(dependency.version())
+        .writeList(
+            dependency.fields(),
+            (name, output) -> output.writeString(name.record()).writeString(name.field()))
+        .writeStrings(dependency.deletions());
+  }
+
+  private static Dependency readDependency(ByteReader reader) {
+    return new Dependency(
+        reader.readString(),
+        reader.readVarint(),
+        reader.readList(
+            input -> new Dependency.RecordField(input.readString(), input.readString())),
+        reader.readStrings());
+  }
+}

@@ -1,0 +1,111 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.model.Author;
+import io.epochsync.core.patient.Basis;
+import io.epochsync.core.patient.HeldMutation;
+import io.epochsync.core.patient.HeldWrite;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The dependencies among the held writes of one patient. Immutable. */
+final class HeldGroups {
+  private static final Comparator<HeldMutation> ARRIVAL_ORDER =
+      Comparator.comparing(HeldMutation::write, HeldWrite.ARRIVAL_ORDER);
+
+  private final Map<String, HeldMutation> undecided = new HashMap<>();
+  private final Map<String, Basis> bases = new HashMap<>();
+  private final Map<String, List<String>> dependents = new HashMap<>();
+
+  private record Scope(Author author, String record) {}
+
+  HeldGroups(Collection<HeldMutation> writes) {
+    Map<Scope, String> lastKeys = new HashMap<>();
+    for (HeldMutation held : writes.stream().sorted(ARRIVAL_ORDER).toList()) {
+      String key = held.write().key();
+      Basis basis = held.basis() == null ? deriveBasis(held, lastKeys) : held.basis();
+      if (held.discard() == null) {
+        undecided.put(key, held);
+        bases.put(key, basis);
+        for (String dependency : listUnapplied(basis)) {
+          dependents.computeIfAbsent(dependency, _ -> new ArrayList<>()).add(key);
+        }
+      }
+    }
+  }
+
+  Basis getBasis(String key) {
+    return Objects.requireNonNull(bases.get(key));
+  }
+
+  /**
+   * Returns the groups of those {@code keys} that are held, in order of arrival, except that a
+   * write follows its dependencies. Writes that depend on a cycle come last.
+   */
+  List<HeldMutation> listGroups(List<String> keys) {
+    Map<String, Integer> blockerCounts = new HashMap<>();
+    Deque<String> unvisited = new ArrayDeque<>(keys);
+    Queue<HeldMutation> ready = new PriorityQueue<>(ARRIVAL_ORDER);
+    while (!unvisited.isEmpty()) {
+      String key = unvisited.remove();
+      if (undecided.containsKey(key) && !blockerCounts.containsKey(key)) {
+        List<String> blockers =
+            listUnapplied(getBasis(key)).stream().filter(undecided::containsKey).toList();
+        blockerCounts.put(key, blockers.size());
+        unvisited.addAll(blockers);
+        unvisited.addAll(dependents.getOrDefault(key, List.of()));
+        if (blockers.isEmpty()) {
+          ready.add(undecided.get(key));
+        }
+      }
+    }
+    List<HeldMutation> ordered = new ArrayList<>();
+    while (!ready.isEmpty()) {
+      ordered.add(ready.remove());
+      String key = ordered.getLast().write().key();
+      blockerCounts.remove(key);
+      for (String dependent : dependents.getOrDefault(key, List.of())) {
+        if (blockerCounts.merge(dependent, -1, Integer::sum) == 0) {
+          ready.add(undecided.get(dependent));
+        }
+      }
+    }
+    blockerCounts.keySet().stream().map(undecided::get).sorted(ARRIVAL_ORDER).forEach(ordered::add);
+    return ordered;
+  }
+
+  private static List<String> listUnapplied(Basis basis) {
+    return basis.sources().stream()
+        .filter(source -> source.version() == Basis.Source.NOT_APPLIED)
+        .map(Basis.Source::key)
+        .toList();
+  }
+
+  /** A write from before feature level 3 depends on its device's previous ones to its records. */
+  private static Basis deriveBasis(HeldMutation held, Map<Scope, String> lastKeys) {
+    Set<String> keys = new TreeSet<>();
+    for (String record : new HashSet<>(held.operations().listRecords())) {
+      String previous = lastKeys.put(new Scope(held.write().author(), record), held.write().key());
+      if (previous != null && !held.write().author().isAdministrator()) {
+        keys.add(previous);
+      }
+    }
+    return new Basis(
+        keys.stream()
+            .map(key -> new Basis.Source(key, Basis.Source.NOT_APPLIED, List.of()))
+            .toList(),
+        false,
+        false);
+  }
+}

@@ -1,0 +1,138 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.patient.Basis;
+import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.HeldMutation;
+import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.patient.RecordDraft;
+import io.epochsync.core.patient.SeenVersions;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * What the release of whole groups of held writes would do. Reviews show it, and releases carry it
+ * out, so it must be the same on every replica.
+ *
+ * @param records the IDs that the writes name
+ * @param current a {@code CREATE} operation for each of {@code records} that is live
+ * @param result the same after the release
+ */
+public record ReleasePlan(
+    List<Step> steps, Set<String> records, Operations current, Operations result) {
+  /**
+   * The release of one write, after the earlier steps.
+   *
+   * @param operations those that are applied
+   * @param dependsOn the earlier steps that it depends on
+   * @param missingDependencies the keys that it depends on, and that are neither held nor applied
+   * @param isCopy whether it can take effect only as a mutation of the reviewer
+   */
+  public record Step(
+      HeldMutation held,
+      Operations operations,
+      List<String> dependsOn,
+      List<String> missingDependencies,
+      boolean isCopy,
+      List<ConflictFinder.Finding> conflicts) {
+    public String getKey() {
+      return held.write().key();
+    }
+  }
+
+  /** Plans the groups of those {@code keys} that are held. It can miss. */
+  static ReleasePlan create(PatientImage image, List<String> keys, Hashes hashes) {
+    HeldGroups groups = new HeldGroups(image.getLedger().getHeldMutations());
+    return create(image, groups, groups.listGroups(keys), hashes);
+  }
+
+  /** Plans {@code writes}, which are whole {@code groups} in order. It can miss. */
+  static ReleasePlan create(
+      PatientImage image, HeldGroups groups, List<HeldMutation> writes, Hashes hashes) {
+    Set<String> records = new TreeSet<>();
+    Set<String> sourceKeys = new TreeSet<>();
+    for (HeldMutation held : writes) {
+      records.addAll(held.operations().listRecords());
+      groups.getBasis(held.write().key()).sources().forEach(source -> sourceKeys.add(source.key()));
+    }
+    image.loadKeys(sourceKeys);
+    Planner planner = new Planner(image, new RecordDraft(image, records, hashes), hashes);
+    Operations current = planner.draft.encodeRecords();
+    List<Step> steps = new ArrayList<>();
+    writes.forEach(held -> steps.add(planner.planStep(held, groups.getBasis(held.write().key()))));
+    return new ReleasePlan(steps, records, current, planner.draft.encodeRecords());
+  }
+
+  /** Checks one write after another, like a push. */
+  private static final class Planner {
+    final RecordDraft draft;
+    private final PatientImage image;
+    private final Hashes hashes;
+    private final Map<String, Long> plannedVersions = new HashMap<>();
+    private final Set<String> copiedKeys = new HashSet<>();
+
+    Planner(PatientImage image, RecordDraft draft, Hashes hashes) {
+      this.image = image;
+      this.draft = draft;
+      this.hashes = hashes;
+    }
+
+    Step planStep(HeldMutation held, Basis basis) {
+      HeldWrite write = held.write();
+      List<Basis.Source> sources = basis.sources().stream().map(this::resolveSource).toList();
+      List<String> dependsOn = listKeys(sources, source -> source.version() > image.getVersion());
+      List<String> missing =
+          listKeys(sources, source -> source.version() == Basis.Source.NOT_APPLIED);
+      boolean isCopy =
+          write.reason() == MutationResult.Reason.KEY_EXPIRED
+              || basis.isLost()
+              || !missing.isEmpty()
+              || dependsOn.stream().anyMatch(copiedKeys::contains);
+      // Without after, a device has seen its earlier writes of this release, but no other of its
+      // own.
+      long authorHash = hashes.hashPair(hashes.hashAuthor(write.author()), image.getVersion());
+      boolean hasSeenNothing = basis.isLost() || held.baseVersion() == Mutation.UNSEEN_PATIENT;
+      SeenVersions seen =
+          new SeenVersions(
+              hasSeenNothing ? SeenVersions.NOTHING : held.baseVersion(),
+              sources,
+              basis.isStated() || write.author().isAdministrator()
+                  ? SeenVersions.NO_AUTHOR
+                  : authorHash);
+      List<ConflictFinder.Finding> conflicts = draft.findConflicts(held.operations(), seen);
+      Operations operations =
+          draft.applyOperations(held.operations(), authorHash, Math.max(1, write.heldAtMillis()));
+      plannedVersions.put(write.key(), draft.getVersion());
+      if (isCopy) {
+        copiedKeys.add(write.key());
+      }
+      return new Step(held, operations, dependsOn, missing, isCopy, conflicts);
+    }
+
+    private Basis.Source resolveSource(Basis.Source source) {
+      if (source.version() != Basis.Source.NOT_APPLIED) {
+        return source;
+      }
+      Long planned = plannedVersions.get(source.key());
+      return new Basis.Source(
+          source.key(),
+          planned == null ? image.findAppliedVersion(source.key()) : planned,
+          source.suppliedHashes());
+    }
+
+    private static List<String> listKeys(
+        List<Basis.Source> sources, Predicate<Basis.Source> filter) {
+      return sources.stream().filter(filter).map(Basis.Source::key).distinct().toList();
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.epochsync.server.json;
+
+import com.fasterxml.jackson.core.JsonToken;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.Dependency;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Mutation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the members of a push that state what an author saw: its histories, and {@code after}. */
+final class BasisParser {
+  private static final List<String> HISTORY_MEMBERS = List.of("team", "cursor");
+  private static final List<String> ENTRY_MEMBERS =
+      List.of("key", "version", "fields", "deletions");
+
+  private final JsonInput input;
+  private @Nullable List<Mutation.History> histories;
+  private boolean hasUnresolvedHistory;
+
+  BasisParser(JsonInput input, @Nullable List<Mutation.History> histories) {
+    this.input = input;
+    this.histories = histories;
+  }
+
+  /** Returns the histories if they followed a mutation that names one, and otherwise null. */
+  @Nullable List<Mutation.History> findLateHistories() {
+    return hasUnresolvedHistory ? histories : null;
+  }
+
+  /** Reads {@code histories}. A fault refuses the whole request. */
+  void readHistories() {
+    List<Mutation.History> parsed = new ArrayList<>(1);
+    if (!input.isAt(JsonToken.VALUE_NULL)
+        && input.expectToken(JsonToken.START_ARRAY, "histories", "an array")) {
+      while (input.nextElement()) {
+        if (parsed.size() == Limits.MAX_MUTATIONS_PER_PUSH) {
+          throw new ApiException(
+              ErrorCode.TOO_LARGE,
+              "histories has more than " + Limits.MAX_MUTATIONS_PER_PUSH + " elements");
+        }
+        if (input.expectToken(JsonToken.START_OBJECT, "each element of histories", "an object")) {
+          parsed.add(readHistoryElement());
+        }
+      }
+    }
+    String fault = input.takeFault();
+    if (fault != null) {
+      throw JsonInput.createInvalid(fault);
+    }
+    histories = parsed;
+  }
+
+  /** Reads a mutation's index into {@code histories}. Returns null after a fault. */
+  Mutation.@Nullable History readHistory() {
+    if (histories == null || histories.isEmpty()) {
+      hasUnresolvedHistory = true;
+      input.rejectValue("history must be an index into histories, which is absent or empty");
+      return null;
+    }
+    return histories.get((int) input.readInteger("history", 0, histories.size() - 1));
+  }
+
+  List<Dependency> readAfter() {
+    if (!input.expectToken(JsonToken.START_ARRAY, "after", "an array") || !input.nextElement()) {
+      return List.of();
+    }
+    List<Dependency> after = new ArrayList<>(1);
+    do {
+      if (input.hasFault()) {
+        input.skipValue();
+      } else if (input.expectToken(JsonToken.START_OBJECT, "each element of after", "an object")) {
+        after.add(readEntry());
+      }
+    } while (input.nextElement());
+    return after;
+  }
+
+  private Mutation.History readHistoryElement() {
+    String team = "";
+    String cursor = "";
+    int seenMask = 0;
+    for (String name = input.nextMember(HISTORY_MEMBERS);
+        name != null;
+        name = input.nextMember(HISTORY_MEMBERS)) {
+      seenMask = input.markMember(HISTORY_MEMBERS, seenMask, name, "an element of histories");
+      switch (name) {
+        case "team" -> team = input.readString(name);
+        case "cursor" -> cursor = input.readString(name);
+        default -> input.skipValue();
+      }
+    }
+    if (cursor.isEmpty()) {
+      input.addFault("each element of histories must have a cursor");
+    }
+    return new Mutation.History(
+        input.checkIdentifier("the team of each element of histories", team), cursor);
+  }
+
+  private Dependency readEntry() {
+    String key = "";
+    long version = Dependency.UNACKNOWLEDGED;
+    List<Dependency.RecordField> fields = List.of();
+    List<String> deletions = List.of();
+    int seenMask = 0;
+    for (String name = input.nextMember(ENTRY_MEMBERS);
+        name != null;
+        name = input.nextMember(ENTRY_MEMBERS)) {
+      seenMask = input.markMember(ENTRY_MEMBERS, seenMask, name, "an element of after");
+      switch (input.isAt(JsonToken.VALUE_NULL) ? "" : name) {
+        case "key" -> key = input.readString("after.key");
+        case "version" -> version = input.readInteger("after.version", 1, Long.MAX_VALUE);
+        case "fields" -> fields = readFields();
+        case "deletions" -> deletions = readDeletions();
+        default -> input.skipValue();
+      }
+    }
+    input.countFieldBytes(key.length());
+    return new Dependency(input.checkIdentifier("after.key", key), version, fields, deletions);
+  }
+
+  private List<Dependency.RecordField> readFields() {
+    List<Dependency.RecordField> fields = new ArrayList<>(1);
+    if (input.expectToken(JsonToken.START_OBJECT, "after.fields", "an object")) {
+      for (String record = input.nextMember(List.of());
+          record != null;
+          record = input.nextMember(List.of())) {
+        input.checkIdentifier("each member name of after.fields", record);
+        if (input.expectToken(JsonToken.START_ARRAY, "each member of after.fields", "an array")) {
+          while (input.nextElement()) {
+            String field = input.readString("each field of after.fields");
+            input.checkFieldName("after.fields", field);
+            input.countFieldBytes(Long.BYTES + field.length());
+            if (!input.hasFault()) {
+              fields.add(new Dependency.RecordField(record, field));
+            }
+          }
+        }
+      }
+    }
+    return fields;
+  }
+
+  private List<String> readDeletions() {
+    List<String> records = new ArrayList<>(1);
+    if (input.expectToken(JsonToken.START_ARRAY, "after.deletions", "an array")) {
+      while (input.nextElement()) {
+        String record = input.readIdentifier("each element of after.deletions");
+        input.countFieldBytes(Long.BYTES + record.length());
+        if (!input.hasFault()) {
+          records.add(record);
+        }
+      }
+    }
+    return records;
+  }
+}
