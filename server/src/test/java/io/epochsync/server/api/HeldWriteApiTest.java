@@ -130,13 +130,10 @@ class HeldWriteApiTest {
     TestPatient patient = createChangedPatient();
     patient.purge("'scope':'records','records':['chart']");
     String line =
-        "{'patient':'%1$s','teams':['%1$s'],'records':[{'record':'chart','fields':{'note':'purged'}},{'record':'intake','fields':{'note':'new'}}]}";
+        "{'patient':'%1$s','teams':['%1$s'],'records':[{'record':'chart','fields':{'note':'purged'}},{'record':'intake','fields':{'note':'new'}}]}"
+            .formatted(patient.id);
 
-    assertThat(
-            node.callAsAdmin("POST /v1/admin/import", line.formatted(patient.id))
-                .get("filled")
-                .asInt())
-        .isOne();
+    assertThat(node.callAsAdmin("POST /v1/admin/import", line).get("filled").asInt()).isOne();
     assertThat(patient.readNotes()).containsExactly("new");
   }
 
