@@ -26,6 +26,7 @@ public final class AdmissionQueue {
   /** The {@code maxHoldMillis} of a queue whose tasks count until they end. */
   static final long NO_HOLD_LIMIT = Long.MAX_VALUE;
 
+  private static final long SLICE_MILLIS = 2;
   private static final long RECENT_MILLIS = 1_000;
   private static final long EXPIRY_INTERVAL_MILLIS = 500;
 
@@ -38,7 +39,7 @@ public final class AdmissionQueue {
   private final String name;
   private final LongSupplier window;
   private final long maxQueuedWeight;
-  private final long maxHoldMillis;
+  private final LongSupplier maxHoldMillis;
   private final Queue<Waiter<?>> queue =
       new PriorityQueue<>(
           Comparator.<Waiter<?>>comparingLong(waiter -> waiter.deadline.arrivalMillis())
@@ -67,6 +68,15 @@ public final class AdmissionQueue {
 
   AdmissionQueue(
       EventLoop loop, String name, LongSupplier window, long maxQueuedWeight, long maxHoldMillis) {
+    this(loop, name, window, maxQueuedWeight, () -> maxHoldMillis);
+  }
+
+  AdmissionQueue(
+      EventLoop loop,
+      String name,
+      LongSupplier window,
+      long maxQueuedWeight,
+      LongSupplier maxHoldMillis) {
     this.maxHoldMillis = maxHoldMillis;
     this.loop = loop;
     this.name = name;
@@ -181,8 +191,9 @@ public final class AdmissionQueue {
           scheduleDrain();
         };
     runningWeight += weight;
+    long holdMillis = maxHoldMillis.getAsLong();
     EventLoop.Timer timer =
-        maxHoldMillis == NO_HOLD_LIMIT ? () -> {} : loop.schedule(maxHoldMillis, release);
+        holdMillis == NO_HOLD_LIMIT ? () -> {} : loop.schedule(holdMillis, release);
     return task.get()
         .whenComplete(
             (_, _) -> {
@@ -195,14 +206,24 @@ public final class AdmissionQueue {
   void scheduleDrain() {
     if (!isDrainScheduled && !queue.isEmpty()) {
       isDrainScheduled = true;
-      loop.execute(
-          () -> {
-            isDrainScheduled = false;
-            while (!isPaused && runningWeight < window.getAsLong() && !queue.isEmpty()) {
-              startWaiter(queue.remove());
-            }
-          });
+      loop.execute(this::startWaiters);
     }
+  }
+
+  /**
+   * Starts tasks for one time slice. While the loop is the bottleneck, the backlog thus stays here,
+   * and does not fill the window with work that urgent work would queue behind.
+   */
+  private void startWaiters() {
+    long endMillis = loop.getMonotonicMillis() + SLICE_MILLIS;
+    while (!isPaused && runningWeight < window.getAsLong() && !queue.isEmpty()) {
+      if (loop.getMonotonicMillis() >= endMillis) {
+        loop.schedule(0, this::startWaiters);
+        return;
+      }
+      startWaiter(queue.remove());
+    }
+    isDrainScheduled = false;
   }
 
   private <T> void startWaiter(Waiter<T> waiter) {

@@ -18,7 +18,12 @@ import java.util.function.Supplier;
  */
 public final class BulkWriteScheduler {
   private static final long ADJUSTMENT_INTERVAL_MILLIS = 100;
-  private static final long MAX_HOLD_MILLIS = 500;
+
+  /** A command is slow if it takes this long, and several times as long as the mean. */
+  private static final long MIN_HOLD_MILLIS = 500;
+
+  private static final int HOLD_FACTOR = 4;
+  private static final int MEAN_COMMAND_COUNT = 32;
   private static final long RECENT_MILLIS = 1_000;
 
   /** The JSON of ordinary mutations is about this much larger than the weight of their command. */
@@ -29,6 +34,7 @@ public final class BulkWriteScheduler {
   private final BulkLimit limit = new BulkLimit();
   private final AdmissionQueue nodeQueue;
   private final PartitionTable<AdmissionQueue> partitionQueues = new PartitionTable<>();
+  private double meanCommandMillis;
   private long unparsedBytes;
   private long lastBacklogMillis = Long.MIN_VALUE / 2;
 
@@ -36,7 +42,7 @@ public final class BulkWriteScheduler {
     this.loop = loop;
     this.maxQueuedBytes = maxQueuedBytes;
     nodeQueue =
-        new AdmissionQueue(loop, "writes", limit::getBytes, maxQueuedBytes, MAX_HOLD_MILLIS);
+        new AdmissionQueue(loop, "writes", limit::getBytes, maxQueuedBytes, this::getHoldMillis);
     loop.schedule(ADJUSTMENT_INTERVAL_MILLIS, this::adjustLimit);
   }
 
@@ -54,7 +60,8 @@ public final class BulkWriteScheduler {
       int partition, long weight, RequestDeadline deadline, Supplier<CompletableFuture<T>> commit) {
     return partitionQueues
         .computeIfAbsent(partition, this::createPartitionQueue)
-        .submit(weight, deadline, () -> nodeQueue.submit(weight, deadline, commit));
+        .submit(
+            weight, deadline, () -> nodeQueue.submit(weight, deadline, () -> runCommand(commit)));
   }
 
   /** Records a live push that was answered {@code delayMillis} after its arrival. */
@@ -98,6 +105,24 @@ public final class BulkWriteScheduler {
             .mapToLong(QueueStatistics::waitMillis)
             .reduce(node.waitMillis(), Math::max),
         node.refusedCount() + partitions.stream().mapToLong(QueueStatistics::refusedCount).sum());
+  }
+
+  private <T> CompletableFuture<T> runCommand(Supplier<CompletableFuture<T>> commit) {
+    long startMillis = loop.getMonotonicMillis();
+    return commit
+        .get()
+        .thenApply(
+            result -> {
+              meanCommandMillis +=
+                  (loop.getMonotonicMillis() - startMillis - meanCommandMillis)
+                      / MEAN_COMMAND_COUNT;
+              return result;
+            });
+  }
+
+  /** If every command is slow, admitting more would only make them slower. */
+  private long getHoldMillis() {
+    return Math.max(MIN_HOLD_MILLIS, (long) (HOLD_FACTOR * meanCommandMillis));
   }
 
   private AdmissionQueue createPartitionQueue(int partition) {

@@ -23,7 +23,7 @@ final class BulkLimitTest {
     for (int step = 0; step < 100; step++) {
       nowMillis += STEP_MILLIS;
       limit.recordLivePush(nowMillis, limit.getBytes() > 200_000 ? 40 : 10);
-      limit.adjustLimit(nowMillis, 1_000, 1_000);
+      limit.adjustLimit(nowMillis, 500, 500);
     }
     assertThat(limit.getBytes()).isBetween(150_000L, 260_000L);
   }

@@ -27,6 +27,27 @@ final class BulkWriteSchedulerTest {
   }
 
   @Test
+  void limitStillHoldsWhenAllCommandsAreSlow() {
+    for (int partition = 0; partition < 100; partition++) {
+      CompletableFuture<Boolean> result = new CompletableFuture<>();
+      var _ =
+          writes.submitCommand(
+              partition,
+              BulkLimit.MAX_BYTES,
+              RequestDeadline.createUnlimited(0),
+              () -> {
+                loop.schedule(1_000, () -> result.complete(true));
+                return result;
+              });
+    }
+    scheduler.runFor(30_000);
+    long queuedBytes = writes.collectStatistics().queuedWeight();
+    scheduler.runFor(20_000);
+    assertThat(queuedBytes - writes.collectStatistics().queuedWeight())
+        .isBetween(19 * BulkLimit.MAX_BYTES, 21 * BulkLimit.MAX_BYTES);
+  }
+
+  @Test
   void commandOfAnOlderPushOvertakesUnparsedPushes() {
     CompletableFuture<Boolean> running = new CompletableFuture<>();
     submitCommand(0, "running", 0, running);
