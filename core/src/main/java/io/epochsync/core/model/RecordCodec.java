@@ -8,19 +8,12 @@ import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.ScratchArray;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The binary codec of commands, messages and rows, derived from their record declarations.
@@ -43,6 +36,14 @@ public final class RecordCodec<T> {
           byte[].class, create((value, writer) -> writer.writeBytes(value), ByteReader::readBytes),
           Operations.class, RecordCodec.<Operations>create(Operations::write, Operations::read),
           Mutation.class, create(MutationCodec::writeMutation, MutationCodec::readMutation));
+
+  private static final ClassValue<RecordCodec<Object>> NESTED_RECORD_CODECS =
+      new ClassValue<>() {
+        @Override
+        protected RecordCodec<Object> computeValue(Class<?> type) {
+          return createRecordCodec(type, false);
+        }
+      };
 
   private static final ScratchArray ENCODING = new ScratchArray();
   private static final int MIN_SCRATCH_BYTES = 32 << 10;
@@ -105,7 +106,7 @@ public final class RecordCodec<T> {
       return createUnionCodec(type);
     }
     if (type.isRecord()) {
-      return createRecordCodec(type, false);
+      return NESTED_RECORD_CODECS.get(type);
     }
     throw new IllegalArgumentException(type + " has no codec");
   }
@@ -122,90 +123,54 @@ public final class RecordCodec<T> {
     return createCodec((Class<?>) type.getType());
   }
 
+  /** A search of a few variants is faster than a hash lookup. */
   private static RecordCodec<Object> createUnionCodec(Class<?> type) {
-    record Variant(int tag, RecordCodec<Object> codec) {}
-    Map<Class<?>, Variant> variantsByClass = new HashMap<>();
-    Map<Integer, Variant> variantsByTag = new HashMap<>();
-    for (Class<?> subclass : type.getPermittedSubclasses()) {
-      Variant variant =
-          new Variant(subclass.getSimpleName().hashCode() & 0xFFFF, createCodec(subclass));
-      variantsByClass.put(subclass, variant);
-      if (variantsByTag.put(variant.tag, variant) != null) {
-        throw new IllegalArgumentException("the tag of " + subclass + " is not unique");
-      }
+    record Variant(Class<?> type, int tag, RecordCodec<Object> codec) {}
+    Variant[] variants =
+        Arrays.stream(type.getPermittedSubclasses())
+            .map(
+                subclass ->
+                    new Variant(
+                        subclass,
+                        subclass.getSimpleName().hashCode() & 0xFFFF,
+                        createCodec(subclass)))
+            .toArray(Variant[]::new);
+    if (Arrays.stream(variants).map(Variant::tag).distinct().count() < variants.length) {
+      throw new IllegalArgumentException("the tags of " + type + " are not unique");
     }
     return create(
         (value, writer) -> {
-          Variant variant = Objects.requireNonNull(variantsByClass.get(value.getClass()));
+          int index = 0;
+          while (variants[index].type != value.getClass()) {
+            index++;
+          }
+          Variant variant = variants[index];
           variant.codec.write(value, writer.writeByte(variant.tag >> 8).writeByte(variant.tag));
         },
         reader -> {
           int tag = reader.readByte() << 8 | reader.readByte();
-          Variant variant = variantsByTag.get(tag);
-          if (variant == null) {
-            throw new MalformedDataException("unknown tag " + tag + " of " + type.getSimpleName());
+          for (Variant variant : variants) {
+            if (variant.tag == tag) {
+              return variant.codec.read(reader);
+            }
           }
-          return variant.codec.read(reader);
+          throw new MalformedDataException("unknown tag " + tag + " of " + type.getSimpleName());
         });
   }
 
+  @SuppressWarnings("unchecked") // The generated class implements both interfaces for the type.
   private static RecordCodec<Object> createRecordCodec(Class<?> type, boolean isRow) {
-    record Component(Method accessor, boolean isNullable, RecordCodec<Object> codec) {}
-    List<Component> components = new ArrayList<>();
-    for (RecordComponent component : type.getRecordComponents()) {
-      AnnotatedType componentType = component.getAnnotatedType();
-      component.getAccessor().setAccessible(true);
-      components.add(
-          new Component(
-              component.getAccessor(),
-              componentType.isAnnotationPresent(Nullable.class),
-              createCodec(componentType)));
-    }
-    Constructor<?> constructor = findCanonicalConstructor(type);
+    List<RecordCodec<Object>> codecs =
+        Arrays.stream(type.getRecordComponents())
+            .map(component -> createCodec(component.getAnnotatedType()))
+            .toList();
+    Object generated =
+        RecordCodecGenerator.generateCodec(
+            type,
+            isRow,
+            codecs.stream().map(codec -> codec.encoder).toArray(BiConsumer<?, ?>[]::new),
+            codecs.stream().map(codec -> codec.decoder).toArray(Function<?, ?>[]::new));
     return create(
-        (value, writer) -> {
-          try {
-            for (Component component : components) {
-              Object member = component.accessor.invoke(value);
-              if (component.isNullable) {
-                writer.writeBoolean(member != null);
-              }
-              if (member != null || !component.isNullable) {
-                component.codec.write(Objects.requireNonNull(member), writer);
-              }
-            }
-          } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("cannot read a component of " + type, e);
-          }
-        },
-        reader -> {
-          Object[] arguments = new Object[components.size()];
-          for (int index = 0; index < arguments.length; index++) {
-            Component component = components.get(index);
-            if (!component.isNullable
-                || ((!isRow || reader.hasRemaining()) && reader.readBoolean())) {
-              arguments[index] = component.codec.read(reader);
-            }
-          }
-          try {
-            return constructor.newInstance(arguments);
-          } catch (ReflectiveOperationException e) {
-            throw new MalformedDataException("invalid components of " + type.getSimpleName(), e);
-          }
-        });
-  }
-
-  private static Constructor<?> findCanonicalConstructor(Class<?> type) {
-    try {
-      Constructor<?> constructor =
-          type.getDeclaredConstructor(
-              Arrays.stream(type.getRecordComponents())
-                  .map(RecordComponent::getType)
-                  .toArray(Class<?>[]::new));
-      constructor.setAccessible(true);
-      return constructor;
-    } catch (NoSuchMethodException e) {
-      throw new IllegalArgumentException(type + " has no canonical constructor", e);
-    }
+        (BiConsumer<Object, ByteWriter>) generated, (Function<ByteReader, Object>) generated);
   }
 }
