@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /**
@@ -32,7 +33,7 @@ public final class CheckpointScheduler {
 
   private final DataContext context;
   private int runningCount;
-  private boolean isSyncing;
+  private boolean isSaving;
 
   public CheckpointScheduler(DataContext context) {
     this.context = context;
@@ -104,37 +105,40 @@ public final class CheckpointScheduler {
         _ -> {
           runningCount--;
           startCheckpoint();
-          boundReplay();
         },
         _ -> runningCount--);
   }
 
+  /**
+   * Checkpoints every partition, one at a time, and then syncs them. They share a database, in
+   * which each sync adds a file that compaction must merge, so the first sync does the work of all.
+   */
   private void boundReplay() {
-    if (isSyncing || context.isUnderBulkLoad() || context.host.getLogStatus().isReplaying()) {
-      return;
-    }
     long maxCost = Math.min(MAX_REPLAY_COST, context.config.checkpointBytes());
     List<PartitionStateMachine> machines = listMachines();
-    if (sumValues(machines, PartitionStateMachine::getUnsyncedCost) > maxCost / 3) {
-      syncCheckpoints(machines);
-    } else if (runningCount == 0
-        && sumValues(machines, PartitionStateMachine::getUncheckpointedCost) > maxCost * 2 / 3) {
-      findLargest(machines, PartitionStateMachine::getUncheckpointedCost)
-          .filter(machine -> machine.getUncheckpointedCost() > maxCost / 2 / machines.size())
-          .ifPresent(this::runCheckpoint);
+    if (isSaving
+        || context.isUnderBulkLoad()
+        || context.host.getLogStatus().isReplaying()
+        || sumValues(machines, PartitionStateMachine::getReplayCost) < maxCost * 7 / 8) {
+      return;
     }
+    isSaving = true;
+    List<PartitionStateMachine> changed =
+        machines.stream().filter(machine -> machine.getReplayCost() > 0).toList();
+    runInSequence(changed, PartitionStateMachine::checkpoint)
+        .thenCompose(_ -> runInSequence(changed, PartitionStateMachine::syncCheckpoints))
+        .thenRun(() -> isSaving = false);
   }
 
-  /** Uses one thread. The partitions share a database, so the first sync does the work of all. */
-  private void syncCheckpoints(List<PartitionStateMachine> machines) {
-    isSyncing = true;
-    CompletableFuture<?> syncs = CompletableFuture.completedFuture(true);
+  /** Ignores failures, which mean that a replica has stopped. */
+  private static CompletableFuture<?> runInSequence(
+      List<PartitionStateMachine> machines,
+      Function<PartitionStateMachine, CompletableFuture<?>> operation) {
+    CompletableFuture<?> last = CompletableFuture.completedFuture(true);
     for (PartitionStateMachine machine : machines) {
-      if (machine.getUnsyncedCost() > 0) {
-        syncs = syncs.thenCompose(_ -> machine.syncCheckpoints()).handle((_, _) -> true);
-      }
+      last = last.thenCompose(_ -> operation.apply(machine)).handle((_, _) -> true);
     }
-    syncs.thenRun(() -> isSyncing = false);
+    return last;
   }
 
   private List<PartitionStateMachine> listMachines() {

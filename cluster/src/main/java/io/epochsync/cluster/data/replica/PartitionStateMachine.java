@@ -84,14 +84,9 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     return checkpointingBytes;
   }
 
-  /** Returns the cost of replaying the entries after the last checkpoint. */
-  public long getUncheckpointedCost() {
-    return Math.max(appliedCost - checkpointCost, getState().getBufferedBytes() / BYTES_PER_COST);
-  }
-
-  /** Returns the cost of replaying the entries whose checkpoints are not synced. */
-  public long getUnsyncedCost() {
-    return checkpointCost - durableCost;
+  /** Returns the cost of replaying the entries after the last synced checkpoint. */
+  public long getReplayCost() {
+    return checkpointCost - durableCost + getUncheckpointedCost();
   }
 
   public boolean isIdle() {
@@ -274,6 +269,10 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     if (state != null) {
       state.store.detachCaches();
     }
+  }
+
+  private long getUncheckpointedCost() {
+    return Math.max(appliedCost - checkpointCost, getState().getBufferedBytes() / BYTES_PER_COST);
   }
 
   private @Nullable LogEntry decodeEntry(byte[] payload) {
