@@ -186,9 +186,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
       store.stopReplica(failure);
       throw failure;
     }
-    return entryPrefetch.hasLoads()
-        ? replica.loader.runLoads(EventLoop.Priority.URGENT, entryPrefetch)
-        : null;
+    return entryPrefetch.hasLoads() ? replica.loader.runEntryLoads(entryPrefetch) : null;
   }
 
   @Override

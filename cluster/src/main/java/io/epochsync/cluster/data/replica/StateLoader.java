@@ -70,32 +70,40 @@ public final class StateLoader {
     return loaded.whenComplete((_, _) -> prefetch.releaseItems()).thenCompose(continuation);
   }
 
+  /**
+   * Runs the loads that the next entry waits for. Even a long one must not wait for checkpoints.
+   */
+  CompletableFuture<Void> runEntryLoads(Prefetch prefetch) {
+    return runLoads(EventLoop.Priority.URGENT, EventLoop.Priority.URGENT, prefetch);
+  }
+
   /** Runs the loads of {@code prefetch}, which pins their items. */
-  CompletableFuture<Void> runLoads(EventLoop.Priority priority, Prefetch prefetch) {
+  private CompletableFuture<Void> runLoads(
+      EventLoop.Priority priority, EventLoop.Priority longJobPriority, Prefetch prefetch) {
     List<CompletableFuture<Void>> awaited = new ArrayList<>();
     List<Prefetch.Load> batch = new ArrayList<>();
     long batchBytes = 0;
     for (Prefetch.Load load : prefetch.takeLoads()) {
-      LoadKey key = new LoadKey(load.key(), priority);
+      boolean isLong = load.byteCount() > MAX_JOB_BYTES;
+      LoadKey key = new LoadKey(load.key(), isLong ? longJobPriority : priority);
       waiters.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(prefetch);
       CompletableFuture<Void> running = runningLoads.get(key);
       if (running != null) {
         awaited.add(running);
-      } else if (load.byteCount() > MAX_JOB_BYTES) {
-        // A long job must not occupy one of the few threads that short ones need.
-        awaited.add(startJob(EventLoop.Priority.MAINTENANCE, priority, List.of(load)));
+      } else if (isLong) {
+        awaited.add(startJob(longJobPriority, List.of(load)));
       } else {
         batch.add(load);
         batchBytes += load.byteCount();
         if (batch.size() == MAX_JOB_LOADS || batchBytes > MAX_JOB_BYTES) {
-          awaited.add(startJob(priority, priority, List.copyOf(batch)));
+          awaited.add(startJob(priority, List.copyOf(batch)));
           batch.clear();
           batchBytes = 0;
         }
       }
     }
     if (!batch.isEmpty()) {
-      awaited.add(startJob(priority, priority, batch));
+      awaited.add(startJob(priority, batch));
     }
     return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
   }
@@ -105,9 +113,11 @@ public final class StateLoader {
       Prefetch prefetch,
       Function<Prefetch, @Nullable T> attempt,
       CompletableFuture<T> result) {
+    // A long job must not occupy one of the few threads that short ones need.
     Futures.onComplete(
         context.loop,
-        runLoads(priority, prefetch).thenApply(_ -> Optional.ofNullable(attempt.apply(prefetch))),
+        runLoads(priority, EventLoop.Priority.MAINTENANCE, prefetch)
+            .thenApply(_ -> Optional.ofNullable(attempt.apply(prefetch))),
         value -> {
           if (prefetch.hasLoads()) {
             repeatAttempt(priority, prefetch, attempt, result);
@@ -118,8 +128,7 @@ public final class StateLoader {
         result::completeExceptionally);
   }
 
-  private CompletableFuture<Void> startJob(
-      EventLoop.Priority jobPriority, EventLoop.Priority priority, List<Prefetch.Load> loads) {
+  private CompletableFuture<Void> startJob(EventLoop.Priority priority, List<Prefetch.Load> loads) {
     List<LoadKey> keys = loads.stream().map(load -> new LoadKey(load.key(), priority)).toList();
     CompletableFuture<Void> completion = new CompletableFuture<>();
     keys.forEach(key -> runningLoads.put(key, completion));
@@ -127,7 +136,7 @@ public final class StateLoader {
         replica.getStateMachine().isInstalling()
             ? Failures.createUnavailable("the replica is installing a snapshot")
             : replica.store.runJob(
-                jobPriority, store -> loads.stream().map(load -> load.job().apply(store)).toList());
+                priority, store -> loads.stream().map(load -> load.job().apply(store)).toList());
     Futures.onComplete(
         context.loop,
         job,
