@@ -315,6 +315,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
       purgeEndOffset = changeEndOffset;
       addPurgedRecord(entry.key());
+      markGrown();
     }
   }
 

@@ -113,6 +113,16 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
     store.changes.markDirty(persistence);
   }
 
+  void measureGrowth() {
+    markDirty();
+    measureValues();
+    map.splitLargePage(this);
+  }
+
+  long getValueBytes() {
+    return valueBytes;
+  }
+
   void setChanged(boolean value) {
     store.changedPageCount += Boolean.compare(value, isChanged);
     isChanged = value;

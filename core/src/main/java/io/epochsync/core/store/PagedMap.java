@@ -31,6 +31,9 @@ public final class PagedMap<R, V extends PagedValue<R>> {
 
   private static final int READ_AHEAD_PAGES = 16;
 
+  /** Only a page with a single value can take more memory. */
+  private static final int MAX_PAGE_BYTES = 128 << 10;
+
   final CachedStore store;
   final Consumer<V> unloadListener;
   private final Table table;
@@ -95,9 +98,9 @@ public final class PagedMap<R, V extends PagedValue<R>> {
     if (page.getValues().size() > MAX_PAGE_VALUES) {
       // Ascending keys fill the last page completely.
       boolean isAppend = index == MAX_PAGE_VALUES && page.firstKey.equals(pages.lastKey());
-      List<V> upper =
-          page.removeValues(isAppend ? index : MAX_PAGE_VALUES / 2, MAX_PAGE_VALUES + 1);
-      createPage(upper.getFirst().getKey(), upper);
+      splitPage(page, isAppend ? index : MAX_PAGE_VALUES / 2);
+    } else {
+      splitLargePage(page);
     }
   }
 
@@ -160,6 +163,12 @@ public final class PagedMap<R, V extends PagedValue<R>> {
         .forEach(page -> store.readAhead(page.createLoad()));
   }
 
+  void splitLargePage(MapPage<R, V> page) {
+    if (page.getValueBytes() > MAX_PAGE_BYTES && page.getValues().size() > 1) {
+      splitPage(page, page.getValues().size() / 2);
+    }
+  }
+
   byte[] createKey(Table kind, String firstKey) {
     return kind.startKey().writeEnum(table).writeString(owner).writeString(firstKey).toByteArray();
   }
@@ -181,6 +190,13 @@ public final class PagedMap<R, V extends PagedValue<R>> {
     List<V> values = new ArrayList<>(rows.size());
     rows.forEach(row -> values.add(valueFactory.apply(row)));
     return values;
+  }
+
+  /** Moves the values from {@code index} on to a new page. */
+  private void splitPage(MapPage<R, V> page, int index) {
+    List<V> upper = page.removeValues(index, page.getValues().size());
+    splitLargePage(createPage(upper.getFirst().getKey(), upper));
+    splitLargePage(page);
   }
 
   private @Nullable MapPage<R, V> findPage(String key) {

@@ -12,7 +12,7 @@ public abstract class PagedValue<R> {
   /** Returns the immutable row for {@code checkpoint}, and adds any other changed rows to it. */
   protected abstract R captureRow(Checkpoint checkpoint);
 
-  /** Returns about the memory of the value. It is read when it is added, loaded or captured. */
+  /** Returns about the memory of the value. After it grows, call {@link #markGrown}. */
   protected abstract long estimateBytes();
 
   /** Returns whether the value has state that its row lacks, so that it must stay in memory. */
@@ -36,6 +36,15 @@ public abstract class PagedValue<R> {
   public final void markDirty() {
     if (page != null) {
       page.markDirty();
+    }
+  }
+
+  /**
+   * As {@link #markDirty}. Also charges the value's new size, and splits a page that is too large.
+   */
+  protected final void markGrown() {
+    if (page != null) {
+      page.measureGrowth();
     }
   }
 
