@@ -9,6 +9,8 @@ import io.epochsync.protocol.ScratchArray;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -60,9 +62,7 @@ public final class RecordCodec<T> {
   @SuppressWarnings("unchecked") // createCodec returns the codec of the given type.
   public static <T> RecordCodec<T> of(Class<T> type) {
     return (RecordCodec<T>)
-        (type.isRecord() && !BASIC_CODECS.containsKey(type)
-            ? createRecordCodec(type, true)
-            : createCodec(type));
+        (isPlainRecord(type) ? createRecordCodec(type, true) : createCodec(type));
   }
 
   public void write(T value, ByteWriter writer) {
@@ -81,6 +81,10 @@ public final class RecordCodec<T> {
 
   public T decode(byte[] bytes) {
     return read(new ByteReader(bytes));
+  }
+
+  private static boolean isPlainRecord(Class<?> type) {
+    return type.isRecord() && !BASIC_CODECS.containsKey(type);
   }
 
   private static <T> RecordCodec<T> create(
@@ -160,10 +164,15 @@ public final class RecordCodec<T> {
 
   @SuppressWarnings("unchecked") // The generated class implements both interfaces for the type.
   private static RecordCodec<Object> createRecordCodec(Class<?> type, boolean isRow) {
-    List<RecordCodec<Object>> codecs =
-        Arrays.stream(type.getRecordComponents())
-            .map(component -> createCodec(component.getAnnotatedType()))
-            .toList();
+    RecordComponent[] components = type.getRecordComponents();
+    List<RecordCodec<Object>> codecs = new ArrayList<>();
+    for (RecordComponent component : components) {
+      boolean endsRow = isRow && codecs.size() == components.length - 1;
+      codecs.add(
+          endsRow && isPlainRecord(component.getType())
+              ? createRecordCodec(component.getType(), true)
+              : createCodec(component.getAnnotatedType()));
+    }
     Object generated =
         RecordCodecGenerator.generateCodec(
             type,

@@ -72,7 +72,12 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
       case Message.Evict evict -> prefetchPatient(evict.team(), evict.patient());
       case Message.Reassign reassign when featureLevel == FeatureLevel.INITIAL ->
           prefetchHome(reassign.team(), reassign.patient(), PatientImage::loadAllPages);
-      case Message.Reassign reassign -> prefetchPatient(reassign.team(), reassign.patient());
+      case Message.Reassign reassign -> {
+        PatientCopy home = prefetchPatient(reassign.team(), reassign.patient());
+        if (home != null) {
+          partition.store.attempt(prefetch, home::listHeldWrites);
+        }
+      }
       case Message.PurgeRecords purge ->
           prefetchHome(purge.team(), purge.patient(), image -> image.loadRecords(purge.records()));
       case Message.Report report -> prefetchTarget(report.target());

@@ -53,7 +53,7 @@ public final class HeldListing {
 
   /** Lists {@code copy} exactly if it has held writes. */
   void updateCopy(PatientCopy copy) {
-    if (copy.getHeldWrites().isEmpty()) {
+    if (copy.getHeldTotals().isEmpty()) {
       removeCopy(copy);
     } else if (!containsPatient(copy.getPatient())) {
       rows.add(new Row(copy.getPatient(), copy.getAdmission().team()).toValue());

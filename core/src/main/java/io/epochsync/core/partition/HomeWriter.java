@@ -133,9 +133,9 @@ record HomeWriter(
         mutation.operations().excludeRecords(copy.findPurgedRecords(mutation.operations()));
     // Increasing times keep the order of arrival within an entry, and across leaders' clocks.
     long heldAtMillis =
-        hasInitialRules() || copy.getHeldWrites().isEmpty()
+        hasInitialRules() || copy.getHeldTotals().isEmpty()
             ? timeMillis
-            : Math.max(timeMillis, copy.getHeldWrites().getLast().heldAtMillis() + 1);
+            : Math.max(timeMillis, copy.getHeldTotals().lastHeldAtMillis() + 1);
     long statedVersion =
         mutation.baseVersion() == Mutation.NO_BASE_VERSION ? version : mutation.baseVersion();
     return new JournalEntry(

@@ -20,7 +20,7 @@ public final class ContentExport {
   public ContentExport(PatientCopy home, PatientCopy.Role role) {
     boolean isForMirror = role == PatientCopy.Role.MIRROR;
     boolean hasLedger =
-        home.getVersion() > 0 || home.getEntryCount() > 0 || !home.getHeldWrites().isEmpty();
+        home.getVersion() > 0 || home.getEntryCount() > 0 || !home.getHeldTotals().isEmpty();
     snapshot = home.createSnapshot();
     header = home.content.createHeader();
     scope = isForMirror ? PatientImage.Scope.RECORDS : PatientImage.Scope.RECORDS_AND_LEDGER;

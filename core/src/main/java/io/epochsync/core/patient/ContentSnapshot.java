@@ -94,6 +94,11 @@ public record ContentSnapshot(
     return null;
   }
 
+  /** See {@link HomeLedger#listHeldWrites}. */
+  public @Nullable List<HeldWrite> readHeldWrites(Store store) {
+    return readImage(store, PatientImage.Scope.LEDGER, image -> image.getLedger().listHeldWrites());
+  }
+
   /** Builds the index without decoding a stored record's values. */
   @Nullable PatientIndex loadIndex(Store store) {
     StoredRows stored = readRows(store, _ -> {});

@@ -10,7 +10,7 @@ public record CopySummary(
     long keyHorizonMillis,
     List<HeldWrite> heldWrites,
     List<String> purgedRecords) {
-  /** Returns the summary of {@code home} for a team that takes {@code role}. */
+  /** Returns the summary of {@code home} for a team that takes {@code role}. It can miss. */
   public static CopySummary of(PatientCopy home, PatientCopy.Role role, Assignment assignment) {
     boolean isForMirror = role == PatientCopy.Role.MIRROR;
     return new CopySummary(
@@ -18,7 +18,7 @@ public record CopySummary(
         assignment,
         home.getVersion(),
         home.getKeyHorizonMillis(),
-        isForMirror ? List.of() : List.copyOf(home.getHeldWrites()),
+        isForMirror ? List.of() : home.listHeldWrites(),
         isForMirror ? List.of() : List.copyOf(home.getPurgedRecords()));
   }
 }

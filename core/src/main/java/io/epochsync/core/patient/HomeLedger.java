@@ -54,8 +54,12 @@ public final class HomeLedger {
     return heldMutations.get(key);
   }
 
+  /** Returns the held and discarded writes in the order of their arrival. */
   public List<HeldWrite> listHeldWrites() {
-    return getHeldMutations().stream().map(HeldMutation::write).toList();
+    return getHeldMutations().stream()
+        .map(HeldMutation::write)
+        .sorted(HeldWrite.ARRIVAL_ORDER)
+        .toList();
   }
 
   /** Returns the hashes of the records that current and former held writes name. */

@@ -11,10 +11,8 @@ import io.epochsync.core.store.Store;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -49,10 +47,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   private long changeEndOffset;
   private long purgeEndOffset;
   private long keyHorizonMillis;
-  private @Nullable NavigableSet<HeldWrite> heldWrites;
-  private long heldBytes;
-  private int discardedCount;
-  private long discardedBytes;
+  private HeldTotals held = HeldTotals.NONE;
   private @Nullable Set<String> purgedRecords;
   private @Nullable CachedImage image;
 
@@ -75,7 +70,11 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   /** What a team receives when it gains a patient or becomes its home. */
   public record Transfer(Role role, Assignment assignment, long keyHorizonMillis, byte[] image) {}
 
-  /** The stored form of a copy without its content. */
+  /**
+   * The stored form of a copy without its content.
+   *
+   * @param heldWrites what the releases up to 0.2.0 stored instead of {@code held}
+   */
   public record Row(
       Admission admission,
       PatientContent.Header content,
@@ -87,7 +86,8 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
       long keyHorizonMillis,
       List<HeldWrite> heldWrites,
       List<String> purgedRecords,
-      @Nullable Long cancellationIndex) {}
+      @Nullable Long cancellationIndex,
+      @Nullable HeldTotals held) {}
 
   private record ViewLoadKey(PatientCopy copy) {}
 
@@ -103,7 +103,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     purgeEndOffset = row.purgeEndOffset;
     keyHorizonMillis = row.keyHorizonMillis;
     cancellationIndex = Objects.requireNonNullElse(row.cancellationIndex, 0L);
-    setHeldWrites(row.heldWrites);
+    held = row.held == null ? HeldTotals.of(row.heldWrites) : row.held;
     row.purgedRecords.forEach(this::addPurgedRecord);
   }
 
@@ -179,9 +179,13 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return content.getEntryCount();
   }
 
-  /** Returns the held and discarded writes in the order of their arrival. */
-  public NavigableSet<HeldWrite> getHeldWrites() {
-    return heldWrites == null ? Collections.emptyNavigableSet() : heldWrites;
+  public HeldTotals getHeldTotals() {
+    return held;
+  }
+
+  /** Returns the held and discarded writes in the order of their arrival. It can miss. */
+  public List<HeldWrite> listHeldWrites() {
+    return held.isEmpty() ? List.of() : getImage().getLedger().listHeldWrites();
   }
 
   /** Returns the purged records. A mirror lacks those that were purged before its admission. */
@@ -205,15 +209,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   /** Returns the size of the held and discarded writes. */
   public long getHeldBytes() {
-    return heldBytes;
-  }
-
-  int getDiscardedCount() {
-    return discardedCount;
-  }
-
-  long getDiscardedBytes() {
-    return discardedBytes;
+    return held.byteCount();
   }
 
   public ContentSnapshot createSnapshot() {
@@ -321,9 +317,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   /** Drops the held writes that purges have emptied. Call it after the last record of a purge. */
   public void dropPurgedHeldWrites() {
-    if (heldWrites != null) {
-      setHeldWrites(getImage().getLedger().listHeldWrites());
-    }
+    held = HeldTotals.of(listHeldWrites());
   }
 
   /** Appends {@code entry} to the journal, and lists its held write if it has one. */
@@ -370,7 +364,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
       view.followEntry(entry);
     }
     if (entry.held() != null) {
-      addHeldWrite(entry.held());
+      held = held.addWrite(entry.held());
     }
   }
 
@@ -379,8 +373,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     appendEntry(
         JournalEntry.ofAction(
             JournalEntry.Kind.DISCARDED, write.key(), version, actor, timeMillis));
-    removeHeldWrite(write);
-    addHeldWrite(write.markDiscarded());
+    held = held.removeWrite(write).addWrite(write.markDiscarded());
   }
 
   /** Erases the discarded write that {@code purgeId} stands for. That takes no version. */
@@ -388,12 +381,15 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     appendEntry(
         JournalEntry.of(JournalEntry.Kind.RECORD_PURGED, purgeId, version, Operations.EMPTY));
     addPurgedRecord(purgeId);
+    markGrown();
   }
 
-  /** Removes a write that is no longer held. */
+  /** Uncounts {@code write}, which the last entry has removed from the ledger. It can miss. */
   public void removeHeldWrite(HeldWrite write) {
-    Objects.requireNonNull(heldWrites).remove(write);
-    heldBytes -= write.byteCount();
+    held =
+        write.heldAtMillis() < held.lastHeldAtMillis()
+            ? held.removeWrite(write)
+            : HeldTotals.of(listHeldWrites());
   }
 
   /** Makes the next checkpoint delete the rows of the content. */
@@ -425,17 +421,15 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
         changeEndOffset,
         purgeEndOffset,
         keyHorizonMillis,
-        List.copyOf(getHeldWrites()),
+        List.of(),
         List.copyOf(getPurgedRecords()),
-        cancellationIndex);
+        cancellationIndex,
+        held.isEmpty() ? null : held);
   }
 
   @Override
   protected long estimateBytes() {
-    return 340
-        + patient.length()
-        + 300L * getHeldWrites().size()
-        + 100L * getPurgedRecords().size();
+    return 340 + patient.length() + (held.isEmpty() ? 0 : 40) + 100L * getPurgedRecords().size();
   }
 
   @Override
@@ -499,7 +493,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     version = summary.version();
     keyHorizonMillis = summary.keyHorizonMillis();
     cancelDecisions();
-    setHeldWrites(summary.heldWrites());
+    held = HeldTotals.of(summary.heldWrites());
     summary.purgedRecords().forEach(this::addPurgedRecord);
     markDirty();
   }
@@ -508,26 +502,6 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     role = newRole;
     assignment = storage.assignments.internAssignment(newAssignment);
     mirrors = assignment.getMirrors();
-  }
-
-  private void setHeldWrites(List<HeldWrite> writes) {
-    heldWrites = null;
-    heldBytes = 0;
-    discardedCount = 0;
-    discardedBytes = 0;
-    writes.forEach(this::addHeldWrite);
-  }
-
-  private void addHeldWrite(HeldWrite write) {
-    if (heldWrites == null) {
-      heldWrites = new TreeSet<>(HeldWrite.ARRIVAL_ORDER);
-    }
-    heldWrites.add(write);
-    heldBytes += write.byteCount();
-    if (write.isDiscarded()) {
-      discardedCount++;
-      discardedBytes += write.byteCount();
-    }
   }
 
   private void addPurgedRecord(String record) {

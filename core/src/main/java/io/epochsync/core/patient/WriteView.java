@@ -59,11 +59,11 @@ public final class WriteView extends Cache.Item {
   }
 
   public int getHeldCount() {
-    return copy.getHeldWrites().size() - copy.getDiscardedCount() + pendingHeldCount;
+    return copy.getHeldTotals().count() - copy.getHeldTotals().discardedCount() + pendingHeldCount;
   }
 
   public long getHeldBytes() {
-    return copy.getHeldBytes() - copy.getDiscardedBytes() + pendingHeldBytes;
+    return copy.getHeldBytes() - copy.getHeldTotals().discardedBytes() + pendingHeldBytes;
   }
 
   public PatientImage getImage() {

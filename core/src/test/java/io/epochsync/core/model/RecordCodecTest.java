@@ -49,6 +49,16 @@ final class RecordCodecTest {
       List<TeamRef> teams)
       implements Shape {}
 
+  record Inner(long id, @Nullable Long addedLater) {}
+
+  record Outer(String name, Inner inner) {}
+
+  @Test
+  void recordThatEndsARowCanGainANullableComponent() {
+    assertThat(RecordCodec.of(Outer.class).decode(new byte[] {1, 'a', 7}))
+        .isEqualTo(new Outer("a", new Inner(7, null)));
+  }
+
   @Test
   void encodingOfEachTypeIsFixed() {
     Shape sample = new Sample(300, 5, true, "ab", Color.GREEN, null, List.of(new TeamRef("t", 7)));

@@ -193,7 +193,7 @@ final class ReleaseTest extends PatientFixture {
     assertThat(writeOperations("c", Operation.create("visit"))).isEqualTo(createApplied(2));
     cluster.purgePatient("p1", "order");
     assertThat(findReview("b")).isNull();
-    assertThat(cluster.getTeam(home).findCopy("p1").getHeldWrites()).isEmpty();
+    assertThat(cluster.getTeam(home).findCopy("p1").getHeldTotals().count()).isZero();
   }
 
   @Test

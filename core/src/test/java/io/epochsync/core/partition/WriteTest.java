@@ -122,7 +122,7 @@ final class WriteTest extends PatientFixture {
                 .getPartition()
                 .getHeldListing()
                 .streamHomesFrom("")
-                .flatMap(copy -> copy.getHeldWrites().stream()))
+                .flatMap(copy -> copy.listHeldWrites().stream()))
         .extracting(HeldWrite::reason)
         .containsExactly(Reason.DISCARDED);
   }

@@ -7,13 +7,17 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.HeldWriteService.HeldSummary;
 import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.store.Store;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.MutationResult.Reason;
 import java.util.ArrayList;
@@ -31,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Lists held or discarded writes. Owned by the event loop. */
 public final class HeldWriteListing {
   public static final PartitionCall<Query, Answer> LIST =
-      PartitionCall.createQuery(
+      PartitionCall.create(
           RpcTypes.LIST_HELD_WRITES, Query.class, Answer.class, HeldWriteListing::listInPartition);
 
   /** The patient, arrival time and key of a held write. No identifier contains a tilde. */
@@ -39,7 +43,9 @@ public final class HeldWriteListing {
 
   private static final String START_POSITION = "~0~";
 
-  /** Bounds the pages that a query loads while its team matches no patient. */
+  private static final long MAX_POSITION_MILLIS = 999_999_999_999_999_999L;
+
+  /** Bounds the roster pages and the ledgers that a query loads. */
   private static final int MAX_VISITED_PATIENTS = 128;
 
   private static final Comparator<HeldSummary> LISTING_ORDER =
@@ -62,6 +68,12 @@ public final class HeldWriteListing {
 
   /** The writes up to the position of {@code end}, or all if that is null. */
   record Answer(List<HeldSummary> writes, @Nullable HeldSummary end, boolean isMoving) {}
+
+  /** A home with matching writes, whose ledger any thread can read. */
+  private record Home(String patient, @Nullable TeamRef admissionTeam, ContentSnapshot content) {}
+
+  /** The homes of one answer, which ends after {@code endPatient} unless that is null. */
+  private record Selection(List<Home> homes, @Nullable String endPatient, boolean isMoving) {}
 
   HeldWriteListing(DataContext context) {
     this.context = context;
@@ -128,17 +140,27 @@ public final class HeldWriteListing {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static Answer listInPartition(Partition state, Query query) {
+  private static CompletableFuture<Answer> listInPartition(PartitionReplica replica, Query query) {
+    return replica
+        .getGroup()
+        .confirmLeadership()
+        .thenCompose(_ -> replica.loader.runQuery(state -> selectHomes(state, query)))
+        .thenCompose(
+            selection ->
+                selection.homes.isEmpty()
+                    ? completedFuture(finishAnswer(selection, List.of()))
+                    : replica.store.runJob(
+                        EventLoop.Priority.READ, store -> readWrites(store, selection, query)));
+  }
+
+  private static Selection selectHomes(Partition state, Query query) {
     if (query.home != null && query.patient != null) {
       PatientCopy home = state.findCopy(query.home, query.patient);
       if (home == null || home.getRole() == PatientCopy.Role.MIRROR) {
-        return new Answer(List.of(), null, true);
+        return new Selection(List.of(), null, true);
       }
     }
-    // Only the time and the key take part in the order.
-    HeldWrite afterWrite =
-        new HeldWrite(query.afterKey, new Author("", ""), Reason.CONFLICT, query.afterMillis, 0);
-    List<HeldSummary> writes = new ArrayList<>();
+    List<Home> selected = new ArrayList<>();
     // A patient's ID is at or after the position of each page of its own listing.
     String firstPatient =
         query.patient == null || query.patient.compareTo(query.afterPatient) < 0
@@ -155,28 +177,53 @@ public final class HeldWriteListing {
       // The home of a patient without a team is in the partition of its directory entry.
       PatientEntry entry = state.getDirectory().findPatient(patient);
       TeamRef admissionTeam = entry == null ? null : entry.findAdmissionTeam();
-      if (query.team == null
-          || copy.getAssignment().includesTeam(query.team)
-          || (admissionTeam != null && admissionTeam.name().equals(query.team))) {
-        for (HeldWrite write :
-            patient.equals(query.afterPatient)
-                ? copy.getHeldWrites().tailSet(afterWrite, false)
-                : copy.getHeldWrites()) {
-          if (write.isDiscarded() != query.isDiscarded) {
-            continue;
-          }
+      if (copy.getHeldTotals().hasWrites(query.isDiscarded)
+          && (query.team == null
+              || copy.getAssignment().includesTeam(query.team)
+              || (admissionTeam != null && admissionTeam.name().equals(query.team)))) {
+        selected.add(new Home(patient, admissionTeam, copy.createSnapshot()));
+      }
+      if (++visitedCount == MAX_VISITED_PATIENTS) {
+        return new Selection(selected, patient, false);
+      }
+    }
+    return new Selection(selected, null, false);
+  }
+
+  /** Runs on a worker, and has one ledger in memory at a time. */
+  private static Answer readWrites(Store store, Selection selection, Query query) {
+    HeldWrite afterWrite = createPosition(query.afterMillis, query.afterKey);
+    List<HeldSummary> writes = new ArrayList<>();
+    for (Home home : selection.homes) {
+      List<HeldWrite> ledgerWrites = home.content.readHeldWrites(store);
+      if (ledgerWrites == null && query.patient != null) {
+        return new Answer(List.of(), null, true);
+      }
+      for (HeldWrite write : ledgerWrites == null ? List.<HeldWrite>of() : ledgerWrites) {
+        if (write.isDiscarded() == query.isDiscarded
+            && (!home.patient.equals(query.afterPatient)
+                || HeldWrite.ARRIVAL_ORDER.compare(write, afterWrite) > 0)) {
           if (writes.size() == query.limit) {
             return new Answer(writes, writes.getLast(), false);
           }
-          writes.add(summarizeWrite(patient, write, admissionTeam));
+          writes.add(summarizeWrite(home.patient, write, home.admissionTeam));
         }
       }
-      if (++visitedCount == MAX_VISITED_PATIENTS) {
-        return new Answer(
-            writes, summarizeWrite(patient, copy.getHeldWrites().last(), null), false);
-      }
     }
-    return new Answer(writes, null, false);
+    return finishAnswer(selection, writes);
+  }
+
+  private static Answer finishAnswer(Selection selection, List<HeldSummary> writes) {
+    HeldSummary end =
+        selection.endPatient == null
+            ? null
+            : summarizeWrite(selection.endPatient, createPosition(MAX_POSITION_MILLIS, ""), null);
+    return new Answer(writes, end, selection.isMoving);
+  }
+
+  /** Only the time and the key take part in the order. */
+  private static HeldWrite createPosition(long heldAtMillis, String key) {
+    return new HeldWrite(key, new Author("", ""), Reason.CONFLICT, heldAtMillis, 0);
   }
 
   static HeldSummary summarizeWrite(

@@ -99,7 +99,7 @@ public final class Purges {
     return new WriteAnswer(
         true,
         home.getPurgedRecords().contains(HeldWrite.createPurgeId(query.key))
-            || home.getHeldWrites().stream()
+            || home.listHeldWrites().stream()
                 .anyMatch(write -> write.isDiscarded() && write.key().equals(query.key)));
   }
 
