@@ -58,7 +58,7 @@ removals would wait for more bytes. A page with a removal ends its batch at once
 - 1,000 changes run at only 9,300/s in Chromium, because most of them are their patient's only change and cost a row.
   Segments shared by several patients would fix that, but every removal would then rewrite other patients' data. At
   0.1 s, it was not built.
-- The SQLite store runs `VACUUM` after a page with removals: 0.3 s here. `secure_delete` would be cheaper, but in the
+- The SQLite store rewrites its file after a page with removals: 0.3 s here. `secure_delete` would be cheaper, but in the
   Java client's erasure test it left purged data in the file after 30 of 1,000 purges.
 
 ## Bugs found
@@ -104,3 +104,59 @@ deleting all or every second row (of 500 or 20,000 bytes) with 0 or 3 MB free:
 
 A failed write leaves a log that fills the disk. If an earlier commit in that log needs the database file to grow, no
 checkpoint can complete, and the log's space is never returned.
+
+## Erasure on a nearly full disk
+
+Release 0.2.0 ran `VACUUM` after a removal. That needs free space for a copy of the store, and with `temp_store = MEMORY`
+as much memory. Without the space it only zeroed the deleted rows, and confirmed the purge although earlier, ordinary
+deletes had left the text in free pages.
+
+| Option | Result |
+| --- | --- |
+| Keep `VACUUM`, and stay pending without space | Not built. A nearly full tablet would keep purged text indefinitely. |
+| `VACUUM INTO` and a rename | Not built. It saves the memory but not the space, and drops the file lock for a moment. |
+| Zero the unused bytes of each page from outside SQLite | Not built. It parses the file format, and races with SQLite's cache. |
+| Move all rows to new tables in steps, with `secure_delete`, then allocate and free every free page | Chosen |
+
+One erasure in a store of 13 KB rows, alternately, three times each, on 3 cores at a load average of 27 to 36:
+
+| Store | `VACUUM` | Its added peak memory | In place | Its added peak memory |
+| --- | --- | --- | --- | --- |
+| 20 MB | 189, 242, 275 ms | 21 MB | 233, 286, 299 ms | 16 MB |
+| 200 MB | 1,532, 1,593, 1,681 ms | 214 MB | 1,990, 2,067, 2,359 ms | 33 MB |
+
+It is about 1.3 times slower, and the file does not shrink. On a tmpfs with the 20 MB store and 10 MB, 1 MB, 100 KB or no
+space free, release 0.2.0 left the text in the file each time. The new rewrite erased it each time, in 0.13 to 0.33 s.
+
+IndexedDB offers no erasure of files, so a browser never confirms. Encrypting the rows under a key that can be deleted
+would re-encrypt the store at each removal, and would still leave the plain text of migrated stores.
+
+## The removal marker
+
+Release 0.2.0 set a flag in `localStorage` when a removal could not be committed. Chromium writes that to the same full
+disk, seconds later. A flag that is set for as long as the client is open or pulling would work, but every closed tab
+would then hide all patients from a nurse who is offline. So the clear state is written in advance, and setting the
+marker deletes it: a Cache Storage entry, which is a file of its own, or the one byte of a sparse file.
+
+With Chromium's profile on a tmpfs that was kept full, the removed patient stayed hidden in 4 of 4 restarts: after a
+normal exit and after `SIGKILL`, each with and without freeing space first. On that disk an IndexedDB commit did not fail
+but blocked until the timeout. Chromium does not sync the deletion, so a power loss before the file system's next commit
+can undo it. That was not tested.
+
+## Forms and dependencies
+
+A view's `version` holds, for each record, the last own write of each field and of its deletion, and the writes on which
+no later one depends. The same summary is kept for the saves since any form was opened. A chain of saves thus has one to
+three entries in `after`, where listing every shown write would be quadratic.
+
+Release 0.2.0 compared each new write with the patient's whole queue. For writes to one record in a store in memory,
+as the range of three runs in seconds:
+
+| Writes | Queue them, 0.2.0 | Queue them now | Push them, 0.2.0 | Push them now |
+| --- | --- | --- | --- | --- |
+| 2,500 | 1.1 to 1.4 | 0.5 to 0.6 | 0.12 to 0.16 | 0.25 to 0.31 |
+| 10,000 | 29 to 38 | 1.3 to 1.5 | 0.4 to 0.5 | 0.9 to 1.5 |
+| 40,000 | | 5.3 to 5.6 | | 6.9 to 8.1 |
+
+The first version pushed 40,000 in 10.8 s, because each response and each status request scanned the queue. An index of
+dependents and one listing for each status pass removed those scans. Selecting a push still scans once for each 512 KiB.

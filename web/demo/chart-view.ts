@@ -13,7 +13,7 @@ export function renderChart(tablet: Tablet, patient: string): unknown {
   const view = tablet.views.get(patient);
   const writes = tablet.writes.filter((write) => write.patient === patient && write.result);
   const summary = view
-    ? `${getText(view.records.get('chart'), 'condition')} · version ${view.version}`
+    ? `${getText(view.records.get('chart'), 'condition')} · version ${view.version.number}`
     : `${patient} is no longer on this tablet.`;
   return html`<article class="chart" aria-label="Chart">
     <h2>${getPatientName(view)}</h2>
@@ -31,6 +31,10 @@ export function getPatientName(view: PatientView | undefined): string {
   return view ? getText(view.records.get('chart'), 'name') : 'Removed patient';
 }
 
+function formatTime(fields: ReadonlyMap<string, JsonText>, name: string): string {
+  return new Date(getText(fields, name)).toLocaleString('en', TIME_OPTIONS);
+}
+
 function renderNotes({ writes, drafts }: Tablet, { patient, version, records }: PatientView) {
   const queuedRecords = writes
     .filter((write) => write.patient === patient && !write.result)
@@ -39,12 +43,11 @@ function renderNotes({ writes, drafts }: Tablet, { patient, version, records }: 
   const hasUnsavedText = Boolean(draft?.isModified && draft.text);
   const renderNote = ([record, fields]: [string, ReadonlyMap<string, JsonText>]): unknown => {
     const text = getText(fields, 'note');
-    const time = new Date(getText(fields, 'writtenAt')).toLocaleString('en', TIME_OPTIONS);
+    const editor = getText(fields, 'editor');
     const startEdit = (): void =>
       drafts.putDraft({
         patient,
         record,
-        op: 'update',
         baseVersion: version,
         text,
         isModified: false,
@@ -53,7 +56,8 @@ function renderNotes({ writes, drafts }: Tablet, { patient, version, records }: 
       <p class="text">${text}</p>
       <div class="actions">
         <p class="hint">
-          ${getText(fields, 'author')}, ${time}
+          ${getText(fields, 'author')}, ${formatTime(fields, 'writtenAt')}
+          ${editor && `· edited by ${editor}, ${formatTime(fields, 'editedAt')}`}
           ${queuedRecords.includes(record) ? renderBadge('info', 'Queued') : ''}
         </p>
         ${renderActionButton('Edit', startEdit, { isDisabled: hasUnsavedText })}

@@ -1,4 +1,4 @@
-import type { MutationResult } from '@epochsync/client';
+import type { MutationResult, ViewVersion } from '@epochsync/client';
 import { StoredValue } from './stored-value.js';
 
 const STATUS_TIMEOUT_MILLIS = 5000;
@@ -7,9 +7,8 @@ const STATUS_TIMEOUT_MILLIS = 5000;
 export interface Draft {
   readonly patient: string;
   readonly record: string;
-  readonly op: 'create' | 'update';
-  /** The version of the chart that the author saw. */
-  readonly baseVersion: number;
+  /** The version of the chart from which an edited note was copied. A new note has none. */
+  readonly baseVersion?: ViewVersion;
   readonly text: string;
   /** False while `text` is only a copy of the chart's. */
   readonly isModified: boolean;

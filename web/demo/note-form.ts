@@ -9,7 +9,7 @@ import type { Tablet } from './tablet.js';
 export function renderNoteForm(tablet: Tablet, patient: string): unknown {
   const { drafts } = tablet;
   const view = tablet.views.get(patient);
-  const draft = drafts.findDraft(patient) ?? (view && createEmptyDraft(patient, view.version));
+  const draft = drafts.findDraft(patient) ?? (view && createEmptyDraft(patient));
   if (!draft) {
     return nothing;
   }
@@ -19,7 +19,7 @@ export function renderNoteForm(tablet: Tablet, patient: string): unknown {
   };
   const onInput = ({ target }: { target: HTMLTextAreaElement }): void =>
     drafts.putDraft({ ...draft, text: target.value, isModified: true });
-  const isEdit = draft.op === 'update';
+  const isEdit = draft.baseVersion !== undefined;
   const inputId = `note-${tablet.config.user}`;
   return html`<form @submit=${onSubmit}>
     ${view ? nothing : renderAlert('warning', 'If you save this draft, it is held for review.')}
@@ -40,9 +40,9 @@ export function renderNoteForm(tablet: Tablet, patient: string): unknown {
   </form>`;
 }
 
-function createEmptyDraft(patient: string, baseVersion: number): Draft {
+function createEmptyDraft(patient: string): Draft {
   const record = `visit-${crypto.randomUUID()}`;
-  return { patient, record, op: 'create', baseVersion, text: '', isModified: false };
+  return { patient, record, text: '', isModified: false };
 }
 
 function cancelDraft(drafts: Drafts, { patient, record, text, isModified }: Draft): void {

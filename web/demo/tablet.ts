@@ -2,7 +2,7 @@ import { formatError } from '#console/format.js';
 import { Poller } from '#console/poller.js';
 import { updatePage } from '#console/view.js';
 import { openIndexedDbStore, SyncClient } from '@epochsync/client';
-import type { PatientView, QueuedMutation } from '@epochsync/client';
+import type { OperationInput, PatientView, QueuedMutation } from '@epochsync/client';
 import type { TabletConfig } from './config.js';
 import { Drafts } from './drafts.js';
 import { StoredValue } from './stored-value.js';
@@ -56,6 +56,7 @@ export class Tablet {
     const client = await SyncClient.open({
       baseUrls,
       getToken: () => config.token,
+      user: config.user,
       store: await openIndexedDbStore(storeName),
       teamRefreshIntervalMillis: REFRESH_INTERVAL_MILLIS,
     });
@@ -83,13 +84,15 @@ export class Tablet {
     if (!draft || this.isSaving) {
       return;
     }
-    const { op, record, baseVersion, text } = draft;
-    // Every edit writes all three fields, so a release cannot give a text another author.
-    const set = { note: text, author: this.config.user, writtenAt: new Date().toISOString() };
+    const { record, baseVersion, text } = draft;
+    const [user, time] = [this.config.user, new Date().toISOString()];
+    const operation: OperationInput = baseVersion
+      ? { op: 'update', record, set: { note: text, editor: user, editedAt: time } }
+      : { op: 'create', record, set: { note: text, author: user, writtenAt: time } };
     this.isSaving = true;
     await this.runAction(async () => {
       try {
-        await this.client.write({ patient, baseVersion, operations: [{ op, record, set }] });
+        await this.client.write({ patient, baseVersion, operations: [operation] });
       } finally {
         this.isSaving = false;
       }

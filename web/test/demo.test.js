@@ -184,6 +184,17 @@ it('holds an edit of a note that changed after its form opened, beside the chart
   await waitForTexts(south.getByLabel('Notes').getByText('Glucose'), ['Glucose 182']);
 });
 
+it("keeps a note's author and time when it is edited", async () => {
+  const getHint = (tablet, hasText) =>
+    tablet.getByLabel('Notes').locator('li', { hasText }).locator('.hint');
+  const original = (await getHint(north, 'Dose').innerText()).trim();
+  await getButton(north.locator('li', { hasText: 'Dose' }), 'Edit').click();
+
+  await saveNote(north, 'Dose corrected');
+
+  await getHint(south, 'Dose corrected').getByText(`${original} · edited by`).waitFor();
+});
+
 it('erases a discarded note from the page and from storage', async () => {
   const copyCount = (await readAllText(page)).match(/Glucose 281/g).length;
   assert.ok(copyCount >= 2, 'readAllText must find the note on the page and in IndexedDB');

@@ -13,9 +13,10 @@ export {
   UnsentWritesError,
 } from './errors.js';
 export type { ClientEvents, SyncProgress } from './listeners.js';
-export type { PatientView } from './local/local-state.js';
+export type { PatientView } from './local/patient-views.js';
 export type { QueuedMutation } from './local/upload-queue.js';
 export type { Notice, RemoveReason, ResyncReason } from './protocol/events.js';
+export type { Dependency, History, ViewVersion } from './protocol/form.js';
 export type { Identity, Owner } from './protocol/identity.js';
 export { JsonText } from './protocol/json-text.js';
 export type { JsonInput } from './protocol/json-text.js';

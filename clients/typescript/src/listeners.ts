@@ -23,6 +23,8 @@ export interface ClientEvents {
   result: { readonly mutation: Mutation; readonly result: MutationResult };
   /** A request, the store or `getToken` failed, a gap is being repaired, or a listener threw. */
   error: unknown;
+  /** @internal A write that a restored server has lost was queued again. */
+  requeue: undefined;
 }
 
 /** The registered listeners. One that throws affects neither the others nor the client. */
@@ -35,6 +37,7 @@ export class Listeners {
     notice: new Set(),
     result: new Set(),
     error: new Set(),
+    requeue: new Set(),
   };
 
   /** Returns a function that removes `listener`. */

@@ -4,7 +4,8 @@ import { ClientClosedError, IdentityError } from './errors.js';
 import { Listeners } from './listeners.js';
 import type { ClientEvents } from './listeners.js';
 import { LocalDatabase } from './local/local-database.js';
-import type { LocalState, PatientView } from './local/local-state.js';
+import type { LocalState } from './local/local-state.js';
+import type { PatientView } from './local/patient-views.js';
 import type { QueuedMutation } from './local/upload-queue.js';
 import { validateEdit } from './protocol/mutation.js';
 import type { Edit } from './protocol/mutation.js';
@@ -113,12 +114,11 @@ export class SyncClient {
    * that this device has lost is queued too, and the server holds it for review.
    */
   async write(edit: Edit): Promise<string> {
-    const content = validateEdit(edit);
-    const { hasOwner, key } = await this.runAsOwner('transact', (state) => {
-      const key = state.device.createNextKey(this.config.getNowMillis());
-      state.enqueue({ key, ...content });
-      return { hasOwner: state.device.owner !== undefined, key };
-    });
+    const validEdit = validateEdit(edit);
+    const { hasOwner, key } = await this.runAsOwner('transact', async (state) => ({
+      key: await state.enqueue(validEdit),
+      hasOwner: state.device.owner !== undefined,
+    }));
     this.followingSession?.notifyWrite();
     if (!hasOwner) {
       await this.context.tokens.refreshIdentity();

@@ -120,6 +120,26 @@ it('holds a conflict by default, and reports one that it overwrites', async (con
   });
 });
 
+it('holds a write together with the save that it was built on, and applies a new form', async (context) => {
+  const { patient, openDevice } = await createScenario(context);
+  const client = await openDevice();
+  await client.sync();
+  const { version: baseVersion } = await client.getPatient(patient);
+  for (const set of [{ drug: 'paracetamol', pulse: 61 }, { dose: 1000 }]) {
+    await client.write({ ...createEdit(patient, 'chart', set), baseVersion });
+  }
+  await cluster.pushEdits([createEdit(patient, 'chart', { pulse: 62 })]);
+
+  await client.sync();
+  for (const set of [{ dose: 5 }, { dose: 10 }]) {
+    await client.write(createEdit(patient, 'chart', set));
+  }
+  await client.sync();
+
+  assert.deepEqual(await listOutcomes(client), ['held conflict', 'held depends_on_held']);
+  assert.deepEqual(await readRecords(client, patient), { chart: { pulse: '62', dose: '10' } });
+});
+
 it('holds a write after a reassignment, erases its text and learns of its release', async (context) => {
   const { team, patient, openDevice, isOnDisk } = await createScenario(context);
   const client = await openDevice();
@@ -244,7 +264,7 @@ it('applies a write once when the response to its push is lost', async (context)
   await client.sync();
 
   assert.deepEqual(duplicates, [true]);
-  assert.equal((await client.getPatient(patient)).version, version + 1);
+  assert.equal((await client.getPatient(patient)).version.number, version.number + 1);
 });
 
 it('resumes a split state after a restart', async (context) => {

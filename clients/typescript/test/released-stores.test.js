@@ -13,7 +13,7 @@ import { inspectStore } from './support/released-store.js';
 // Release 0.2.0 had already erased the text of the lost patient's held write.
 const LOST_TEXT_BY_RELEASE = { '0.1.0': '"lost text"', '0.2.0': 'erased' };
 
-function assertContent(release, { patients, writes, cursor, mutations, newKey }) {
+function assertContent(release, { patients, writes, cursor, mutations, histories, newKey }) {
   assert.deepEqual(patients, {
     p1: { chart: { pulse: '60', dose: '1.00' }, acknowledged: { note: '"acknowledged text"' } },
     p3: { admission: { note: '"admission text"' } },
@@ -59,6 +59,8 @@ function assertContent(release, { patients, writes, cursor, mutations, newKey })
   );
   assert.equal(mutations[0].baseVersion, 4);
   assert.equal(mutations[0].onConflict, 'hold');
+  assert.deepEqual(histories[mutations[0].history], { team: 'north', cursor: 'n3' });
+  assert.deepEqual([mutations[0].after, mutations[1].baseVersion], [undefined, 0]);
 }
 
 for (const release of Object.keys(LOST_TEXT_BY_RELEASE)) {

@@ -1,5 +1,6 @@
 // The client against scripted responses, for failures that a real cluster does not produce on demand.
 import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { it } from 'node:test';
 import { JsonText } from '@epochsync/client';
@@ -16,13 +17,17 @@ import {
   PATIENT,
 } from './support/scripted-client.js';
 
+function listPullMembers(pull, name) {
+  return pull.mock.calls.map((call) => JSON.parse(call.arguments[0].body)[name]);
+}
+
 it('names the invalid member of an edit and queues nothing', async (context) => {
   const client = await openClient(context);
   const edit = createEdit('p1', 'chart', { pulse: 1 });
   for (const [invalidEdit, expectedMessage] of [
     [{ ...edit, patient: 'a/b' }, /patient must be a string that matches/],
     [{ ...edit, onConflict: 'hold' }, /unknown member "onConflict"/],
-    [{ ...edit, baseVersion: -1 }, /baseVersion is -1/],
+    [{ ...edit, baseVersion: -1 }, /baseVersion must be the unchanged version of a view/],
     [{ ...edit, holdOnConflict: null }, /holdOnConflict is null/],
     [createEdit('p1', 'chart', { note: ['ab\ud83d'] }), /lone surrogate at index 2/],
     [{ ...edit, operations: [] }, /at least one element/],
@@ -194,21 +199,56 @@ for (const [description, failingCallback] of [
   });
 }
 
-it('stops showing an acknowledged write that a restored server has lost', async (context) => {
-  const handlers = {};
-  const client = await openClient(context, handlers, { retryTimeoutMillis: 1 });
-  await client.sync();
-  const expected = await client.getPatient(PATIENT);
-  await client.write(createEdit(PATIENT, 'lost', {}));
-  handlers.pull = () => Response.json({ code: 'unauthenticated' }, { status: 401 });
-  await assert.rejects(client.sync(), { status: 401 });
-  assert.deepEqual(await client.listWrites(), []);
-  assert.ok((await client.getPatient(PATIENT)).records.has('lost'));
+for (const [description, isErasureComplete] of [
+  ['has not finished an erasure', () => false],
+  ['cannot promise an erasure', undefined],
+]) {
+  it(`confirms no removal while its store ${description}`, async (context) => {
+    const store = await openSqliteStore(':memory:');
+    const pull = context.mock.fn(DEFAULT_HANDLERS.pull);
+    const client = await openClient(context, { pull }, { store });
+    await client.sync();
 
-  handlers.pull = () => createPageResponse(encodePage({ cursor: FIRST_PAGE.cursor }));
+    store.isErasureComplete = isErasureComplete;
+    await client.sync();
+
+    assert.deepEqual(listPullMembers(pull, 'isErasurePending'), [false, true]);
+  });
+}
+
+it("confirms no removal while it has the text of a lost patient's write", async (context) => {
+  const pull = context.mock.fn(() => createPageResponse(encodePage({ cursor: 'next' })));
+  const push = ({ body }) =>
+    Response.json({
+      results: [{ key: JSON.parse(body).mutations[0].key, status: 'rejected', reason: 'invalid' }],
+    });
+  const client = await openClient(context, { pull, push });
+  const key = await client.write(createEdit('lost', 'visit', { note: 'text' }));
   await client.sync();
 
-  assert.deepEqual(await client.getPatient(PATIENT), expected);
+  await client.dismissWrite(key);
+  await client.sync();
+
+  assert.deepEqual(listPullMembers(pull, 'isErasurePending'), [true, true, false]);
+});
+
+it('sends its version, and an ID that its store keeps across a wipe and a restart', async (context) => {
+  const pull = context.mock.fn(DEFAULT_HANDLERS.pull);
+  const path = join(createTemporaryDirectory(), 'store.db');
+  for (const storePath of [path, path, ':memory:']) {
+    const client = await openClient(context, { pull }, { store: await openSqliteStore(storePath) });
+    await client.sync();
+    await client.wipe();
+    await client.close();
+  }
+
+  const [first, second, third] = listPullMembers(pull, 'store');
+  assert.ok(first && first === second && first !== third);
+  const { version } = JSON.parse(readFileSync(new URL('../package.json', import.meta.url)));
+  assert.equal(
+    pull.mock.calls[0].arguments[0].headers['Epochsync-Client'],
+    `typescript/${version}`,
+  );
 });
 
 it('fails a running sync and later calls when it is closed', async (context) => {

@@ -5,13 +5,16 @@ import type { WriteBatch } from '../store/store.js';
 
 const OWNER_KEY = 'owner';
 const FOREIGN_IDENTITY_KEY = 'foreignIdentity';
+const STORE_ID_KEY = 'storeId';
 const LAST_KEY_MILLIS_KEY = 'lastKeyMillis';
 
 /**
- * The identity that the store belongs to, and the timestamp of its newest idempotency key. Methods
+ * The store's ID, the identity that it belongs to, and the timestamp of its newest idempotency key. Methods
  * change memory at once and add their writes to `batch`.
  */
 export class DeviceRecord {
+  /** Distinguishes the stores of one device, each of which confirms its own erasures. */
+  storeId: string | undefined;
   owner: Owner | undefined;
   /** The identity of the last token, if that was not the owner's. */
   foreignIdentity: Identity | undefined;
@@ -23,12 +26,21 @@ export class DeviceRecord {
     metadata: ReadonlyMap<string, string>,
     storedKeys: readonly string[],
   ) {
+    this.storeId = metadata.get(STORE_ID_KEY);
     this.owner = parseRow(metadata.get(OWNER_KEY));
     this.foreignIdentity = parseRow(metadata.get(FOREIGN_IDENTITY_KEY));
     this.lastKeyMillis = storedKeys.reduce(
       (maxMillis, key) => Math.max(maxMillis, getKeyMillis(key)),
       Number(metadata.get(LAST_KEY_MILLIS_KEY) ?? 0),
     );
+  }
+
+  /** Sets the ID, unless the store has one. */
+  setStoreId(storeId: string | undefined): void {
+    if (storeId && !this.storeId) {
+      this.storeId = storeId;
+      this.batch.metadata.set(STORE_ID_KEY, storeId);
+    }
   }
 
   /** Makes `identity` the owner, unless the store has one. Adds the device to a named user. */
@@ -83,7 +95,12 @@ export class DeviceRecord {
     this.writeLastKeyMillis();
   }
 
-  writeLastKeyMillis(): void {
+  writeRowsThatOutliveWipe(): void {
+    this.batch.metadata.set(STORE_ID_KEY, this.storeId ?? null);
+    this.writeLastKeyMillis();
+  }
+
+  private writeLastKeyMillis(): void {
     this.batch.metadata.set(LAST_KEY_MILLIS_KEY, String(this.lastKeyMillis));
   }
 

@@ -60,7 +60,12 @@ export class LocalDatabase {
         this.deferredActions.push((state) => state.hideTeams(state.replica.teams.keys()));
       }
       this.state = this.createState();
-      await this.runDeferrable((state) => state.device.bindOwner(owner));
+      const storeId = crypto.randomUUID();
+      await this.runDeferrable((state) => {
+        state.device.setStoreId(storeId);
+        state.device.bindOwner(owner);
+        state.addMissingHistories();
+      });
     });
   }
 
@@ -80,8 +85,14 @@ export class LocalDatabase {
     });
   }
 
-  isErasureComplete(): boolean {
-    return this.store.isErasureComplete();
+  /** Returns whether the files may hold text that was removed, or whose purge no pull would report. */
+  isErasurePending(): Promise<boolean> {
+    return this.read(
+      ({ writes }) =>
+        this.deferredActions.length > 0 ||
+        !this.store.isErasureComplete() ||
+        writes.hasTextOfLostPatient(),
+    );
   }
 
   /**
@@ -109,7 +120,7 @@ export class LocalDatabase {
     });
   }
 
-  /** Erases everything but the newest key's timestamp, unless `checkCanWipe` throws. */
+  /** Erases the store, unless `checkCanWipe` throws. */
   wipe(force: boolean): Promise<void> {
     return this.runExclusive(async () => {
       await this.runTransaction((state) => {
@@ -243,10 +254,13 @@ export class LocalDatabase {
 
   private notifyListeners(state: LocalState): void {
     state.detectVisibilityChanges();
-    const { results, patients } = state.takeEvents();
+    const { results, patients, hasRequeued } = state.takeEvents();
     results.forEach((event) => this.listeners.emit('result', event));
     if (patients.length > 0) {
       this.listeners.emit('change', { patients });
+    }
+    if (hasRequeued) {
+      this.listeners.emit('requeue', undefined);
     }
   }
 }

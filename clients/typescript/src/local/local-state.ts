@@ -1,32 +1,20 @@
 import { UnsentWritesError } from '../errors.js';
 import type { ClientEvents } from '../listeners.js';
 import type { Notice, Page } from '../protocol/events.js';
-import type { Mutation } from '../protocol/mutation.js';
-import { applyOperations } from '../protocol/operations.js';
-import type { Records } from '../protocol/operations.js';
+import type { ValidEdit } from '../protocol/mutation.js';
 import { WriteBatch } from '../store/store.js';
 import type { Store } from '../store/store.js';
 import { DeviceRecord } from './device-record.js';
 import { applyPage, applyRemovals } from './page-applier.js';
 import type { PageOutcome } from './page-applier.js';
+import { PatientViews } from './patient-views.js';
+import type { PatientView } from './patient-views.js';
+import { RecentSaves } from './recent-saves.js';
 import { Replica } from './replica.js';
 import type { TeamReplica } from './replica.js';
 import { UploadQueue } from './upload-queue.js';
-import { isShownOver, WriteTracker } from './write-tracker.js';
-
-/** A patient as the application sees it: the newest copy with this device's edits on top. */
-export interface PatientView {
-  readonly patient: string;
-  /** The visible teams that have a copy of the patient. */
-  readonly teams: readonly string[];
-  /** The server's version that the records are based on: the `baseVersion` of an edit of them. */
-  readonly version: number;
-  /** False while a state that was split over pages still waits for later changes. */
-  readonly isExact: boolean;
-  /** The number of mutations in `records` that the server has not answered. */
-  readonly pendingMutationCount: number;
-  readonly records: Records;
-}
+import { WriteReplayer } from './write-replayer.js';
+import { WriteTracker } from './write-tracker.js';
 
 /** The clock, and the age at which a team stops being shown. */
 export interface VisibilityPolicy {
@@ -44,22 +32,29 @@ export class LocalState {
   readonly queue: UploadQueue;
   readonly writes: WriteTracker;
   readonly device: DeviceRecord;
+  private readonly saves: RecentSaves;
+  private readonly replayer: WriteReplayer;
+  private readonly views: PatientViews;
   /** The patients whose view or writes may have changed since `takeEvents`. */
   private readonly changedPatients = new Set<string>();
   private reportedVisibleTeams: ReadonlySet<string>;
 
-  /** @param previous the state that this one replaces, whose visible teams the listeners know */
+  /** @param previous the state that this one replaces, whose saves and visible teams it keeps */
   constructor(
     store: Store,
     metadata: ReadonlyMap<string, string>,
     readonly policy: VisibilityPolicy,
     previous: LocalState | undefined,
   ) {
-    this.replica = new Replica(store, this.batch, this.changedPatients, metadata);
-    this.queue = new UploadQueue(this.batch, metadata);
-    this.writes = new WriteTracker(this.replica, this.queue, this.batch, this.changedPatients);
-    const keys = this.queue.listAll().map(({ key }) => key);
-    this.device = new DeviceRecord(this.batch, metadata, keys);
+    const { batch, changedPatients } = this;
+    const replica = (this.replica = new Replica(store, batch, changedPatients, metadata));
+    const queue = (this.queue = new UploadQueue(batch, metadata));
+    const keys = queue.listAll().map(({ key }) => key);
+    const device = (this.device = new DeviceRecord(batch, metadata, keys));
+    const saves = (this.saves = previous?.saves ?? new RecentSaves(device.lastKeyMillis));
+    this.replayer = new WriteReplayer(replica, queue, saves, device, changedPatients);
+    this.writes = new WriteTracker(replica, queue, saves, this.replayer, batch, changedPatients);
+    this.views = new PatientViews(replica, queue, this.writes, saves, device);
     this.reportedVisibleTeams = previous?.reportedVisibleTeams ?? this.getVisibleTeamIds();
   }
 
@@ -74,11 +69,14 @@ export class LocalState {
     this.reportedVisibleTeams = visibleTeams;
   }
 
-  /** Returns the results and the changed patients since the last call. */
-  takeEvents(): { results: ClientEvents['result'][]; patients: string[] } {
+  /** Ends a transaction. Returns its results and changed patients, and whether it requeued a write. */
+  takeEvents(): { results: ClientEvents['result'][]; patients: string[]; hasRequeued: boolean } {
     const patients = [...this.changedPatients];
+    const { hasRequeued } = this.replayer;
     this.changedPatients.clear();
-    return { results: this.writes.takeResults(), patients };
+    this.replayer.hasRequeued = false;
+    this.views.finishTransaction(patients);
+    return { results: this.writes.takeResults(), patients, hasRequeued };
   }
 
   /** Returns the teams that synced within `maxOfflineDurationMillis`. */
@@ -97,35 +95,27 @@ export class LocalState {
   listPatients(teams: readonly TeamReplica[]): string[] {
     const created = this.queue
       .listPatients()
-      .filter((patient) => this.writes.findCreation(patient, teams));
+      .filter((patient) => this.views.isCreating(patient, teams));
     return [...new Set([...teams.flatMap((team) => [...team.copy.keys()]), ...created])].sort();
   }
 
-  async readPatient(patient: string): Promise<PatientView | undefined> {
-    const teams = this.listVisibleTeams();
-    const copy = this.replica.findNewestCopy(patient, teams)?.copy;
-    const creation = copy ? undefined : this.writes.findCreation(patient, teams);
-    if (!copy && !creation) {
-      return undefined;
+  readPatient(patient: string): Promise<PatientView | undefined> {
+    return this.views.readPatient(patient, this.listVisibleTeams());
+  }
+
+  /** Queues `edit`, and returns its key. It must be the only change of its transaction. */
+  enqueue(edit: ValidEdit): Promise<string> {
+    return this.views.enqueue(edit, this.listVisibleTeams(), this.policy.getNowMillis());
+  }
+
+  /** Gives each write of an earlier release its team's history, which includes that of its base. */
+  addMissingHistories(): void {
+    for (const mutation of this.queue.hasLegacyMutations ? this.queue.listAll() : []) {
+      const history = this.replica.getHistory(mutation.team ?? '');
+      if (history && !mutation.after && !mutation.history) {
+        this.queue.put({ ...mutation, history });
+      }
     }
-    const records = copy ? await this.replica.readRecords(patient, copy) : new Map<string, never>();
-    const { version, throughVersion } = copy?.header ?? { version: 0, throughVersion: 0 };
-    const edits = this.queue
-      .listForPatient(patient)
-      .filter((mutation) => isShownOver(mutation, version));
-    edits.forEach(({ operations }) => {
-      applyOperations(records, operations);
-    });
-    return {
-      patient,
-      teams: teams
-        .filter((team) => team.copy.has(patient) || team.id === creation?.team)
-        .map(({ id }) => id),
-      version,
-      isExact: version >= throughVersion,
-      pendingMutationCount: edits.filter(({ result }) => !result).length,
-      records,
-    };
   }
 
   /** Returns whether an earlier release has left data here without recording its user. */
@@ -133,13 +123,11 @@ export class LocalState {
     return !this.device.owner && (this.replica.teams.size > 0 || this.queue.hasLegacyMutations);
   }
 
-  enqueue(mutation: Mutation): void {
-    this.device.recordKey(mutation.key);
-    this.writes.enqueue(mutation, this.listVisibleTeams());
-  }
-
   applyPage(team: string, answeredCursor: string | null, page: Page): PageOutcome {
     const wasResyncing = this.replica.teams.get(team)?.header.isResyncing === true;
+    if (answeredCursor === this.replica.getCursor(team)) {
+      this.replayer.replayLostWrites(team, page.events);
+    }
     const outcome = applyPage(this.replica, team, answeredCursor, page, this.policy.getNowMillis());
     this.reconcileWrites(team, outcome.notices, wasResyncing && !page.hasMore);
     return outcome;
@@ -157,6 +145,7 @@ export class LocalState {
     completeMillis: number,
   ): void {
     if (answeredCursor === this.replica.getCursor(teamId)) {
+      this.replayer.replayLostWrites(teamId, notices);
       applyRemovals(this.replica, teamId, notices);
       this.reconcileWrites(teamId, notices, false);
       const team = this.replica.teams.get(teamId);
@@ -180,6 +169,7 @@ export class LocalState {
   /** Copies the owner and the unapplied writes of `source` into this empty state. */
   restoreWrites(source: LocalState): void {
     this.device.bindOwner(source.device.owner);
+    this.device.setStoreId(source.device.storeId);
     this.device.setForeignIdentity(source.device.foreignIdentity);
     this.device.recordKey(source.device.createNextKey(0));
     source.queue.listUnapplied().forEach((mutation) => this.queue.put(mutation));
@@ -199,14 +189,15 @@ export class LocalState {
     }
   }
 
-  /** Deletes every row but the newest key's timestamp. This state must then be replaced. */
+  /** Deletes every row but the store's ID and newest key timestamp. This state must then be replaced. */
   eraseAll(storedMetadataKeys: Iterable<string>): void {
     [...this.replica.teams.values()].forEach((team) => this.replica.removeTeam(team));
     this.queue.listPatients().forEach((patient) => this.changedPatients.add(patient));
     for (const key of [...storedMetadataKeys, ...this.batch.metadata.keys()]) {
       this.batch.metadata.set(key, null);
     }
-    this.device.writeLastKeyMillis();
+    this.device.writeRowsThatOutliveWipe();
+    this.saves.forgetAll(this.device.lastKeyMillis);
     this.batch.erasesData = true;
   }
 

@@ -44,7 +44,7 @@ export function applyPage(
           ? applyChange(replica, team, event)
           : applyState(replica, team, event);
       if (gap !== undefined) {
-        replica.updateTeam(team, { cursor: null });
+        replica.updateTeam(team, { cursor: null, gapCursor: team.header.cursor });
         return { type: 'gap', notices, error: new GapError(teamId, event.patient, gap) };
       }
     }

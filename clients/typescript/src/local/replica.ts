@@ -1,4 +1,5 @@
 import type { ChangeEvent } from '../protocol/events.js';
+import type { History } from '../protocol/form.js';
 import { decodeValues } from '../protocol/operations.js';
 import type { EncodedOperations, EncodedValue, Records } from '../protocol/operations.js';
 import type { Store, WriteBatch } from '../store/store.js';
@@ -8,6 +9,8 @@ import { PatientCopy } from './patient-copy.js';
 
 interface TeamHeader {
   cursor: string | null;
+  /** The last cursor that a gap has cleared. */
+  gapCursor?: string | null;
   /** When the client last had every removal of the team, or 0. */
   lastSyncMillis: number;
   /** Whether a resync has deleted the team's patients and has not reached its last page. */
@@ -60,6 +63,12 @@ export class Replica {
 
   getCursor(team: string): string | null {
     return this.teams.get(team)?.header.cursor ?? null;
+  }
+
+  /** Returns the history to which the versions of the copies of `team` belong. */
+  getHistory(team: string): History | undefined {
+    const cursor = this.getCursor(team) ?? this.teams.get(team)?.header.gapCursor;
+    return cursor ? { team, cursor } : undefined;
   }
 
   getOrCreateTeam(id: string): TeamReplica {

@@ -14,14 +14,17 @@ export interface QueuedMutation extends Mutation {
   readonly purgedRecords?: readonly string[];
   /** Whether `operations` was emptied because the device lost the patient of a held or discarded write. */
   readonly isTextErased?: boolean;
-  /** @internal Whether a later write has a field in common with it. Unknown in a row of release 0.1.0. */
-  readonly isSuperseded?: boolean;
+  /** @internal Whether it was acknowledged, and then queued again after a restore. */
+  readonly wasReplayed?: boolean;
   /** @internal Whether it creates a patient that a page has already delivered or removed. */
   readonly isCreationObsolete?: boolean;
 }
 
+type KeyIndex = Map<string, Set<string>>;
 type StoredOperation = Omit<Operation, 'set'> & { readonly set: [string, string][] };
-type StoredMutation = Omit<QueuedMutation, 'operations' | 'holdOnConflict'> & {
+type StoredMutation = Omit<QueuedMutation, 'operations' | 'holdOnConflict' | 'baseVersion'> & {
+  /** Absent in a row of release 0.1.0 whose patient was not visible. */
+  readonly baseVersion?: number;
   /** Absent in a row of release 0.1.0, whose `holdOnConflict: false` was only the default. */
   readonly overwrites?: boolean;
   readonly operations: StoredOperation[];
@@ -38,6 +41,10 @@ export class UploadQueue {
     { readonly sequenceNumber: number; readonly mutation: QueuedMutation }
   >();
   private readonly mutationsByPatient = new Map<string, Map<string, QueuedMutation>>();
+  /** The keys of the mutations that show a new patient, by `PATIENT/TEAM`. */
+  private readonly creationKeys: KeyIndex = new Map();
+  /** The keys of the mutations that have an entry without a version, by the key of that entry. */
+  private readonly dependentKeys: KeyIndex = new Map();
   private nextSequenceNumber = 0;
   /** Whether the store had a mutation of release 0.1.0 or 0.2.0 when it was read. */
   readonly hasLegacyMutations: boolean;
@@ -54,19 +61,51 @@ export class UploadQueue {
       this.indexMutation(sequenceNumber, parseMutation(json));
       this.nextSequenceNumber = sequenceNumber + 1;
     }
-    this.hasLegacyMutations = this.listAll().some(({ isSuperseded }) => isSuperseded === undefined);
+    this.hasLegacyMutations = this.listAll().some(({ after }) => !after);
   }
 
   get(key: string): QueuedMutation | undefined {
     return this.entries.get(key)?.mutation;
   }
 
+  isEmpty(): boolean {
+    return this.entries.size === 0;
+  }
+
+  hasPatient(patient: string): boolean {
+    return this.mutationsByPatient.has(patient);
+  }
+
+  /** Returns whether a mutation that was not refused creates the undelivered `patient` in `team`. */
+  isCreating(patient: string, team: string): boolean {
+    return this.creationKeys.has(`${patient}/${team}`);
+  }
+
   listAll(): QueuedMutation[] {
     return Array.from(this.entries.values(), ({ mutation }) => mutation);
   }
 
-  listQueued(): QueuedMutation[] {
-    return this.listAll().filter(({ result }) => !result);
+  /**
+   * Returns the unanswered mutations of `patient`, as they are pushed. Those before an admission can
+   * create the patient too, so that their outcome does not depend on where a push ends.
+   */
+  listQueued(patient: string): QueuedMutation[] {
+    const mutations = this.listForPatient(patient).filter(({ result }) => !result);
+    const admissionIndex = mutations.findIndex(({ createPatient }) => createPatient);
+    const team = mutations[admissionIndex]?.team;
+    return admissionIndex <= 0
+      ? mutations
+      : mutations.map((mutation, index) =>
+          index < admissionIndex ? { ...mutation, team, createPatient: true } : mutation,
+        );
+  }
+
+  /** Returns the mutations that depend on one of `keys`, and do not have its version. */
+  listDependents(keys: Iterable<string>): QueuedMutation[] {
+    const dependents = new Set(
+      [...keys].flatMap((key) => [...(this.dependentKeys.get(key) ?? [])]),
+    );
+    return [...dependents].flatMap((key) => this.get(key) ?? []);
   }
 
   listHeld(patient: string): QueuedMutation[] {
@@ -100,6 +139,7 @@ export class UploadQueue {
   remove({ key, patient }: Mutation): void {
     const entry = this.entries.get(key);
     if (entry) {
+      this.updateIndexes(entry.mutation, removeKey);
       this.entries.delete(key);
       this.batch.metadata.set(`${KEY_PREFIX}${entry.sequenceNumber}`, null);
       const mutations = this.mutationsByPatient.get(patient);
@@ -110,11 +150,41 @@ export class UploadQueue {
   }
 
   private indexMutation(sequenceNumber: number, mutation: QueuedMutation): void {
+    const previous = this.get(mutation.key);
+    if (previous) {
+      this.updateIndexes(previous, removeKey);
+    }
+    this.updateIndexes(mutation, addKey);
     this.entries.set(mutation.key, { sequenceNumber, mutation });
     const mutations =
       this.mutationsByPatient.get(mutation.patient) ?? new Map<string, QueuedMutation>();
     this.mutationsByPatient.set(mutation.patient, mutations.set(mutation.key, mutation));
   }
+
+  private updateIndexes(mutation: QueuedMutation, update: typeof addKey): void {
+    const { key, patient, team = '', createPatient, isCreationObsolete, after = [] } = mutation;
+    if (createPatient && !isCreationObsolete && !isRefused(mutation)) {
+      update(this.creationKeys, `${patient}/${team}`, key);
+    }
+    after
+      .filter(({ version }) => version === undefined)
+      .forEach((entry) => update(this.dependentKeys, entry.key, key));
+  }
+}
+
+function addKey(index: KeyIndex, id: string, key: string): void {
+  index.set(id, (index.get(id) ?? new Set<string>()).add(key));
+}
+
+function removeKey(index: KeyIndex, id: string, key: string): void {
+  const keys = index.get(id);
+  if (keys?.delete(key) && keys.size === 0) {
+    index.delete(id);
+  }
+}
+
+export function isRefused({ result }: QueuedMutation): boolean {
+  return result !== undefined && result.status !== 'applied';
 }
 
 function serializeMutation({ holdOnConflict, ...mutation }: QueuedMutation): string {
@@ -130,10 +200,10 @@ function serializeMutation({ holdOnConflict, ...mutation }: QueuedMutation): str
 }
 
 function parseMutation(json: string): QueuedMutation {
-  const { overwrites, ...stored } = JSON.parse(json) as StoredMutation;
+  const { overwrites, baseVersion = 0, ...stored } = JSON.parse(json) as StoredMutation;
   const operations = stored.operations.map((operation) => ({
     ...operation,
     set: new Map(operation.set.map(([name, text]) => [name, JsonText.wrapValidated(text)])),
   }));
-  return { ...stored, operations, holdOnConflict: !overwrites };
+  return { ...stored, baseVersion, operations, holdOnConflict: !overwrites };
 }

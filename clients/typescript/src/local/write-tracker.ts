@@ -1,19 +1,27 @@
 import type { ClientEvents } from '../listeners.js';
 import type { Mutation, MutationResult, WriteStatus } from '../protocol/mutation.js';
-import { haveCommonTarget } from '../protocol/operations.js';
 import type { Operation } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
-import type { Replica, TeamReplica } from './replica.js';
+import type { RecentSaves } from './recent-saves.js';
+import type { Replica } from './replica.js';
+import { isRefused } from './upload-queue.js';
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
+import type { WriteReplayer } from './write-replayer.js';
+
+/** A mutation as it was at the request, and the server's answer for it. */
+export interface Answer<Result> {
+  readonly mutation: QueuedMutation;
+  readonly result: Result;
+}
 
 const PURGED_RESULT: MutationResult = { status: 'rejected', reason: 'purged' };
 
 /**
  * The life cycle of this device's mutations.
  *
- * - A queued one is shown on top of the copy, until a result or a purge of all its records.
- * - An applied one is shown until the copy includes it, and then leaves the queue.
- * - A held one stays until it is released or dismissed. It is queued again if the server loses it.
+ * - A queued one stays until a result or a purge of all its records.
+ * - An applied one stays until the copy includes it. Its dependents keep its version.
+ * - A held one stays until it is released or dismissed.
  * - A rejected one stays until it is dismissed.
  *
  * A purge erases the operations on its records from all of them. The loss of a patient erases the
@@ -27,58 +35,34 @@ export class WriteTracker {
   constructor(
     private readonly replica: Replica,
     private readonly queue: UploadQueue,
+    private readonly saves: RecentSaves,
+    private readonly replayer: WriteReplayer,
     private readonly batch: WriteBatch,
     private readonly changedPatients: Set<string>,
   ) {}
 
-  /** Queues `mutation`, with the version and the team of the copy that its author saw. */
-  enqueue(mutation: Mutation, visibleTeams: readonly TeamReplica[]): void {
-    const { patient } = mutation;
-    const visible = this.replica.findNewestCopy(patient, visibleTeams);
-    const newest = visible ?? this.replica.findNewestCopy(patient);
-    const earlierMutations = this.queue.listForPatient(patient);
-    const creation = newest ? undefined : earlierMutations.findLast((other) => other.createPatient);
-    const overlapping = earlierMutations.filter(({ operations }) =>
-      haveCommonTarget(operations, mutation.operations),
-    );
-    overlapping
-      .filter(({ isSuperseded }) => !isSuperseded)
-      .forEach((other) => this.putMutation({ ...other, isSuperseded: true }));
-    // The view of a new patient has no server data, whatever a hidden or lost copy had.
-    const isNewPatient =
-      !visible &&
-      (mutation.createPatient || this.findCreation(patient, visibleTeams) !== undefined);
-    const seenVersion = isNewPatient
-      ? 0
-      : (newest?.copy.header.version ?? earlierMutations.at(-1)?.baseVersion ?? 0);
-    // A queued write hides what other writers have done to its fields since its own base version.
-    const baseVersion = overlapping.reduce(
-      (version, { result, baseVersion = version }) =>
-        result ? version : Math.min(version, baseVersion),
-      mutation.baseVersion ?? seenVersion,
-    );
-    const queued = {
-      ...mutation,
-      baseVersion,
-      isSuperseded: false,
-      team: mutation.team ?? newest?.team ?? creation?.team,
-      // The notes of a new patient must reach the server even if the first write is rejected.
-      createPatient: mutation.createPatient || (creation !== undefined && !isOnServer(creation)),
-      isCreationObsolete: !mutation.createPatient && creation?.isCreationObsolete === true,
-    };
-    this.reconcileMutation(this.putMutation(queued), false);
+  /** Queues `mutation`, and returns it as it is stored. */
+  enqueue(mutation: QueuedMutation): QueuedMutation {
+    this.reconcileMutation(this.putMutation(mutation), false);
+    return this.queue.get(mutation.key) ?? mutation;
   }
 
-  /** Returns a mutation that creates the undelivered `patient` in one of `teams`, unless refused. */
-  findCreation(patient: string, teams: readonly TeamReplica[]): QueuedMutation | undefined {
+  /** Returns the version of the acknowledged write `key`, if it is known. */
+  getVersion(key: string): number | undefined {
+    const mutation = this.queue.get(key);
+    return mutation ? mutation.result?.version : this.saves.getVersion(key);
+  }
+
+  /** Returns whether the store has the text of a write whose purge no pull would report. */
+  hasTextOfLostPatient(): boolean {
     return this.queue
-      .listForPatient(patient)
-      .find(
-        (mutation) =>
-          mutation.createPatient &&
-          !mutation.isCreationObsolete &&
-          !isRefused(mutation) &&
-          teams.some(({ id }) => id === mutation.team),
+      .listAll()
+      .some(
+        ({ patient, team = '', operations, result }) =>
+          operations.length > 0 &&
+          result?.reason !== 'forbidden' &&
+          !this.replica.findNewestCopy(patient) &&
+          !this.queue.isCreating(patient, team),
       );
   }
 
@@ -94,35 +78,54 @@ export class WriteTracker {
       );
   }
 
-  /** Stores the result of a push. */
-  recordResult({ key }: Mutation, result: MutationResult): void {
-    const mutation = this.queue.get(key);
-    if (mutation && !mutation.result && result.status !== 'retry') {
+  /** Stores the results of a push. */
+  recordResults(answers: readonly Answer<MutationResult>[]): void {
+    const resolved = answers.filter(({ mutation: { key }, result }) => {
+      const mutation = this.queue.get(key);
+      if (!mutation || mutation.result || result.status === 'retry') {
+        return false;
+      }
       this.reconcileMutation(this.resolveMutation(mutation, result), false, result);
-    }
+      return true;
+    });
+    this.recordAcknowledgements(resolved);
+    this.replayer.replayPatients(collectPatients(answers.filter(isDependencyLost)));
   }
 
-  /** Stores the answer of the status call for `requested`, the mutation as it was at the request. */
-  recordStatus(requested: QueuedMutation, answer: WriteStatus): void {
-    let mutation = this.queue.get(requested.key);
-    if (requested.result?.status === 'held' && mutation?.result?.status === 'held') {
-      if (answer.status === 'applied') {
-        // It is not shown on top of the copy, because a release can keep the current values.
-        this.removeMutation(this.excludePurgedData(this.resolveMutation(mutation, answer), answer));
-        return;
-      }
-      if (answer.status === 'unknown') {
-        // The server was restored from an older copy, so only this device still has the text.
-        // A superseded write would overwrite its correction: a device does not conflict with itself.
-        if (mutation.operations.length > 0 && mutation.isSuperseded === false) {
-          mutation = this.putMutation({ ...mutation, result: undefined });
+  /** Stores the answers of a status call. */
+  recordStatuses(answers: readonly Answer<WriteStatus>[]): void {
+    const released: Answer<WriteStatus>[] = [];
+    const lost: Answer<WriteStatus>[] = [];
+    for (const answer of answers) {
+      const { mutation: requested, result } = answer;
+      let mutation = this.queue.get(requested.key);
+      if (requested.result?.status === 'held' && mutation?.result?.status === 'held') {
+        if (result.status === 'applied') {
+          // It appears with its page, because its version can be above those of later writes.
+          this.removeMutation(
+            this.excludePurgedData(this.resolveMutation(mutation, result), result),
+          );
+          released.push(answer);
+          continue;
         }
-      } else if (answer.status !== 'retry' && answer.reason !== mutation.result.reason) {
-        mutation = this.resolveMutation(mutation, answer);
+        if (result.status === 'unknown') {
+          lost.push(answer);
+        } else if (result.status !== 'retry' && result.reason !== mutation.result.reason) {
+          mutation = this.resolveMutation(mutation, result);
+        }
+      }
+      if (mutation) {
+        this.reconcileMutation(mutation, false, result);
       }
     }
-    if (mutation) {
-      this.reconcileMutation(mutation, false, answer);
+    this.recordAcknowledgements(released);
+    // The server was restored from an older copy, so only this device still has the text.
+    const lostKeys = new Set(lost.map(({ mutation }) => mutation.key));
+    for (const patient of collectPatients(lost)) {
+      this.replayer.requeueMutations(
+        patient,
+        ({ key, result }) => lostKeys.has(key) && result?.status === 'held',
+      );
     }
   }
 
@@ -138,18 +141,26 @@ export class WriteTracker {
   }
 
   /**
-   * Removes those of `mutations` that are shown on top of the copies of `team`. They were applied
-   * before a pull that is now current, so a copy lacks one only if the server has lost it.
+   * Handles those of `mutations` that the copies of `team` lack. They were applied before a pull that
+   * is now current, so the server has lost them. Each is pushed once more, and otherwise removed.
    */
-  removeAppliedMutations(team: string, mutations: readonly Mutation[]): void {
-    for (const mutation of mutations) {
+  resolveMissingMutations(team: string, mutations: readonly QueuedMutation[]): void {
+    const lostPatients = new Set<string>();
+    for (const { key, result } of mutations) {
+      const mutation = this.queue.get(key);
       if (
-        this.queue.get(mutation.key) &&
+        mutation &&
+        mutation.result === result &&
         (this.replica.findNewestCopy(mutation.patient)?.team ?? mutation.team) === team
       ) {
-        this.removeMutation(mutation);
+        if (mutation.wasReplayed || mutation.operations.length === 0) {
+          this.removeMutation(mutation);
+        } else {
+          lostPatients.add(mutation.patient);
+        }
       }
     }
+    this.replayer.replayPatients(lostPatients);
   }
 
   /** @param wasRemoved whether a page has just removed the patient from a team */
@@ -164,6 +175,24 @@ export class WriteTracker {
     const mutations = [...this.resolvedMutations.values()];
     this.resolvedMutations.clear();
     return mutations.flatMap(({ result, ...mutation }) => (result ? { mutation, result } : []));
+  }
+
+  /** Puts the versions of the applied writes among `answers` into the `after` of their dependents. */
+  private recordAcknowledgements(answers: readonly Answer<WriteStatus>[]): void {
+    const versions = new Map<string, number>();
+    for (const { mutation, result } of answers) {
+      if (result.status === 'applied' && result.version !== undefined) {
+        versions.set(mutation.key, result.version);
+        this.saves.recordAcknowledgement(mutation, result.version);
+      }
+    }
+    for (const mutation of this.queue.listDependents(versions.keys())) {
+      const after = mutation.after?.map((entry) => ({
+        ...entry,
+        version: versions.get(entry.key) ?? entry.version,
+      }));
+      this.putMutation({ ...mutation, after });
+    }
   }
 
   /** Drops what the queue no longer needs, or may no longer keep, of `stored`. */
@@ -183,7 +212,7 @@ export class WriteTracker {
     }
     const isLost = !copy && (wasRemoved || !this.isCopyExpected(mutation));
     if (result.status === 'applied') {
-      if (isLost || (copy && !isShownOver(mutation, copy.header.version))) {
+      if (isLost || (copy && (result.version ?? 0) <= copy.header.version)) {
         this.removeMutation(mutation);
       }
     } else if (
@@ -191,7 +220,7 @@ export class WriteTracker {
       operations.length > 0 &&
       (result.status === 'held' || result.reason === 'discarded')
     ) {
-      this.putMutation({ ...mutation, operations: [], isTextErased: true });
+      this.putMutation({ ...replaceOperations(mutation, []), isTextErased: true });
       this.batch.erasesData = true;
     }
   }
@@ -202,7 +231,7 @@ export class WriteTracker {
     return (
       team !== undefined &&
       !this.replica.isPatientPurged(patient) &&
-      (team.header.isResyncing || this.findCreation(patient, [team]) !== undefined)
+      (team.header.isResyncing || this.queue.isCreating(patient, teamId))
     );
   }
 
@@ -226,8 +255,7 @@ export class WriteTracker {
     const operations = mutation.operations.filter((operation) => !isPurged(operation));
     const purgedRecords = [...new Set([...(mutation.purgedRecords ?? []), ...records])];
     const erased = this.putMutation({
-      ...mutation,
-      operations,
+      ...replaceOperations(mutation, operations),
       purgedRecords,
       isPurgedDataErased: true,
     });
@@ -260,15 +288,24 @@ export class WriteTracker {
   }
 }
 
-function isOnServer({ result }: QueuedMutation): boolean {
-  return result?.status === 'applied' || result?.status === 'held';
+export function isDependencyLost({ result }: Answer<MutationResult>): boolean {
+  return result.status === 'retry' && result.reason === 'dependency_lost';
 }
 
-function isRefused({ result }: QueuedMutation): boolean {
-  return result !== undefined && result.status !== 'applied';
+function collectPatients(answers: readonly Answer<unknown>[]): Set<string> {
+  return new Set(answers.map(({ mutation }) => mutation.patient));
 }
 
-/** Returns whether `mutation` is unanswered, or applied and missing from a copy at `version`. */
-export function isShownOver({ result }: QueuedMutation, version: number): boolean {
-  return !result || (result.status === 'applied' && (result.version ?? 0) > version);
+/** Returns `mutation` with some of its operations. Its `after` no longer names the others' fields. */
+function replaceOperations(
+  mutation: QueuedMutation,
+  operations: readonly Operation[],
+): QueuedMutation {
+  const records = new Set(operations.map(({ record }) => record));
+  const after = mutation.after?.map((entry) => ({
+    ...entry,
+    fields: entry.fields.filter(([record]) => records.has(record)),
+    deletions: entry.deletions.filter((record) => records.has(record)),
+  }));
+  return { ...mutation, operations, after };
 }

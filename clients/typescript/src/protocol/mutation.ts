@@ -1,3 +1,5 @@
+import { decodeViewVersion, listRecords } from './form.js';
+import type { Dependency, Form, History, ViewVersion } from './form.js';
 import { isPlainObject, joinMembers, JsonText } from './json-text.js';
 import type { JsonInput } from './json-text.js';
 import { checkIdentifier, MAX_FIELD_NAME_BYTES, MAX_MUTATION_BYTES } from './limits.js';
@@ -18,13 +20,13 @@ export interface Edit {
   readonly patient: string;
   readonly operations: readonly OperationInput[];
   /**
-   * The patient version that the author saw, such as the `version` of the view from which a form was
-   * filled. The default is the version of the local copy, or 0 without one.
+   * What the author saw: the `version` of the view from which the form was filled. It stays valid for
+   * further saves of that form. The default is what `getPatient` returns at the time of the write.
    */
-  readonly baseVersion?: number;
+  readonly baseVersion?: ViewVersion | undefined;
   /**
-   * Whether the server holds the edit if another writer changed one of its fields after
-   * `baseVersion`. The default is true; false overwrites those changes.
+   * Whether the server holds the edit if it would replace a value that its author has not seen. The
+   * default is true; false overwrites such values.
    */
   readonly holdOnConflict?: boolean;
   /** Creates the patient in this team, unless the patient exists. */
@@ -36,12 +38,20 @@ export interface Mutation {
   readonly key: string;
   readonly patient: string;
   readonly operations: readonly Operation[];
-  /** The patient version that the author had seen. */
-  readonly baseVersion?: number | undefined;
+  /** The version of the copy that the author had seen. */
+  readonly baseVersion: number;
+  readonly history?: History | undefined;
+  /** The own writes that the author had seen on top of that copy. Absent in an earlier release's write. */
+  readonly after?: readonly Dependency[] | undefined;
   /** A routing hint, and the team of a patient that `createPatient` creates. */
   readonly team?: string | undefined;
   readonly holdOnConflict: boolean;
   readonly createPatient: boolean;
+}
+
+/** A validated copy of an `Edit`. */
+export interface ValidEdit extends Omit<Mutation, 'key' | 'baseVersion' | 'history' | 'after'> {
+  readonly form: Form | undefined;
 }
 
 /** The server's answer for one mutation. */
@@ -54,7 +64,7 @@ export interface MutationResult {
   /** The patient version of an applied mutation. */
   readonly version?: number;
   readonly duplicate?: boolean;
-  /** The fields, or whole records, that another writer changed after `baseVersion`. */
+  /** The fields, or whole records, whose current value the author had not seen. */
   readonly conflicts?: readonly { readonly record: string; readonly field?: string }[];
   /** The purged records that the mutation names. */
   readonly purgedRecords?: readonly string[];
@@ -65,7 +75,7 @@ export type WriteStatus =
   MutationResult | (Omit<MutationResult, 'status'> & { readonly status: 'unknown' });
 
 /** Validates and copies `edit`. Throws a `TypeError` or `RangeError` that names the invalid member. */
-export function validateEdit(edit: Edit): Omit<Mutation, 'key'> {
+export function validateEdit(edit: Edit): ValidEdit {
   const {
     patient,
     operations,
@@ -83,24 +93,28 @@ export function validateEdit(edit: Edit): Omit<Mutation, 'key'> {
   if (createPatient) {
     checkIdentifier('newPatientTeam', team);
   }
-  if (baseVersion !== undefined && !(Number.isSafeInteger(baseVersion) && baseVersion >= 0)) {
-    throw new RangeError(`baseVersion is ${baseVersion}, expected an integer of at least 0`);
-  }
-  const mutation = {
+  const normalizedOperations = normalizeOperations(operations);
+  return {
     patient,
-    operations: normalizeOperations(operations),
-    baseVersion,
+    operations: normalizedOperations,
+    form:
+      baseVersion === undefined
+        ? undefined
+        : decodeViewVersion(baseVersion, patient, listRecords(normalizedOperations)),
     team,
     holdOnConflict,
     createPatient,
   };
-  const byteCount = encodeUtf8(encodeMutation({ ...mutation, key: '' })).length;
+}
+
+/** Throws a `RangeError` if the server would reject `mutation` for its size. */
+export function checkMutationSize(mutation: Mutation): void {
+  const byteCount = encodeUtf8(encodeMutation(mutation)).length;
   if (byteCount > MAX_MUTATION_BYTES) {
     throw new RangeError(
-      `the edit of patient ${patient} has ${byteCount} bytes, expected at most ${MAX_MUTATION_BYTES}`,
+      `the edit of patient ${mutation.patient} has ${byteCount} bytes, expected at most ${MAX_MUTATION_BYTES}`,
     );
   }
-  return mutation;
 }
 
 function normalizeOperations(inputs: readonly OperationInput[]): Operation[] {
@@ -144,20 +158,21 @@ export function checkNoMembers(parameter: string, unknownMembers: object): void 
   }
 }
 
-/** Returns the JSON text of one element of a push request's `mutations`. */
-export function encodeMutation({
-  key,
-  patient,
-  operations,
-  baseVersion,
-  team,
-  holdOnConflict,
-  createPatient,
-}: Mutation): string {
+/**
+ * Returns the JSON text of one element of a push request's `mutations`.
+ *
+ * @param history the index of the mutation's history in the request's `histories`
+ */
+export function encodeMutation(
+  { key, patient, operations, baseVersion, after, team, holdOnConflict, createPatient }: Mutation,
+  history?: number,
+): string {
   const members = {
     key,
     patient,
     baseVersion,
+    history,
+    after: after?.map(encodeDependency),
     team,
     onConflict: holdOnConflict ? 'hold' : 'overwrite',
     createPatient: createPatient || undefined,
@@ -167,6 +182,17 @@ export function encodeMutation({
     'operations',
     `[${operations.map(encodeOperation).join(',')}]`,
   );
+}
+
+function encodeDependency({ key, version, fields, deletions }: Dependency): object {
+  const fieldsByRecord = new Map<string, string[]>(fields.map(([record]) => [record, []]));
+  fields.forEach(([record, field]) => fieldsByRecord.get(record)?.push(field));
+  return {
+    key,
+    version,
+    fields: fields.length > 0 ? Object.fromEntries(fieldsByRecord) : undefined,
+    deletions: deletions.length > 0 ? deletions : undefined,
+  };
 }
 
 function encodeOperation({ op, record, set, unset }: Operation): string {

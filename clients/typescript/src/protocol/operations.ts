@@ -177,21 +177,6 @@ export function applyOperations<Value>(
   }
 }
 
-/** Returns whether both lists write one field, or one deletes a record that the other names. */
-export function haveCommonTarget(left: readonly Operation[], right: readonly Operation[]): boolean {
-  return left.some((first) =>
-    right.some(
-      (second) =>
-        first.record === second.record &&
-        (first.op === 'delete' ||
-          second.op === 'delete' ||
-          [...first.set.keys(), ...first.unset].some(
-            (name) => second.set.has(name) || second.unset.includes(name),
-          )),
-    ),
-  );
-}
-
 export function decodeValues(records: Records<EncodedValue>): Records {
   const decoded: Records = new Map();
   for (const [record, values] of records) {

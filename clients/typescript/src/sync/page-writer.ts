@@ -2,9 +2,9 @@ import { StoreError } from '../errors.js';
 import type { DeferrableAction } from '../local/local-database.js';
 import type { LocalState } from '../local/local-state.js';
 import type { PageOutcome } from '../local/page-applier.js';
+import type { QueuedMutation } from '../local/upload-queue.js';
 import { hasAllRemovals, isRemoval } from '../protocol/events.js';
 import type { Page } from '../protocol/events.js';
-import type { Mutation } from '../protocol/mutation.js';
 import type { Attempt } from './attempt.js';
 
 interface PageResult {
@@ -22,7 +22,7 @@ export class PageWriter {
     private readonly attempt: Pick<Attempt, 'database' | 'listeners'>,
     private readonly team: string,
     public cursor: string | null,
-    private appliedMutations: readonly Mutation[],
+    private appliedMutations: readonly QueuedMutation[],
   ) {}
 
   /**
@@ -80,7 +80,7 @@ export class PageWriter {
         break;
       }
       if (!page.hasMore) {
-        state.writes.removeAppliedMutations(this.team, this.appliedMutations);
+        state.writes.resolveMissingMutations(this.team, this.appliedMutations);
       }
       cursor = page.cursor;
     }

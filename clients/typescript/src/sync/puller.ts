@@ -73,8 +73,12 @@ export async function pullTeam(
       new PageWriter(attempt, team, replica.getCursor(team), queue.listApplied()),
   );
   const requestCursor = writer.cursor;
+  // It is read after the cursor, so it covers each removal that the cursor would confirm.
+  const isErasurePending = await database.isErasurePending();
   const request = {
     cursor: requestCursor,
+    store: await database.read(({ device }) => device.storeId),
+    isErasurePending,
     maxBytes: Math.min(maxBytes, pull.pageSize.byteCount),
     follow,
   };
@@ -104,6 +108,9 @@ export async function pullTeam(
           route.forgetRedirect();
           if (hasUnconfirmedPurge || !follow) {
             return hasUnconfirmedPurge ? 'incomplete' : 'current';
+          }
+          if (isErasurePending && !(await database.isErasurePending())) {
+            return 'incomplete';
           }
         }
       }

@@ -1,8 +1,10 @@
 import { createRetryError, isRequestRefused, QuotaError } from '../errors.js';
 import type { QueuedMutation, UploadQueue } from '../local/upload-queue.js';
+import { isDependencyLost } from '../local/write-tracker.js';
 import { encodeMutation } from '../protocol/mutation.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
 import { encodeBatch, SizeLimit } from './size-limit.js';
+import type { RequestBatch } from './size-limit.js';
 
 /**
  * Bounds what a lost connection makes the client send again. A mutation has at least 120 bytes, so a
@@ -58,20 +60,22 @@ export async function pushMutations(
     push.failedPatients.clear();
     return 'finished';
   }
-  const batch = encodeBatch(mutations, push.size, encodeQueuedMutation);
+  const { batch, body } = encodePush(mutations, push.size);
   const { wasRefused } = push;
   push.wasRefused = false;
   const startMillis = performance.now();
-  const answers = await transport.push(route.selectBaseUrl(), batch).catch((error: unknown) => {
-    push.size.recordFailure(error, batch.byteCount);
-    if (batch.mutations.length === 1) {
-      push.recordFailedPatient(firstPatient);
-      push.wasRefused = isRequestRefused(error);
-    }
-    if (!isRequestRefused(error) || wasRefused) {
-      throw error;
-    }
-  });
+  const answers = await transport
+    .push(route.selectBaseUrl(), batch, body)
+    .catch((error: unknown) => {
+      push.size.recordFailure(error, batch.byteCount);
+      if (batch.mutations.length === 1) {
+        push.recordFailedPatient(firstPatient);
+        push.wasRefused = isRequestRefused(error);
+      }
+      if (!isRequestRefused(error) || wasRefused) {
+        throw error;
+      }
+    });
   if (!answers) {
     return 'incomplete';
   }
@@ -81,10 +85,17 @@ export async function pushMutations(
   ) {
     push.size.grow();
   }
-  await database.transactOrDefer(({ writes }) =>
-    answers.forEach(({ mutation, result }) => writes.recordResult(mutation, result)),
+  await database.transactOrDefer(({ writes }) => writes.recordResults(answers));
+  // After a lost dependency the patient's writes have no versions, so they can be pushed at once.
+  const replayedPatients = new Set(
+    answers
+      .filter(isDependencyLost)
+      .filter(({ mutation }) => mutation.after?.some(({ version }) => version !== undefined))
+      .map(({ mutation }) => mutation.patient),
   );
-  const retries = answers.filter(({ result }) => result.status === 'retry');
+  const retries = answers.filter(
+    ({ mutation, result }) => result.status === 'retry' && !replayedPatients.has(mutation.patient),
+  );
   const quotas = retries.flatMap(({ result: { reason } }) =>
     reason?.endsWith('_quota') ? [reason] : [],
   );
@@ -107,17 +118,47 @@ export async function pushMutations(
 /** Returns the unanswered mutations, as one non-empty list for each of `patients` that has any. */
 function listQueuedMutations(queue: UploadQueue, patients: readonly string[]): QueuedMutation[][] {
   return patients
-    .map((patient) => queue.listForPatient(patient).filter(({ result }) => !result))
+    .map((patient) => queue.listQueued(patient))
     .filter((mutations) => mutations.length > 0);
 }
 
+/** Encodes the longest prefix of `mutations` that fits in `limit`, with their histories. */
+export function encodePush(
+  mutations: readonly QueuedMutation[],
+  limit: SizeLimit,
+): { batch: RequestBatch; body: string } {
+  const historyIndexes = new Map<string, number>();
+  const batch = encodeBatch(
+    mutations,
+    limit,
+    (mutation) => encodeQueuedMutation(mutation, historyIndexes.get(encodeHistory(mutation))),
+    (mutation) => {
+      const json = encodeHistory(mutation);
+      if (json === '' || historyIndexes.has(json)) {
+        return 0;
+      }
+      historyIndexes.set(json, historyIndexes.size);
+      return json.length;
+    },
+  );
+  const histories = [...new Set(batch.mutations.map(encodeHistory))].filter(Boolean);
+  return { batch, body: `{"histories":[${histories.join(',')}],"mutations":${batch.json}}` };
+}
+
+function encodeHistory({ history }: QueuedMutation): string {
+  return history ? JSON.stringify({ team: history.team, cursor: history.cursor }) : '';
+}
+
 /** Names each purged record without a value, so that the server holds the rest for review. */
-export function encodeQueuedMutation(mutation: QueuedMutation): string {
+function encodeQueuedMutation(mutation: QueuedMutation, historyIndex: number | undefined): string {
   const placeholders = (mutation.purgedRecords ?? []).map((record) => ({
     op: 'update' as const,
     record,
     set: new Map<string, never>(),
     unset: [],
   }));
-  return encodeMutation({ ...mutation, operations: [...mutation.operations, ...placeholders] });
+  return encodeMutation(
+    { ...mutation, operations: [...mutation.operations, ...placeholders] },
+    historyIndex,
+  );
 }

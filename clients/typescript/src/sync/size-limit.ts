@@ -50,17 +50,23 @@ export class SizeLimit {
   }
 }
 
-/** Encodes the longest prefix of `mutations` that fits in `limit`, and at least one mutation. */
+/**
+ * Encodes the longest prefix of `mutations` that fits in `limit`, and at least one mutation.
+ *
+ * @param getSharedBytes returns what a mutation adds to the request outside its element
+ */
 export function encodeBatch(
   mutations: readonly QueuedMutation[],
   limit: SizeLimit,
   encodeElement: (mutation: QueuedMutation) => string,
+  getSharedBytes: (mutation: QueuedMutation) => number = () => 0,
 ): RequestBatch {
   const elements: string[] = [];
   let byteCount = 0;
   for (const mutation of mutations) {
+    const sharedBytes = getSharedBytes(mutation);
     const element = encodeElement(mutation);
-    const elementBytes = encodeUtf8(element).length;
+    const elementBytes = encodeUtf8(element).length + sharedBytes;
     if (elements.length > 0 && byteCount + elementBytes > limit.byteCount) {
       break;
     }

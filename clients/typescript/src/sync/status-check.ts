@@ -1,9 +1,12 @@
 import { createRetryError } from '../errors.js';
+import type { LocalState } from '../local/local-state.js';
 import type { QueuedMutation } from '../local/upload-queue.js';
+import { listRecords } from '../protocol/form.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
 import { encodeBatch, SizeLimit } from './size-limit.js';
 
-/** An entry has at least 60 bytes, so a request stays below the server's limit of 5,000 entries. */
+/** A request thus stays below the server's limit of 5,000 entries. */
+const MIN_ENTRY_BYTES = 60;
 const MAX_STATUS_BYTES = 64 << 10;
 const MIN_STATUS_BYTES = 1 << 10;
 
@@ -15,22 +18,22 @@ export function createStatusSizeLimit(): SizeLimit {
 export class StatusCheck {
   /** The keys that the current pass over the queue has asked for. */
   private readonly requestedKeys = new Set<string>();
+  /** What that pass has yet to ask for, last first. The queue is listed again only when this is empty. */
+  private remainingKeys: string[] = [];
   private retryCount = 0;
 
   constructor(private readonly size: SizeLimit) {}
 
-  /** `hasChanges` is whether a write is no longer held. */
+  /** `hasRelease` is whether a held write was applied. */
   async requestNextBatch({
     database,
     transport,
     route,
-  }: Attempt): Promise<{ outcome: AttemptOutcome; hasChanges: boolean }> {
-    const mutations = await database.read(({ writes }) =>
-      writes.listForStatusCheck().filter(({ key }) => !this.requestedKeys.has(key)),
-    );
+  }: Attempt): Promise<{ outcome: AttemptOutcome; hasRelease: boolean }> {
+    const mutations = await database.read((state) => this.listNextMutations(state));
     if (mutations.length === 0) {
       this.finishPass();
-      return { outcome: 'finished', hasChanges: false };
+      return { outcome: 'finished', hasRelease: false };
     }
     const batch = encodeBatch(mutations, this.size, encodeQuery);
     const answers = await transport
@@ -40,15 +43,32 @@ export class StatusCheck {
         throw error;
       });
     this.size.grow();
-    await database.transactOrDefer(({ writes }) =>
-      answers.forEach(({ mutation, result }) => writes.recordStatus(mutation, result)),
-    );
+    await database.transactOrDefer(({ writes }) => writes.recordStatuses(answers));
     answers.forEach(({ mutation }) => this.requestedKeys.add(mutation.key));
     this.retryCount += answers.filter(({ result }) => result.status === 'retry').length;
-    const hasChanges = answers.some(
-      ({ mutation, result }) => mutation.result?.status === 'held' && result.status !== 'held',
+    const hasRelease = answers.some(
+      ({ mutation, result }) => mutation.result?.status === 'held' && result.status === 'applied',
     );
-    return { outcome: 'incomplete', hasChanges };
+    return { outcome: 'incomplete', hasRelease };
+  }
+
+  private listNextMutations({ queue, writes }: LocalState): QueuedMutation[] {
+    const isDue = (key: string): boolean => !this.requestedKeys.has(key) && !!queue.get(key);
+    const { remainingKeys } = this;
+    while (remainingKeys.length > 0 && !isDue(remainingKeys.at(-1) ?? '')) {
+      remainingKeys.pop();
+    }
+    if (remainingKeys.length === 0) {
+      this.remainingKeys = writes
+        .listForStatusCheck()
+        .map(({ key }) => key)
+        .filter(isDue)
+        .reverse();
+    }
+    return this.remainingKeys
+      .slice(-MAX_STATUS_BYTES / MIN_ENTRY_BYTES)
+      .reverse()
+      .flatMap((key) => queue.get(key) ?? []);
   }
 
   /** Throws if an entry got `retry`, so that the pass is repeated after a delay. */
@@ -63,6 +83,6 @@ export class StatusCheck {
 }
 
 export function encodeQuery({ patient, key, operations }: QueuedMutation): string {
-  const records = [...new Set(operations.map(({ record }) => record))];
+  const records = listRecords(operations);
   return JSON.stringify({ patient, key, records: records.length > 0 ? records : undefined });
 }

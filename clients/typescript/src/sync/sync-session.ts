@@ -18,7 +18,7 @@ export class SyncSession {
   private readonly runner: TaskRunner;
   private readonly pulls: PullScheduler;
   private readonly pushConnections = new Semaphore(MAX_PUSH_COUNT);
-  private readonly removeListener: () => void;
+  private readonly listenerRemovers: (() => void)[];
   /** Whether a write may have been applied after the pulls began. */
   private needsFinalPull = false;
 
@@ -28,19 +28,23 @@ export class SyncSession {
   ) {
     this.runner = new TaskRunner(context, isFollowing);
     this.pulls = new PullScheduler(context, this.runner, isFollowing);
-    // No pull reports the purges of a lost patient.
-    this.removeListener = context.listeners.add('notice', ({ notice }) => {
-      if (isRemoval(notice)) {
-        this.startStatusCheck();
-      }
-    });
+    this.listenerRemovers = [
+      // No pull reports the purges of a lost patient.
+      context.listeners.add('notice', ({ notice }) => {
+        if (isRemoval(notice)) {
+          this.startStatusCheck();
+        }
+      }),
+      context.listeners.add('requeue', () => this.notifyWrite()),
+    ];
   }
 
   /** Pushes the queue and pulls every team until it is current. Throws the first task's error. */
   async syncOnce(): Promise<void> {
     this.start();
     await this.runner.awaitSuccess();
-    if (this.needsFinalPull) {
+    while (this.needsFinalPull) {
+      this.needsFinalPull = false;
       await this.startPulls();
       await this.runner.awaitSuccess();
     }
@@ -70,7 +74,7 @@ export class SyncSession {
     });
   }
 
-  /** Makes a following session push what was just queued. */
+  /** Makes the session push what was just queued. */
   notifyWrite(): void {
     this.runner.startTask('schedule', undefined, async () => {
       await this.startPushes();
@@ -80,7 +84,7 @@ export class SyncSession {
 
   /** Aborts all requests and delays, and resolves when every task has ended. */
   stop(reason?: unknown): Promise<void> {
-    this.removeListener();
+    this.listenerRemovers.forEach((removeListener) => removeListener());
     return this.runner.stop(reason);
   }
 
@@ -127,11 +131,8 @@ export class SyncSession {
   private startStatusCheck(): void {
     const check = new StatusCheck(this.context.statusSize);
     this.runner.startTask('status', undefined, async (attempt) => {
-      const { outcome, hasChanges } = await check.requestNextBatch(attempt);
-      if (hasChanges) {
-        this.needsFinalPull = true;
-        await this.startPushes();
-      }
+      const { outcome, hasRelease } = await check.requestNextBatch(attempt);
+      this.needsFinalPull ||= hasRelease;
       return outcome;
     });
   }

@@ -1,6 +1,6 @@
 import { isSecureUrl } from '../config.js';
 import { ApiError, MalformedDataError, NetworkError, TokenError } from '../errors.js';
-import type { QueuedMutation } from '../local/upload-queue.js';
+import type { Answer } from '../local/write-tracker.js';
 import { awaitWithTimeout, runAsPromise } from '../promises.js';
 import { ByteWriter } from '../protocol/bytes.js';
 import type { Page } from '../protocol/events.js';
@@ -14,22 +14,20 @@ import type { RequestBatch } from './size-limit.js';
 import type { SyncContext } from './sync-context.js';
 import type { TeamRoute } from './topology.js';
 
+/** The value of the header `Epochsync-Client`. Its version is that of package.json. */
+const CLIENT_NAME = 'typescript/0.3.0';
 const JSON_MEDIA_TYPE = 'application/json';
 /** Counted in pages of the requested size. */
 const MAX_PAGES_PER_BATCH = 4;
 const MAX_RETRY_AFTER_MILLIS = 3_600_000;
 const RESULT_STATUSES = ['applied', 'held', 'rejected', 'retry'] as const;
 
-/** A mutation as it was at the request, and the server's answer for it. */
-interface Answer<Result> {
-  readonly mutation: QueuedMutation;
-  readonly result: Result;
-}
-
 interface PullBody extends Partial<Identity> {
   readonly cursor: string | null;
   readonly maxBytes: number;
   readonly follow: boolean;
+  readonly store?: string | undefined;
+  readonly isErasurePending?: boolean;
 }
 
 interface ApiRequest {
@@ -65,9 +63,8 @@ export class Transport {
     }));
   }
 
-  push(baseUrl: string, batch: RequestBatch): Promise<Answer<MutationResult>[]> {
-    const request = { baseUrl, path: 'push', body: `{"mutations":${batch.json}}` };
-    return this.sendBatch(request, batch, RESULT_STATUSES);
+  push(baseUrl: string, batch: RequestBatch, body: string): Promise<Answer<MutationResult>[]> {
+    return this.sendBatch({ baseUrl, path: 'push', body }, batch, RESULT_STATUSES);
   }
 
   getWriteStatuses(baseUrl: string, batch: RequestBatch): Promise<Answer<WriteStatus>[]> {
@@ -191,6 +188,7 @@ export class Transport {
           Authorization: `Bearer ${token ?? (await this.getOwnerToken(signal))}`,
         }),
         Accept: mediaType,
+        'Epochsync-Client': CLIENT_NAME,
         ...(body && { 'Content-Type': JSON_MEDIA_TYPE }),
       };
       const response = await awaitNetwork(

@@ -4,7 +4,8 @@ import { LocalDatabase } from '../../dist/local/local-database.js';
 import { getKeyMillis } from '../../dist/protocol/keys.js';
 import { validateEdit } from '../../dist/protocol/mutation.js';
 import { readPages } from '../../dist/protocol/page-reader.js';
-import { encodeQueuedMutation } from '../../dist/sync/pusher.js';
+import { encodePush } from '../../dist/sync/pusher.js';
+import { SizeLimit } from '../../dist/sync/size-limit.js';
 import { encodeQuery } from '../../dist/sync/status-check.js';
 import { decodeBase64 } from './responses.js';
 
@@ -56,10 +57,15 @@ function getErrorName(promise) {
   );
 }
 
+function pairResults(mutations, results) {
+  return mutations.map((mutation, index) => ({ mutation, result: results[index] }));
+}
+
 class FixtureRunner {
   nowMillis = Date.UTC(2027, 0, 1);
   lastKeyMillis = 0;
   namesByKey = new Map();
+  formsByName = new Map();
 
   constructor(openStore) {
     this.openStore = openStore;
@@ -79,6 +85,12 @@ class FixtureRunner {
   async *runStep(step) {
     if (step.page) {
       yield* this.applyPage(step.page);
+    } else if (step.openForm) {
+      const view = await this.database.read((state) => state.readPatient(step.openForm.patient));
+      this.formsByName.set(step.openForm.name, JSON.parse(JSON.stringify(view.version)));
+    } else if (step.dismiss) {
+      const [key] = [...this.namesByKey].find(([, name]) => name === step.dismiss);
+      yield [await this.database.transact(({ writes }) => writes.dismissMutation(key)), true];
     } else if (step.write) {
       yield* this.writeEdit(step.write);
     } else if (step.push) {
@@ -122,16 +134,15 @@ class FixtureRunner {
     ];
   }
 
-  async *writeEdit({ name, onConflict, refused, ...edit }) {
-    const enqueueEdit = (state) => {
-      const content = validateEdit({
-        ...edit,
-        ...(onConflict && { holdOnConflict: onConflict === 'hold' }),
-      });
-      const key = state.device.createNextKey(this.nowMillis);
-      state.enqueue({ key, ...content });
-      return key;
-    };
+  async *writeEdit({ name, form, onConflict, refused, ...edit }) {
+    const enqueueEdit = (state) =>
+      state.enqueue(
+        validateEdit({
+          ...edit,
+          baseVersion: this.formsByName.get(form),
+          ...(onConflict && { holdOnConflict: onConflict === 'hold' }),
+        }),
+      );
     if (refused) {
       yield [await getErrorName(this.database.transact(enqueueEdit)), 'TypeError'];
       return;
@@ -143,12 +154,17 @@ class FixtureRunner {
   }
 
   async *recordResults({ expect, results }) {
-    const queued = await this.database.read(({ queue }) => queue.listQueued());
-    const actual = queued.map((mutation, index) => {
-      const { key, operations, ...members } = JSON.parse(encodeQueuedMutation(mutation));
+    const queued = await this.database.read(({ queue }) =>
+      queue.listPatients().flatMap((patient) => queue.listQueued(patient)),
+    );
+    queued.sort((left, right) => (left.key < right.key ? -1 : 1));
+    const push = JSON.parse(encodePush(queued, new SizeLimit(1, Infinity)).body);
+    const actual = push.mutations.map(({ key, operations, history, after, ...members }, index) => {
       const sent = {
         name: this.namesByKey.get(key),
         records: operations.map(({ record }) => record),
+        history: push.histories[history],
+        after: after.map(({ key, ...entry }) => ({ name: this.namesByKey.get(key), ...entry })),
         createPatient: false,
         ...members,
       };
@@ -158,7 +174,7 @@ class FixtureRunner {
     });
     yield [actual, expect];
     await this.database.transact(({ writes }) =>
-      queued.forEach((mutation, index) => writes.recordResult(mutation, results[index])),
+      writes.recordResults(pairResults(queued, results)),
     );
   }
 
@@ -170,7 +186,7 @@ class FixtureRunner {
       expect,
     ];
     await this.database.transact(({ writes }) =>
-      mutations.forEach((mutation, index) => writes.recordStatus(mutation, results[index])),
+      writes.recordStatuses(pairResults(mutations, results)),
     );
   }
 
@@ -185,7 +201,7 @@ class FixtureRunner {
     for (const [patient, expected] of Object.entries(patients)) {
       const view = await this.database.read((state) => state.readPatient(patient));
       yield [
-        view ? { version: view.version, records: formatRecords(view.records) } : null,
+        view ? { version: view.version.number, records: formatRecords(view.records) } : null,
         expected,
       ];
     }

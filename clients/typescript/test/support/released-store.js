@@ -23,6 +23,8 @@ export function restoreIndexedDb(name, { version, tables }) {
 /** Returns what a client reads from `store`, and what its first sync sends. */
 export async function inspectStore(store) {
   const requests = { teams: [], pull: [], push: [], status: [] };
+  let resolvePush;
+  const firstPush = new Promise((resolve) => (resolvePush = resolve));
   const client = await SyncClient.open({
     baseUrls: ['http://127.0.0.1'],
     getToken: () => createUnsignedToken(),
@@ -34,7 +36,12 @@ export async function inspectStore(store) {
         return Response.json({ code: 'unauthenticated' }, { status: 401 });
       }
       requests[name].push(body);
+      if (name === 'push') {
+        resolvePush(body);
+      }
       if (name === 'pull') {
+        // The page lacks the acknowledged write, so the client then pushes that again.
+        await (requests.teams.length > 0 && firstPush);
         return createPageResponse(encodePage({ cursor: body.cursor }));
       }
       const results =
@@ -63,7 +70,7 @@ export async function inspectStore(store) {
       })),
       newKey,
       cursor: requests.pull[0].cursor,
-      mutations: requests.push.flatMap(({ mutations }) => mutations),
+      ...(await firstPush),
     };
   } finally {
     await client.close();

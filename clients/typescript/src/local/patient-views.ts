@@ -1,0 +1,172 @@
+import { encodeViewVersion } from '../protocol/form.js';
+import type { Form, ViewVersion } from '../protocol/form.js';
+import { checkMutationSize } from '../protocol/mutation.js';
+import type { ValidEdit } from '../protocol/mutation.js';
+import { applyOperations } from '../protocol/operations.js';
+import type { Records } from '../protocol/operations.js';
+import type { DeviceRecord } from './device-record.js';
+import type { PatientCopy } from './patient-copy.js';
+import type { RecentSaves } from './recent-saves.js';
+import type { Replica, TeamReplica } from './replica.js';
+import { ShownWrites } from './shown-writes.js';
+import type { QueuedMutation, UploadQueue } from './upload-queue.js';
+import type { WriteTracker } from './write-tracker.js';
+
+/** A patient as the application sees it: the newest copy with this device's edits on top. */
+export interface PatientView {
+  readonly patient: string;
+  /** The visible teams that have a copy of the patient. */
+  readonly teams: readonly string[];
+  /** Everything that `records` is made of: the `baseVersion` of an edit of them. */
+  readonly version: ViewVersion;
+  /** False while a state that was split over pages still waits for later changes. */
+  readonly isExact: boolean;
+  /** The number of mutations in `records` that the server has not answered. */
+  readonly pendingMutationCount: number;
+  readonly records: Records;
+}
+
+type TeamCopy = ReturnType<Replica['findNewestCopy']>;
+
+/** Combines copies and writes into views, and states in each new write what its author saw. */
+export class PatientViews {
+  /** Extended by each write, so that a write's cost does not grow with the queue. */
+  private readonly cache = new Map<string, { copy: PatientCopy | undefined; shown: ShownWrites }>();
+  /** The write of the current transaction. */
+  private uncommittedMutation: QueuedMutation | undefined;
+
+  constructor(
+    private readonly replica: Replica,
+    private readonly queue: UploadQueue,
+    private readonly writes: WriteTracker,
+    private readonly saves: RecentSaves,
+    private readonly device: DeviceRecord,
+  ) {}
+
+  /** Returns whether this device is creating the undelivered `patient` in one of `teams`. */
+  isCreating(patient: string, teams: readonly TeamReplica[]): boolean {
+    return teams.some(({ id }) => this.queue.isCreating(patient, id));
+  }
+
+  async readPatient(
+    patient: string,
+    teams: readonly TeamReplica[],
+  ): Promise<PatientView | undefined> {
+    const source = this.replica.findNewestCopy(patient, teams);
+    if (!source && !this.isCreating(patient, teams)) {
+      return undefined;
+    }
+    const { records, shown, pendingMutationCount } = await this.combineWrites(
+      patient,
+      source?.copy,
+    );
+    const { version = 0, throughVersion = 0 } = source?.copy.header ?? {};
+    return {
+      patient,
+      teams: teams
+        .filter(({ id, copy }) => (source ? copy.has(patient) : this.queue.isCreating(patient, id)))
+        .map(({ id }) => id),
+      version: encodeViewVersion(this.createForm(patient, source, shown)),
+      isExact: version >= throughVersion,
+      pendingMutationCount,
+      records,
+    };
+  }
+
+  /** Queues `edit` under a new key, which it returns. */
+  async enqueue(
+    { form: givenForm, ...edit }: ValidEdit,
+    visibleTeams: readonly TeamReplica[],
+    nowMillis: number,
+  ): Promise<string> {
+    const { patient, operations } = edit;
+    const visible = this.replica.findNewestCopy(patient, visibleTeams);
+    const newest = visible ?? this.replica.findNewestCopy(patient);
+    // The view of a new patient has no server data, whatever a hidden or lost copy had.
+    const isNewPatient = !visible && (edit.createPatient || this.isCreating(patient, visibleTeams));
+    const source = isNewPatient ? undefined : newest;
+    const shown = await this.getShownWrites(patient, source?.copy);
+    // An edit of a lost patient has the base of the last one.
+    const previous = source || isNewPatient ? undefined : shown.lastMutation;
+    const form = givenForm ?? {
+      ...this.createForm(patient, source, shown),
+      ...(previous && { number: previous.baseVersion, history: previous.history }),
+    };
+    const creation = newest ? undefined : shown.lastCreation;
+    const status = creation?.result?.status;
+    const mutation = {
+      ...edit,
+      key: this.device.createNextKey(nowMillis),
+      baseVersion: form.number,
+      history: form.history,
+      after: this.saves
+        .listDependencies(form, operations)
+        .map((entry) => ({ ...entry, version: this.writes.getVersion(entry.key) })),
+      team: edit.team ?? newest?.team ?? creation?.team,
+      // The notes of a new patient must reach the server even if the first write is rejected.
+      createPatient:
+        edit.createPatient || (creation !== undefined && status !== 'applied' && status !== 'held'),
+      isCreationObsolete: !edit.createPatient && creation?.isCreationObsolete === true,
+    };
+    checkMutationSize(mutation);
+    this.device.recordKey(mutation.key);
+    shown.add((this.uncommittedMutation = this.writes.enqueue(mutation)));
+    return mutation.key;
+  }
+
+  /** Call it after each transaction, with the patients that the transaction has changed. */
+  finishTransaction(changedPatients: readonly string[]): void {
+    const mutation = this.uncommittedMutation;
+    this.uncommittedMutation = undefined;
+    changedPatients
+      .filter((patient) => patient !== mutation?.patient)
+      .forEach((patient) => this.cache.delete(patient));
+    if (mutation) {
+      this.saves.recordSave(mutation);
+    }
+  }
+
+  private createForm(patient: string, source: TeamCopy, shown: ShownWrites): Form {
+    return {
+      patient,
+      number: source?.copy.header.version ?? 0,
+      history: source && this.replica.getHistory(source.team),
+      lastKeyMillis: this.device.lastKeyMillis,
+      shownWrites: shown.byRecord,
+    };
+  }
+
+  private async getShownWrites(
+    patient: string,
+    copy: PatientCopy | undefined,
+  ): Promise<ShownWrites> {
+    if (!this.queue.hasPatient(patient)) {
+      // The first write needs no records. Its result is not cached, because the next one does.
+      return new ShownWrites(copy?.header.version, []);
+    }
+    let entry = this.cache.get(patient);
+    if (!entry || entry.copy !== copy) {
+      entry = { copy, shown: (await this.combineWrites(patient, copy)).shown };
+      this.cache.set(patient, entry);
+    }
+    return entry.shown;
+  }
+
+  private async combineWrites(
+    patient: string,
+    copy: PatientCopy | undefined,
+  ): Promise<{ records: Records; shown: ShownWrites; pendingMutationCount: number }> {
+    const records: Records = copy
+      ? await this.replica.readRecords(patient, copy)
+      : new Map<string, never>();
+    const shown = new ShownWrites(copy?.header.version, records.keys());
+    let pendingMutationCount = 0;
+    for (const mutation of this.queue.listForPatient(patient)) {
+      if (shown.add(mutation)) {
+        applyOperations(records, mutation.operations);
+        pendingMutationCount += mutation.result ? 0 : 1;
+      }
+    }
+    return { records, shown, pendingMutationCount };
+  }
+}

@@ -1,0 +1,119 @@
+import type { ChangeEvent, PageEvent } from '../protocol/events.js';
+import { listRecords } from '../protocol/form.js';
+import type { DeviceRecord } from './device-record.js';
+import type { RecentSaves } from './recent-saves.js';
+import type { Replica } from './replica.js';
+import type { QueuedMutation, UploadQueue } from './upload-queue.js';
+
+/**
+ * Queues writes again that a server has lost in a restore from older disks. They keep their keys and
+ * their order, so one that has survived is a duplicate, and one that has not is checked like a new one.
+ */
+export class WriteReplayer {
+  /** Whether a write was queued again since the last events were taken. */
+  hasRequeued = false;
+
+  constructor(
+    private readonly replica: Replica,
+    private readonly queue: UploadQueue,
+    private readonly saves: RecentSaves,
+    private readonly device: DeviceRecord,
+    private readonly changedPatients: Set<string>,
+  ) {}
+
+  /** Queues the acknowledged and held writes of `patients` again, and forgets their versions. */
+  replayPatients(patients: ReadonlySet<string>): void {
+    if (patients.size > 0) {
+      this.saves.forgetAcknowledgements(patients);
+    }
+    for (const patient of patients) {
+      this.requeueMutations(patient, ({ result }) => result?.status !== 'rejected');
+      for (const mutation of this.queue.listForPatient(patient)) {
+        if (mutation.after?.some(({ version }) => version !== undefined)) {
+          const after = mutation.after.map((entry) => ({ ...entry, version: undefined }));
+          this.putMutation({ ...mutation, after });
+        }
+      }
+    }
+  }
+
+  /** Replays the patients of which `events`, before they are applied, show a lost write. */
+  replayLostWrites(team: string, events: readonly PageEvent[]): void {
+    const lostPatients = new Set<string>();
+    const appliedByPatient = new Map<string, Map<number | undefined, QueuedMutation>>();
+    for (const event of this.queue.isEmpty() ? [] : events) {
+      if (event.type === 'resync' && event.reason === 'history_changed') {
+        this.listPatientsOfTeam(team).forEach((patient) => lostPatients.add(patient));
+      } else if (event.type === 'change' && this.queue.hasPatient(event.patient)) {
+        const applied = appliedByPatient.get(event.patient) ?? this.indexApplied(event.patient);
+        appliedByPatient.set(event.patient, applied);
+        const mutation = applied.get(event.version);
+        if (mutation && !mutation.wasReplayed && !this.canBeSameWrite(event, mutation)) {
+          lostPatients.add(event.patient);
+        }
+      }
+    }
+    this.replayPatients(lostPatients);
+  }
+
+  /** Queues those answered writes of `patient` again that match `predicate` and still have their text. */
+  requeueMutations(patient: string, predicate: (mutation: QueuedMutation) => boolean): void {
+    const lastKeyByRecord = new Map<string, string>();
+    for (const mutation of this.queue.listForPatient(patient)) {
+      const { key, result, operations } = mutation;
+      const records = listRecords(operations);
+      const isRequeued = result && records.length > 0 && predicate(mutation);
+      if (isRequeued) {
+        // Without `after`, a write of an earlier release would overwrite its author's corrections.
+        const earlierKeys = new Set(records.flatMap((record) => lastKeyByRecord.get(record) ?? []));
+        this.putMutation({
+          ...mutation,
+          result: undefined,
+          after:
+            mutation.after ??
+            Array.from(earlierKeys, (key) => ({ key, fields: [], deletions: [] })),
+          wasReplayed: mutation.wasReplayed === true || result.status === 'applied',
+        });
+        this.hasRequeued = true;
+      }
+      if (isRequeued || result?.status !== 'applied') {
+        records.forEach((record) => lastKeyByRecord.set(record, key));
+      }
+    }
+  }
+
+  private listPatientsOfTeam(team: string): string[] {
+    return this.queue
+      .listPatients()
+      .filter(
+        (patient) =>
+          this.replica.teams.get(team)?.copy.has(patient) === true ||
+          this.queue.listForPatient(patient).some((mutation) => mutation.team === team),
+      );
+  }
+
+  private indexApplied(patient: string): Map<number | undefined, QueuedMutation> {
+    return new Map(
+      this.queue
+        .listForPatient(patient)
+        .filter(({ result }) => result?.status === 'applied')
+        .map((mutation) => [mutation.result?.version, mutation]),
+    );
+  }
+
+  private canBeSameWrite(change: ChangeEvent, mutation: QueuedMutation): boolean {
+    const records = new Set([
+      ...listRecords(mutation.operations),
+      ...(mutation.purgedRecords ?? []),
+    ]);
+    return (
+      change.user === (this.device.owner?.user ?? change.user) &&
+      change.operations.decode().every(({ record }) => records.has(record))
+    );
+  }
+
+  private putMutation(mutation: QueuedMutation): void {
+    this.queue.put(mutation);
+    this.changedPatients.add(mutation.patient);
+  }
+}
