@@ -56,6 +56,7 @@ paths:
     post:
       operationId: pullPages
       summary: Read what follows a cursor
+      description: Without a valid token, a valid cursor still gets its removals.
       security: [{token: ["device"]}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Pull"}}}
@@ -152,6 +153,22 @@ paths:
           description: Success
           content:
             application/json: {schema: {$ref: "#/components/schemas/PatientList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/teams/{team}/devices:
+    parameters:
+      - $ref: "#/components/parameters/team"
+    get:
+      operationId: listDevices
+      summary: List the stores that sync a team
+      security: [{token: ["admin:access"]}, {token: ["admin:read"]}]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/DeviceList"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/users/{user}/devices/{device}:
     parameters:
@@ -777,6 +794,8 @@ components:
         follow: {type: boolean}
         store: {$ref: "#/components/schemas/Id"}
         isErasurePending: {type: boolean}
+        user: {$ref: "#/components/schemas/Id"}
+        device: {$ref: "#/components/schemas/Id"}
       examples:
         - {cursor: null, maxBytes: 1048576, waitSeconds: 0}
     Page:
@@ -936,14 +955,22 @@ components:
       type: object
       required: [pendingDevices]
       properties:
-        pendingDevices: {type: array, items: {$ref: "#/components/schemas/PendingDevice"}}
-    PendingDevice:
+        pendingDevices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+    DeviceList:
       type: object
-      required: [team, user, device, lastSyncAt]
+      required: [devices, next]
+      properties:
+        devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+        next: {type: [string, "null"]}
+    Device:
+      type: object
+      required: [team, user, device, store, client, lastSyncAt]
       properties:
         team: {$ref: "#/components/schemas/Id"}
         user: {$ref: "#/components/schemas/Id"}
         device: {$ref: "#/components/schemas/Id"}
+        store: {type: [string, "null"]}
+        client: {type: [string, "null"], description: The Epochsync-Client header of the last pull.}
         lastSyncAt: {$ref: "#/components/schemas/Time"}
     HeldWriteList:
       type: object
@@ -1110,7 +1137,7 @@ components:
         fencedAt: {$ref: "#/components/schemas/Time"}
         erasedAt: {anyOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
         pendingReplicas: {type: array, items: {type: integer}}
-        pendingDevices: {type: array, items: {$ref: "#/components/schemas/PendingDevice"}}
+        pendingDevices: {type: array, items: {$ref: "#/components/schemas/Device"}}
     SweepResult:
       type: object
       required: [changed, pendingPurges]

@@ -48,6 +48,13 @@ final class TeamCommands extends AdminSubcommand {
     printListing(buildPath("/teams/{}/patients", team), "patients");
   }
 
+  @Command(
+      name = "devices",
+      description = "List the stores that sync a team, with their client versions.")
+  void listDevices(@Parameters(paramLabel = "TEAM") String team) throws IOException {
+    printListing(buildPath("/teams/{}/devices", team), "devices");
+  }
+
   private int setMembership(
       String method, String team, String user, SourceVersionOption sourceVersion)
       throws IOException {

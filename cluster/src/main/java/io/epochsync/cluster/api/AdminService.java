@@ -3,6 +3,7 @@ package io.epochsync.cluster.api;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Operations;
 import java.util.List;
@@ -45,12 +46,8 @@ public interface AdminService {
   /** Whether the device was not revoked before, and whether it has ever pulled a team. */
   record DeviceRevocation(boolean isChanged, boolean wasSeen) {}
 
-  /** A device that has not confirmed a removal, and the time of its last pull. */
-  record PendingDevice(String team, String user, String device, long lastSyncMillis) {}
-
   /** A purge, the nodes that have not erased it, and the devices that have not confirmed it. */
-  record PurgeStatus(
-      Purge purge, List<Integer> pendingReplicas, List<PendingDevice> pendingDevices) {}
+  record PurgeStatus(Purge purge, List<Integer> pendingReplicas, List<DeviceSync> pendingDevices) {}
 
   /** Part of a list. {@code next} is the {@code after} of the next part, or null at the end. */
   record Listing<T>(List<T> items, @Nullable String next) {

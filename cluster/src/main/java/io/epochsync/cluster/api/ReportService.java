@@ -5,6 +5,7 @@ import io.epochsync.core.cursor.CursorExplanation;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Member;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,10 @@ public interface ReportService {
   CompletableFuture<AdminService.Listing<Member>> listMembers(
       String team, @Nullable String after, int limit);
 
+  /** Returns the stores that have pulled {@code team}, in order of user, device and store. */
+  CompletableFuture<AdminService.Listing<DeviceSync>> listDevices(
+      String team, @Nullable String after, int limit);
+
   /** Returns patients in ID order. */
   CompletableFuture<AdminService.Listing<PatientSummary>> listPatients(
       String team, @Nullable String after, int limit);
@@ -40,7 +45,7 @@ public interface ReportService {
       AuditFilter filter, @Nullable String after, int limit);
 
   /** Returns the devices that have lost {@code patient} in a team, and may still hold it. */
-  CompletableFuture<List<AdminService.PendingDevice>> listPendingDevices(String patient);
+  CompletableFuture<List<DeviceSync>> listPendingDevices(String patient);
 
   CompletableFuture<CursorExplanation> explainCursor(CursorQuery query);
 }

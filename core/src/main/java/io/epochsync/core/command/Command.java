@@ -125,5 +125,12 @@ public sealed interface Command {
   record AdvancePurges(long purgeCount, Purge.Stage stage) implements Command {}
 
   /** Records the pulls that a replica has served recently. */
-  record RecordSyncs(List<DeviceSync> syncs) implements Command {}
+  record RecordPulls(List<DeviceSync> syncs) implements Command {}
+
+  /** As {@link RecordPulls}, before feature level 3. */
+  record RecordSyncs(List<DeviceSync.Legacy> syncs) implements Command {
+    public RecordPulls toPulls() {
+      return new RecordPulls(syncs.stream().map(DeviceSync.Legacy::toSync).toList());
+    }
+  }
 }

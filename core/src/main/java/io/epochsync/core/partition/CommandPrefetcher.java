@@ -54,7 +54,8 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
       case Command.Submit submit -> prefetchTarget(submit.target(), submit.request());
       case Command.SubmitCall call -> prefetchCommand(call.submit());
       case Command.CompleteFence complete -> prefetchTarget(complete.fence().target());
-      case Command.RecordSyncs record -> record.syncs().forEach(this::prefetchDevice);
+      case Command.RecordSyncs record -> prefetchCommand(record.toPulls());
+      case Command.RecordPulls record -> record.syncs().forEach(this::prefetchDevice);
       case Command.StartTerm _,
           Command.Trim _,
           Command.RecordCall _,
@@ -146,8 +147,7 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
   private void prefetchDevice(DeviceSync sync) {
     Team team = partition.findTeam(sync.team());
     if (team != null) {
-      partition.store.attempt(
-          prefetch, () -> team.getDeviceRegistry().hasEverPulled(sync.reader()));
+      partition.store.attempt(prefetch, () -> team.getDeviceRegistry().loadRows(sync));
     }
   }
 }

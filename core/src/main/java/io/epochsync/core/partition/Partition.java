@@ -391,7 +391,8 @@ public final class Partition {
           directory
               .getPurgeLedger()
               .advancePurges(advance.purgeCount(), advance.stage(), timeMillis);
-      case Command.RecordSyncs batch ->
+      case Command.RecordSyncs batch -> applyCommand(batch.toPulls(), timeMillis);
+      case Command.RecordPulls batch ->
           batch
               .syncs()
               .forEach(sync -> getOrCreateTeam(sync.team()).getDeviceRegistry().recordSync(sync));

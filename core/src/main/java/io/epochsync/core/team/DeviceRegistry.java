@@ -8,18 +8,22 @@ import io.epochsync.core.store.PagedMap;
 import io.epochsync.core.store.RowValue;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The devices that have pulled one team. For each it keeps the access epoch up to which the device
+ * The stores that have pulled one team. For each it keeps the access epoch up to which the store
  * holds no removed data, and the time of its last pull. Every method can miss; see {@link
  * PagedMap}. Owned by the state thread.
  */
 public final class DeviceRegistry {
   /** A pull that confirms nothing new is recorded only after this time. */
   private static final long SYNC_TIME_RESOLUTION_MILLIS = 300_000;
+
+  /** The further stores of a device share one row, so that a device cannot fill the registry. */
+  private static final int MAX_STORES_PER_DEVICE = 256;
 
   private static final RecordCodec<DeviceSync> CODEC = RecordCodec.of(DeviceSync.class);
 
@@ -43,29 +47,48 @@ public final class DeviceRegistry {
   }
 
   /**
-   * Returns the last syncs of the devices after {@code reader}, or of all if it is null, in order
-   * of user and device. It includes the devices that were told to remove the team.
+   * Returns the last syncs after {@code position}, in order of user, device and store. It includes
+   * the stores that were told to remove the team.
    */
-  public Stream<DeviceSync> streamDevicesAfter(@Nullable Author reader) {
-    return devices.streamValuesAfter(reader == null ? "" : formatKey(reader)).map(RowValue::getRow);
+  public Stream<DeviceSync> streamDevicesAfter(String position) {
+    return devices.streamValuesAfter(position).map(RowValue::getRow);
   }
 
   public boolean hasEverPulled(Author reader) {
-    return devices.find(formatKey(reader)) != null;
+    return devices.find(DeviceSync.formatDevicePosition(reader)) != null
+        || streamStores(reader).findAny().isPresent();
   }
 
   /** Returns whether {@code sync} differs enough from the registry to be worth a log entry. */
   public boolean isSignificant(DeviceSync sync) {
-    DeviceSync known = findDeviceWithCopy(sync.reader());
+    DeviceSync known = findStoreWithCopy(limitStores(sync));
     return known == null
         || computeEpoch(known, sync) > known.accessEpoch()
-        || sync.timeMillis() - known.timeMillis() >= SYNC_TIME_RESOLUTION_MILLIS;
+        || sync.timeMillis() - known.timeMillis() >= SYNC_TIME_RESOLUTION_MILLIS
+        || !Objects.equals(known.client(), sync.client());
+  }
+
+  /** Looks up every row that {@link #recordSync} reads. */
+  public boolean loadRows(DeviceSync sync) {
+    devices.find(DeviceSync.formatDevicePosition(sync.reader()));
+    return isSignificant(sync);
   }
 
   /** Replicas report pulls in any order, so neither the epoch nor the time goes back. */
-  public void recordSync(DeviceSync sync) {
+  public void recordSync(DeviceSync reported) {
+    DeviceSync sync = limitStores(reported);
+    // A store that arrives with a cursor has pulled before, when its client sent no store ID.
+    boolean isUpgraded =
+        sync.store() != null
+            && sync.kind() != DeviceSync.Kind.STARTED
+            && devices.find(sync.formatPosition()) == null;
+    String devicePosition = DeviceSync.formatDevicePosition(sync.reader());
+    if ((isUpgraded || sync.kind() == DeviceSync.Kind.TEAM_REMOVED)
+        && devices.find(devicePosition) != null) {
+      devices.remove(devicePosition);
+    }
     if (sync.kind() != DeviceSync.Kind.TEAM_REMOVED) {
-      DeviceSync known = findDeviceWithCopy(sync.reader());
+      DeviceSync known = findStoreWithCopy(sync);
       devices.put(
           createValue(
               known == null
@@ -75,24 +98,32 @@ public final class DeviceRegistry {
                       known.reader(),
                       sync.kind(),
                       computeEpoch(known, sync),
-                      Math.max(known.timeMillis(), sync.timeMillis()))));
-    } else if (hasEverPulled(sync.reader())) {
-      devices.remove(formatKey(sync.reader()));
+                      Math.max(known.timeMillis(), sync.timeMillis()),
+                      known.store(),
+                      sync.client())));
     }
   }
 
-  private @Nullable DeviceSync findDeviceWithCopy(Author reader) {
-    RowValue<DeviceSync> value = devices.find(formatKey(reader));
+  private DeviceSync limitStores(DeviceSync sync) {
+    return sync.store() == null
+            || devices.find(sync.formatPosition()) != null
+            || streamStores(sync.reader()).count() < MAX_STORES_PER_DEVICE
+        ? sync
+        : sync.withoutStore();
+  }
+
+  private Stream<DeviceSync> streamStores(Author device) {
+    return streamDevicesAfter(DeviceSync.formatDevicePosition(device))
+        .takeWhile(sync -> sync.reader().equals(device));
+  }
+
+  private @Nullable DeviceSync findStoreWithCopy(DeviceSync sync) {
+    RowValue<DeviceSync> value = devices.find(sync.formatPosition());
     return value != null && value.getRow().hasCopy() ? value.getRow() : null;
   }
 
   private static RowValue<DeviceSync> createValue(DeviceSync sync) {
-    return new RowValue<>(formatKey(sync.reader()), sync);
-  }
-
-  /** A space sorts before every character of an ID. */
-  private static String formatKey(Author reader) {
-    return reader.user() + " " + reader.device();
+    return new RowValue<>(sync.formatPosition(), sync);
   }
 
   /** A known device that starts again keeps its old copy until the first page arrives. */

@@ -4,9 +4,33 @@ import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.partition.Partition;
+import org.jspecify.annotations.Nullable;
 
-/** What one pull, or the latest of many, tells about a device's copy of {@code team}. */
-public record DeviceSync(String team, Author reader, Kind kind, long accessEpoch, long timeMillis) {
+/**
+ * What one pull, or the latest of many, tells about one store's copy of {@code team}.
+ *
+ * @param store null if the client names none, which counts as one store of the device
+ * @param client the name and version of the client library, or null if it sends none
+ */
+public record DeviceSync(
+    String team,
+    Author reader,
+    Kind kind,
+    long accessEpoch,
+    long timeMillis,
+    @Nullable String store,
+    @Nullable String client) {
+  /** A pull as it was logged before feature level 3. */
+  public record Legacy(String team, Author reader, Kind kind, long accessEpoch, long timeMillis) {
+    public DeviceSync toSync() {
+      return new DeviceSync(team, reader, kind, accessEpoch, timeMillis, null, null);
+    }
+  }
+
+  /** What a pull says about its sender. See {@link io.epochsync.protocol.PullRequest}. */
+  public record Sender(
+      Author reader, @Nullable String store, @Nullable String client, boolean isErasurePending) {}
+
   /** The order of the constants is part of the storage format. */
   public enum Kind {
     /** The pull had no cursor. A new device receives nothing removed up to {@code accessEpoch}. */
@@ -21,20 +45,35 @@ public record DeviceSync(String team, Author reader, Kind kind, long accessEpoch
 
   /** Describes a pull of {@code team} from {@code position}, on a replica that is current. */
   public static DeviceSync ofPull(
-      Partition partition, Team team, Author reader, StartPosition position, long timeMillis) {
-    if (team.findDenial(reader) != null) {
-      return new DeviceSync(team.getName(), reader, Kind.REMOVAL_SENT, 0, timeMillis);
+      Partition partition, Team team, Sender sender, StartPosition position, long timeMillis) {
+    Kind kind = Kind.CONFIRMED;
+    long epoch = 0;
+    if (sender.isErasurePending) {
+      // The store still has whatever it had, so the pull confirms epoch 0.
+    } else if (team.findDenial(sender.reader) != null) {
+      kind = Kind.REMOVAL_SENT;
+    } else if (!position.hasCursor()) {
+      kind = Kind.STARTED;
+      epoch = team.getAccessEpoch();
+    } else if (position instanceof StartPosition.At(Cursor cursor)
+        && partition.hasInHistory(cursor.timeline())) {
+      epoch = cursor.accessEpoch();
     }
-    if (!position.hasCursor()) {
-      return new DeviceSync(
-          team.getName(), reader, Kind.STARTED, team.getAccessEpoch(), timeMillis);
-    }
-    long epoch =
-        position instanceof StartPosition.At(Cursor cursor)
-                && partition.hasInHistory(cursor.timeline())
-            ? cursor.accessEpoch()
-            : 0;
-    return new DeviceSync(team.getName(), reader, Kind.CONFIRMED, epoch, timeMillis);
+    return new DeviceSync(
+        team.getName(), sender.reader, kind, epoch, timeMillis, sender.store, sender.client);
+  }
+
+  /** Returns its position in the registry. A space sorts before every character of an ID. */
+  public String formatPosition() {
+    return formatDevicePosition(reader) + (store == null ? "" : " " + store);
+  }
+
+  static String formatDevicePosition(Author device) {
+    return device.user() + " " + device.device();
+  }
+
+  DeviceSync withoutStore() {
+    return new DeviceSync(team, reader, kind, accessEpoch, timeMillis, null, client);
   }
 
   /** Returns false if the device was told to remove the team. */

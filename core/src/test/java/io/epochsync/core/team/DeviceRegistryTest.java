@@ -10,6 +10,7 @@ import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
 import io.epochsync.core.testing.TestReplica;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class DeviceRegistryTest {
@@ -56,15 +57,44 @@ final class DeviceRegistryTest {
     assertThat(reloadEpochs()).containsExactly(0L);
   }
 
+  @Test
+  void eachStoreConfirmsSeparatelyAndOnlyAfterItsErasure() {
+    cluster.assignPatient("p1", NORTH);
+    reader.pullAll();
+    recordPull(new StartPosition.At(reader.getCursor()));
+    recordPull("upgraded", false, new StartPosition.At(reader.getCursor()));
+    recordPull("new", false, new StartPosition.Beginning());
+    cluster.purgePatient("p1");
+    reader.pullAll();
+    StartPosition afterPurge = new StartPosition.At(reader.getCursor());
+
+    recordPull("upgraded", true, afterPurge);
+    assertThat(reloadEpochs()).containsExactly(1L, 1L);
+    recordPull("upgraded", false, afterPurge);
+    assertThat(reloadEpochs()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void deviceCannotFillTheRegistryWithStores() {
+    IntStream.range(0, 300)
+        .forEach(index -> recordPull("store" + index, false, new StartPosition.Beginning()));
+
+    assertThat(reloadEpochs()).hasSize(257);
+  }
+
   private void recordPull(StartPosition position) {
+    recordPull(null, false, position);
+  }
+
+  private void recordPull(String store, boolean isErasurePending, StartPosition position) {
     DeviceSync sync =
         DeviceSync.ofPull(
             cluster.getLeader(NORTH).getPartition(),
             cluster.getTeam(NORTH),
-            NURSE,
+            new DeviceSync.Sender(NURSE, store, null, isErasurePending),
             position,
             cluster.getTimeMillis());
-    cluster.commitCommand(NORTH.partition(), new Command.RecordSyncs(List.of(sync)));
+    cluster.commitCommand(NORTH.partition(), new Command.RecordPulls(List.of(sync)));
   }
 
   private List<Long> reloadEpochs() {
@@ -73,7 +103,7 @@ final class DeviceRegistryTest {
     return cluster
         .getTeam(NORTH)
         .getDeviceRegistry()
-        .streamDevicesAfter(null)
+        .streamDevicesAfter("")
         .filter(DeviceSync::hasCopy)
         .map(DeviceSync::accessEpoch)
         .toList();

@@ -1,9 +1,9 @@
 package io.epochsync.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.epochsync.cluster.api.AdminService;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.server.auth.Permission;
 import io.epochsync.server.http.Request;
 import io.epochsync.server.http.Response;
@@ -104,18 +104,19 @@ final class ErasureRoutes {
         .put("erasedAt", isErased ? Documents.formatTime(purge.erasedAtMillis()) : null);
   }
 
-  private static byte[] encodeWithDevices(
-      ObjectNode document, List<AdminService.PendingDevice> devices) {
+  private static byte[] encodeWithDevices(ObjectNode document, List<DeviceSync> devices) {
     return Documents.encode(
         document.putPOJO(
             "pendingDevices", devices.stream().map(ErasureRoutes::describeDevice).toList()));
   }
 
-  private static ObjectNode describeDevice(AdminService.PendingDevice device) {
+  static ObjectNode describeDevice(DeviceSync sync) {
     return Documents.createObject()
-        .put("team", device.team())
-        .put("user", device.user())
-        .put("device", device.device())
-        .put("lastSyncAt", Documents.formatTime(device.lastSyncMillis()));
+        .put("team", sync.team())
+        .put("user", sync.reader().user())
+        .put("device", sync.reader().device())
+        .put("store", sync.store())
+        .put("client", sync.client())
+        .put("lastSyncAt", Documents.formatTime(sync.timeMillis()));
   }
 }

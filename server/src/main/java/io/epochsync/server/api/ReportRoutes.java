@@ -33,6 +33,7 @@ final class ReportRoutes {
         createAccessRoute("GET /v1/admin/teams?after&limit", this::listTeams),
         createAccessRoute("GET /v1/admin/teams/{team}/members?after&limit", this::listMembers),
         createAccessRoute("GET /v1/admin/teams/{team}/patients?after&limit", this::listPatients),
+        createAccessRoute("GET /v1/admin/teams/{team}/devices?after&limit", this::listDevices),
         Route.create(
             "GET /v1/admin/audit?patient&user&since&after&limit",
             this::listEvents,
@@ -75,6 +76,16 @@ final class ReportRoutes {
             request.findQueryIdentifier("after"),
             request.getLimit())
         .thenApply(listing -> Response.createListing("patients", listing, Function.identity()));
+  }
+
+  private CompletableFuture<Response> listDevices(Request request) {
+    return services
+        .reports()
+        .get()
+        .listDevices(
+            request.getPathParameter("team"), request.findQuery("after"), request.getLimit())
+        .thenApply(
+            listing -> Response.createListing("devices", listing, ErasureRoutes::describeDevice));
   }
 
   private CompletableFuture<Response> listEvents(Request request) {

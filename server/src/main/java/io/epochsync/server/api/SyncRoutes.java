@@ -2,6 +2,7 @@ package io.epochsync.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
@@ -29,10 +30,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** The calls of tablets. */
 final class SyncRoutes {
   private static final int MAX_WAIT_SECONDS = 300;
+  private static final Pattern CLIENT_NAME = Pattern.compile("[ -~]{1,64}");
 
   private final Supplier<SyncService> service;
   private final Executor workers;
@@ -138,10 +141,42 @@ final class SyncRoutes {
             : List.of());
   }
 
+  private static Caller identifyReader(Request request, Parameters body) {
+    if (request.principal() == null) {
+      if (!body.hasMember("cursor") || !body.hasMember("user") || !body.hasMember("device")) {
+        throw new ApiException(
+            ErrorCode.UNAUTHENTICATED,
+            "a pull needs the header Authorization: Bearer, or else cursor, user and device");
+      }
+      return new Caller(
+          body.getIdentifier("user"), body.getIdentifier("device"), false, Caller.NO_TOKEN);
+    }
+    if (body.hasMember("user") || body.hasMember("device")) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "user and device cannot be combined with a token");
+    }
+    String client = request.clientHeader();
+    if (client != null && !CLIENT_NAME.matcher(client).matches()) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          PullRequest.CLIENT_HEADER + " must have 1 to 64 printable ASCII characters");
+    }
+    return request.getCaller().withClient(client);
+  }
+
   private void pullPages(Request request, ResponseChannel channel) {
     Parameters body =
         request.parseBody(
-            "cursor", "from", "maxBytes", "waitSeconds", "follow", "store", "isErasurePending");
+            "cursor",
+            "from",
+            "maxBytes",
+            "waitSeconds",
+            "follow",
+            "store",
+            "isErasurePending",
+            "user",
+            "device");
+    Caller caller = identifyReader(request, body);
     if (body.hasMember("from")
         && (!body.getString("from").equals("head") || body.hasMember("cursor"))) {
       throw new ApiException(
@@ -165,13 +200,13 @@ final class SyncRoutes {
             body.hasMember("store") ? body.getIdentifier("store") : null,
             body.getFlag("isErasurePending"));
     if (request.acceptsOnlyOutdatedFrames()) {
-      service.get().pullForOutdatedClient(request.getCaller(), pull, channel);
+      service.get().pullForOutdatedClient(caller, pull, channel);
       return;
     }
     service
         .get()
         .pull(
-            request.getCaller(),
+            caller,
             pull,
             request.acceptsFrames()
                 ? SyncService.PageEncoding.BINARY

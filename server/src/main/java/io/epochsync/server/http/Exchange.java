@@ -1,11 +1,11 @@
 package io.epochsync.server.http;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.PullRequest;
 import io.epochsync.server.auth.Principal;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpContent;
@@ -61,6 +61,7 @@ final class Exchange {
       @Nullable Principal principal,
       Admission.@Nullable Reservation reservation,
       String acceptHeader,
+      @Nullable String clientHeader,
       int maxBodyBytes) {}
 
   Exchange(HttpConnection connection, ServerContext server) {
@@ -178,11 +179,14 @@ final class Exchange {
       corsHeaders = Cors.ANY_ORIGIN_HEADERS;
     }
     if (route.permissions().isEmpty()) {
-      return new AdmittedRequest(match, null, null, "", 0);
+      return new AdmittedRequest(match, null, null, "", null, 0);
     }
-    Principal principal =
-        server.authenticator().authenticate(head.headers().get(HttpHeaderNames.AUTHORIZATION));
-    route.authorize(principal);
+    String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+    Principal principal = null;
+    if (authorization != null || !route.options().contains(Route.Option.ACCEPTS_EXPIRED_TOKEN)) {
+      principal = server.authenticator().authenticate(authorization);
+      route.authorize(principal);
+    }
     boolean isGated = route.action() instanceof Route.GatedHandler;
     if (isGated && !head.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
       throw new ApiException(
@@ -198,8 +202,9 @@ final class Exchange {
     return new AdmittedRequest(
         match,
         principal,
-        server.admission().admitRequest(principal),
+        principal == null ? null : server.admission().admitRequest(principal),
         isGated ? head.headers().get(HttpHeaderNames.ACCEPT, "") : "",
+        isGated ? head.headers().get(PullRequest.CLIENT_HEADER) : null,
         (int) declaredBytes);
   }
 
@@ -231,7 +236,10 @@ final class Exchange {
       // The buffer grows with the received bytes, so that a declared length reserves little.
       int capacity =
           (int) Math.min(admitted.maxBodyBytes, Math.max(INITIAL_BODY_BYTES, 2 * receivedBytes));
-      requireNonNull(admitted.reservation).reserveBody(capacity);
+      // A request without a token has none, and only a small body.
+      if (admitted.reservation != null) {
+        admitted.reservation.reserveBody(capacity);
+      }
       body = Arrays.copyOf(body, capacity);
     }
     content.readBytes(body, (int) receivedBytes - byteCount, byteCount);
@@ -242,6 +250,7 @@ final class Exchange {
               admitted.match,
               admitted.principal,
               admitted.acceptHeader,
+              admitted.clientHeader,
               receivedBytes == body.length ? body : Arrays.copyOf(body, (int) receivedBytes),
               null,
               () -> !connection.isOpen());

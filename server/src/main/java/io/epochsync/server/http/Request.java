@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * An authorized request with its whole body. Getters throw {@link ApiException} for invalid input.
  *
- * @param principal null exactly if the route needs no token
+ * @param principal null if the route needs no token, or if it accepts an expired one and got none
  * @param acceptHeader the {@code Accept} header if the route returns record data, or else empty
+ * @param clientHeader the client's name and version, if the route returns record data
  * @param call null unless the route is an administrator's change
  * @param isAbandoned returns, on any thread, whether the client has closed the connection
  */
@@ -25,6 +26,7 @@ public record Request(
     Router.Match match,
     @Nullable Principal principal,
     String acceptHeader,
+    @Nullable String clientHeader,
     byte[] body,
     @Nullable AdminCall call,
     BooleanSupplier isAbandoned) {
@@ -49,7 +51,7 @@ public record Request(
   }
 
   Request withCall(AdminCall newCall) {
-    return new Request(match, principal, acceptHeader, body, newCall, isAbandoned);
+    return new Request(match, principal, acceptHeader, clientHeader, body, newCall, isAbandoned);
   }
 
   /** Returns the subject of the token. */

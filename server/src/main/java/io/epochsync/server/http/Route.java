@@ -27,7 +27,7 @@ public record Route(
     Action action) {
   /** Deviations from the ordinary handling of a request. */
   public enum Option {
-    /** The handler decides what an expired token gets. */
+    /** The handler decides what a request with an expired token, or without one, gets. */
     ACCEPTS_EXPIRED_TOKEN,
     /** The handler is too slow for an I/O thread, even without a body. */
     RUNS_ON_WORKER,

@@ -163,7 +163,7 @@ class AuthorizationTest {
       nurse    | tablet | 600     | south   | own             | 200    | cursor_invalid     | false
       nurse    | tablet | 600     | unknown | none            | 403    | forbidden          | false
       nurse    | tablet | 600     | unknown | own             | 200    | membership_revoked | false
-      nurse    | tablet | -600    | north   | own             | 401    | unauthenticated    | false
+      nurse    | tablet | -600    | north   | own             | 200    | purged             | false
       nurse    | tablet | -600    | north   | head            | 401    | unauthenticated    | false
       nurse    | lost   | 600     | north   | own             | 200    | device_revoked     | false
       nurse    | lost   | -600    | north   | own             | 200    | device_revoked     | false

@@ -12,7 +12,9 @@ import io.epochsync.core.cursor.CursorExplanation;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Member;
+import io.epochsync.core.team.Team;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -27,6 +29,9 @@ public final class NodeReportService implements ReportService {
   private static final PartitionCall<TeamQuery, Patients> LIST_PATIENTS =
       PartitionCall.createQuery(
           RpcTypes.LIST_PATIENTS, TeamQuery.class, Patients.class, NodeReportService::readPatients);
+  private static final PartitionCall<TeamQuery, Devices> LIST_DEVICES =
+      PartitionCall.createQuery(
+          RpcTypes.LIST_DEVICES, TeamQuery.class, Devices.class, NodeReportService::readDevices);
 
   private final DataContext context;
   private final PartitionCall<CursorQuery, CursorExplanation> explainCall;
@@ -34,6 +39,8 @@ public final class NodeReportService implements ReportService {
   private record TeamQuery(String team, String after, int limit) {}
 
   private record Members(List<Member> items) {}
+
+  private record Devices(List<DeviceSync> items) {}
 
   private record Patients(List<PatientSummary> items) {}
 
@@ -50,7 +57,8 @@ public final class NodeReportService implements ReportService {
                     query.team(),
                     query.reader(),
                     context.cursors.decode(query.cursor(), query.team(), query.reader().user())));
-    List.of(LIST_MEMBERS, LIST_PATIENTS, explainCall).forEach(context.router::register);
+    List.of(LIST_MEMBERS, LIST_PATIENTS, LIST_DEVICES, explainCall)
+        .forEach(context.router::register);
   }
 
   @Override
@@ -61,6 +69,24 @@ public final class NodeReportService implements ReportService {
             callTeam(team, LIST_MEMBERS, createQuery(team, after, limit))
                 .thenApply(
                     members -> AdminService.Listing.cut(members.items, limit, Member::user)));
+  }
+
+  @Override
+  public CompletableFuture<AdminService.Listing<DeviceSync>> listDevices(
+      String team, @Nullable String after, int limit) {
+    // A position has spaces, which a query string would have to escape. No ID has a tilde.
+    return runOnLoop(
+        () ->
+            callTeam(
+                    team,
+                    LIST_DEVICES,
+                    createQuery(team, after == null ? null : after.replace('~', ' '), limit))
+                .thenApply(
+                    devices ->
+                        AdminService.Listing.cut(
+                            devices.items,
+                            limit,
+                            sync -> sync.formatPosition().replace(' ', '~'))));
   }
 
   @Override
@@ -87,7 +113,7 @@ public final class NodeReportService implements ReportService {
   }
 
   @Override
-  public CompletableFuture<List<AdminService.PendingDevice>> listPendingDevices(String patient) {
+  public CompletableFuture<List<DeviceSync>> listPendingDevices(String patient) {
     return runOnLoop(
         () ->
             context
@@ -130,6 +156,18 @@ public final class NodeReportService implements ReportService {
             .flatMap(team -> team.streamMembersAfter(query.after))
             .limit(query.limit)
             .toList());
+  }
+
+  private static Devices readDevices(Partition state, TeamQuery query) {
+    Team team = state.findTeam(query.team);
+    return new Devices(
+        team == null
+            ? List.of()
+            : team.getDeviceRegistry()
+                .streamDevicesAfter(query.after)
+                .filter(DeviceSync::hasCopy)
+                .limit(query.limit)
+                .toList());
   }
 
   private static Patients readPatients(Partition state, TeamQuery query) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
@@ -13,7 +12,6 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.cursor.StartPosition;
-import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.DeviceSync;
@@ -59,26 +57,26 @@ public final class DeviceConfirmations {
    * Asks which devices after {@code after} may hold {@code records}, or the whole patient if there
    * are none.
    */
-  record Query(String team, String patient, List<String> records, @Nullable Author after) {}
+  record Query(String team, String patient, List<String> records, String after) {}
 
   /** {@code next} is the {@code after} of the following query, or null at the end. */
-  record Answer(List<DeviceSync> devices, @Nullable Author next) {}
+  record Answer(List<DeviceSync> devices, @Nullable String next) {}
 
   public DeviceConfirmations(DataContext context) {
     this.context = context;
   }
 
-  /** Notes that {@code reader} pulls from {@code position}. The replica must be current. */
+  /** Notes that {@code sender} pulls from {@code position}. The replica must be current. */
   public void recordPull(
-      PartitionReplica replica, String teamName, Author reader, StartPosition position) {
+      PartitionReplica replica, String teamName, DeviceSync.Sender sender, StartPosition position) {
     Team team = replica.getState().findTeam(teamName);
     if (team == null || bufferedCount == MAX_BUFFERED_SYNCS) {
       return;
     }
     DeviceSync sync =
-        DeviceSync.ofPull(replica.getState(), team, reader, position, context.loop.getWallMillis());
+        DeviceSync.ofPull(replica.getState(), team, sender, position, context.loop.getWallMillis());
     // A removal can follow a first pull that the registry does not have yet.
-    if (sync.kind() == DeviceSync.Kind.REMOVAL_SENT
+    if (team.findDenial(sender.reader()) != null
         ? position instanceof StartPosition.At
         : mayBeSignificant(replica.getState(), team, sync)) {
       if (!buffers.containsKey(replica.partition)) {
@@ -92,33 +90,26 @@ public final class DeviceConfirmations {
   /**
    * Returns the devices of {@code teams} that may hold data of the patient which they have lost.
    */
-  public CompletableFuture<List<AdminService.PendingDevice>> listPendingDevices(
+  public CompletableFuture<List<DeviceSync>> listPendingDevices(
       List<TeamRef> teams, String patient, List<String> records) {
     return Futures.callAll(
             teams.stream().sorted(Comparator.comparing(TeamRef::name)).toList(),
             team ->
                 collectDevices(
                     team.partition(),
-                    new Query(team.name(), patient, records, null),
+                    new Query(team.name(), patient, records, ""),
                     new ArrayList<>()))
         .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
   }
 
-  private CompletableFuture<List<AdminService.PendingDevice>> collectDevices(
-      int partition, Query query, List<AdminService.PendingDevice> devices) {
+  private CompletableFuture<List<DeviceSync>> collectDevices(
+      int partition, Query query, List<DeviceSync> devices) {
     return context
         .router
         .callLeader(partition, LIST_PENDING, query)
         .thenCompose(
             answer -> {
-              for (DeviceSync sync : answer.devices) {
-                devices.add(
-                    new AdminService.PendingDevice(
-                        query.team,
-                        sync.reader().user(),
-                        sync.reader().device(),
-                        sync.timeMillis()));
-              }
+              devices.addAll(answer.devices);
               return answer.next == null
                   ? completedFuture(devices)
                   : collectDevices(
@@ -146,7 +137,7 @@ public final class DeviceConfirmations {
         context.router.callLeader(
             partition,
             PartitionLeader.EXECUTE,
-            new Command.RecordSyncs(List.copyOf(buffer.subList(0, count)))),
+            new Command.RecordPulls(List.copyOf(buffer.subList(0, count)))),
         _ -> {
           buffer.subList(0, count).clear();
           bufferedCount -= count;
@@ -199,6 +190,6 @@ public final class DeviceConfirmations {
                     device.accessEpoch() < removalEpoch
                         || (includesDenied && team.findDenial(device.reader()) != null))
             .toList(),
-        visited.size() < MAX_VISITED_DEVICES ? null : visited.getLast().reader());
+        visited.size() < MAX_VISITED_DEVICES ? null : visited.getLast().formatPosition());
   }
 }

@@ -93,7 +93,12 @@ record Pull(
   }
 
   void refuseExpiredToken() {
-    channel.fail(new ApiException(ErrorCode.UNAUTHENTICATED, "the token's exp has passed"));
+    channel.fail(
+        new ApiException(
+            ErrorCode.UNAUTHENTICATED,
+            caller.hasToken()
+                ? "the token's exp has passed"
+                : "a pull without a token gets only the removals after a valid cursor"));
   }
 
   void refuseOutdatedClient() {

@@ -18,6 +18,7 @@ import io.epochsync.core.cursor.PagePlanner;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.SizeEstimator;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Event;
@@ -61,6 +62,10 @@ final class PullSession implements GatedTransmission.Sender {
   private final boolean isFollowing;
   private final Runnable waiter = this::advance;
   private StartPosition position;
+
+  /** Whether the token had expired, or was absent, when the current page was planned. */
+  private boolean hasExpired;
+
   private @Nullable SentPage sentPage;
 
   /** The memory of the next page, until the send gate takes it over. */
@@ -92,7 +97,16 @@ final class PullSession implements GatedTransmission.Sender {
         context.loop,
         replica.leases.acquire(),
         _ -> {
-          context.devices.recordPull(replica, teamName, reader, position);
+          // Without a token, the device is only a claim.
+          if (pull.caller().hasToken()) {
+            var sender =
+                new DeviceSync.Sender(
+                    reader,
+                    pull.request().store(),
+                    pull.caller().client(),
+                    pull.request().isErasurePending());
+            context.devices.recordPull(replica, teamName, sender, position);
+          }
           context.loop.executeBulk(waiter);
         },
         pull::fail);
@@ -154,6 +168,10 @@ final class PullSession implements GatedTransmission.Sender {
               _ -> team.findDenial(reader) != null || planNextPage(team).hasMore()),
           _ -> advance(),
           pull::fail);
+      return;
+    }
+    if (plan.isEmpty() && hasExpired) {
+      pull.refuseExpiredToken();
       return;
     }
     if (plan.isEmpty() && pull.isOutdatedClient()) {
@@ -233,7 +251,7 @@ final class PullSession implements GatedTransmission.Sender {
 
   /** A tablet applies only whole pages, so removals get a page that waits for no data. */
   private PagePlan planNextPage(Team team) {
-    if (pull.isOutdatedClient()) {
+    if (isLimitedToRemovals()) {
       return createPlanner(team).planWithoutData(position);
     }
     PagePlan removals = createPlanner(team).planRemovalsOnly(position);
@@ -296,11 +314,12 @@ final class PullSession implements GatedTransmission.Sender {
       pull.deny(context, denial, position);
       return null;
     }
-    if (pull.hasExpired(context)) {
-      pull.refuseExpiredToken();
-      return null;
-    }
+    hasExpired |= pull.hasExpired(context);
     return team;
+  }
+
+  private boolean isLimitedToRemovals() {
+    return hasExpired || pull.isOutdatedClient();
   }
 
   /** Plans again, because the team can change while the page waits for its turn. */
@@ -308,7 +327,12 @@ final class PullSession implements GatedTransmission.Sender {
     if (!pull.channel().isOpen() || !replica.isServing(state) || team.findDenial(reader) != null) {
       return completedFuture(Optional.empty());
     }
-    PagePlan plan = state.store.findLoaded(() -> createPlanner(team).planPage(position));
+    PagePlan plan =
+        state.store.findLoaded(
+            () ->
+                isLimitedToRemovals()
+                    ? planNextPage(team)
+                    : createPlanner(team).planPage(position));
     if (plan == null || (memory == null && !isMemoryAvailable(plan))) {
       return completedFuture(Optional.empty());
     }
@@ -333,8 +357,7 @@ final class PullSession implements GatedTransmission.Sender {
 
   private void sendPage(PageBuilder.BuiltPage page) {
     PagePlan plan = page.plan();
-    boolean isLast =
-        !pull.isStream() || pull.isOutdatedClient() || !(plan.hasMore() || isFollowing);
+    boolean isLast = !pull.isStream() || isLimitedToRemovals() || !(plan.hasMore() || isFollowing);
     List<Frame> frames = new ArrayList<>(page.frames().size() + 1);
     frames.addAll(page.frames());
     frames.add(
