@@ -59,7 +59,7 @@ final class ColumnWriter {
     if (content.size() < MIN_COMPRESSED_BYTES) {
       Compression.writeUncompressedSection(content, output);
     } else {
-      Compression.writeSection(content, Arrays.copyOf(frameEnds, frameCount), output);
+      Compression.writeColumnSection(content, Arrays.copyOf(frameEnds, frameCount), output);
     }
   }
 }

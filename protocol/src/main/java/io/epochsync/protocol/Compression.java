@@ -14,6 +14,19 @@ public final class Compression {
   private static final int LEVEL = 1;
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true));
+
+  /**
+   * In a block's columns, shorter matches take time and are no shorter than entropy-coded bytes.
+   */
+  private static final int COLUMN_MIN_MATCH = 7;
+
+  private static final ThreadLocal<ZstdCompressCtx> COLUMN_COMPRESSOR =
+      ThreadLocal.withInitial(
+          () ->
+              new ZstdCompressCtx()
+                  .setLevel(LEVEL)
+                  .setChecksum(true)
+                  .setMinMatch(COLUMN_MIN_MATCH));
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
@@ -23,7 +36,7 @@ public final class Compression {
   private Compression() {}
 
   public static void writeSection(ByteWriter raw, ByteWriter output) {
-    writeSection(raw, new int[] {raw.size()}, output);
+    writeSection(raw, new int[] {raw.size()}, COMPRESSOR.get(), output);
   }
 
   /**
@@ -33,14 +46,18 @@ public final class Compression {
     ByteWriter raw = OPERATIONS.acquireWriter(operations.getByteCount() + 20);
     operations.write(raw);
     int valuesStart = raw.size() - operations.getByteCount() + operations.structureLength;
-    writeSection(raw, new int[] {valuesStart, raw.size()}, output);
+    writeSection(raw, new int[] {valuesStart, raw.size()}, COMPRESSOR.get(), output);
+  }
+
+  static void writeColumnSection(ByteWriter raw, int[] frameEnds, ByteWriter output) {
+    writeSection(raw, frameEnds, COLUMN_COMPRESSOR.get(), output);
   }
 
   /** Writes a zstd frame up to each of {@code frameEnds}, the last of which is the raw size. */
-  static void writeSection(ByteWriter raw, int[] frameEnds, ByteWriter output) {
+  private static void writeSection(
+      ByteWriter raw, int[] frameEnds, ZstdCompressCtx compressor, ByteWriter output) {
     long bound = Zstd.compressBound(raw.size()) + frameEnds.length * Zstd.compressBound(0);
     byte[] compressed = COMPRESSED.acquireArray((int) bound);
-    ZstdCompressCtx compressor = COMPRESSOR.get();
     int length = 0;
     int start = 0;
     for (int end : frameEnds) {

@@ -42,8 +42,20 @@ final class IntList {
   }
 
   void writeVarints(ByteWriter output) {
+    int[] source = values;
+    byte[] target = output.reserve(size);
+    int start = output.size();
+    int bits = 0;
+    for (int index = 0, count = size; index < count; index++) {
+      target[start + index] = (byte) source[index];
+      bits |= source[index];
+    }
+    if (bits <= Byte.MAX_VALUE) {
+      output.setSize(start + size);
+      return;
+    }
     for (int index = 0; index < size; index++) {
-      output.writeVarint(values[index]);
+      output.writeVarint(source[index]);
     }
   }
 
@@ -51,9 +63,21 @@ final class IntList {
   void readVarints(ByteReader input) {
     size = 0;
     int[] target = reserve(input.getRemaining());
+    byte[] source = input.getArray();
     int count = 0;
     while (input.hasRemaining()) {
-      target[count++] = input.readVarintAsInt();
+      int start = input.getPosition();
+      int length = 0;
+      for (int limit = input.getRemaining();
+          length < limit && source[start + length] >= 0;
+          length++) {
+        target[count + length] = source[start + length];
+      }
+      input.skip(length);
+      count += length;
+      if (input.hasRemaining()) {
+        target[count++] = input.readVarintAsInt();
+      }
     }
     size = count;
   }

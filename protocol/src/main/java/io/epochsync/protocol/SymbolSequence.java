@@ -103,7 +103,8 @@ final class SymbolSequence {
       table.starts.add(end);
       idsByReference[nextReferences[descriptor & MAX_CLASS]++] = index + 1;
     }
-    readReferences(idsByReference, content.readSlice(), content.readSlice());
+    readReferences(content.readSlice(), content.readSlice());
+    resolveReferences(idsByReference);
     for (int index = 0, size = hasPredictions ? 0 : ids.size; index < size; index++) {
       requireKnown(ids.values[index]);
     }
@@ -155,8 +156,12 @@ final class SymbolSequence {
   }
 
   private void writeReferences(int[] referencesById, ByteWriter codes, ByteWriter suffixes) {
-    int[] pendingReferences = useCounts.fillZeros(table.getIdLimit());
-    pendingReferences[PREDICTED] = PREDICTED_REFERENCE;
+    int[] encodings = referencesById;
+    for (int id = 0; id < references.size; id++) {
+      encodings[id] = encodeReference(referencesById[id]);
+    }
+    int[] nextEncodings = useCounts.fillZeros(table.getIdLimit());
+    nextEncodings[PREDICTED] = PREDICTED_REFERENCE;
     int[] elements = ids.values;
     int size = ids.size;
     boolean hasEscapes = FIRST_RANK_REFERENCE + descriptors.size > FIRST_ESCAPED_REFERENCE;
@@ -165,48 +170,68 @@ final class SymbolSequence {
     int suffixCount = 0;
     for (int index = 0; index < size; index++) {
       int id = elements[index];
-      int reference = pendingReferences[id];
-      pendingReferences[id] = referencesById[id];
-      if (reference >= FIRST_ESCAPED_REFERENCE) {
+      int encoding = nextEncodings[id];
+      nextEncodings[id] = encodings[id];
+      if (encoding >= 0) {
+        codeArray[index] = (byte) encoding;
+        suffixArray[suffixCount] = (byte) (encoding >>> Byte.SIZE);
+        suffixCount += encoding >>> Short.SIZE;
+      } else {
         codeArray[index] = (byte) ESCAPE_CODE;
-        for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-          suffixArray[suffixCount++] = (byte) (reference >>> shift);
-        }
-        continue;
+        suffixes.setSize(suffixCount);
+        suffixCount = suffixes.writeInt(-encoding).size();
       }
-      int excess = reference - FIRST_PREFIX_CODE;
-      int suffixMask = ~excess >> 31;
-      codeArray[index] = (byte) (reference + (((excess >> Byte.SIZE) - excess) & suffixMask));
-      suffixArray[suffixCount] = (byte) excess;
-      suffixCount -= suffixMask;
     }
     codes.setSize(size);
     suffixes.setSize(suffixCount);
   }
 
-  private void readReferences(int[] idsByReference, ByteReader codes, ByteReader suffixes) {
+  /** Returns {@code suffixCount << 16 | suffix << 8 | code}, or else the negated reference. */
+  private static int encodeReference(int reference) {
+    if (reference < FIRST_PREFIX_CODE) {
+      return reference;
+    }
+    int excess = reference - FIRST_PREFIX_CODE;
+    return reference >= FIRST_ESCAPED_REFERENCE
+        ? -reference
+        : 1 << Short.SIZE
+            | (excess & 0xFF) << Byte.SIZE
+            | (FIRST_PREFIX_CODE + (excess >>> Byte.SIZE));
+  }
+
+  /** Fills {@link #ids} with the references. */
+  private void readReferences(ByteReader codes, ByteReader suffixes) {
     int size = codes.getRemaining();
     int[] elements = ids.reserve(size);
     byte[] array = codes.getArray();
     int codeStart = codes.getPosition();
-    // The byte before the next suffix is always readable, because a length precedes the column.
-    int suffixIndex = suffixes.getPosition() - 1;
-    int lastSuffixIndex = suffixIndex + suffixes.getRemaining();
+    int suffixCount = 0;
+    for (int index = 0; index < size; index++) {
+      elements[index] = array[codeStart + index] & 0xFF;
+    }
+    int[] prefixIndexes = usedIds.fillZeros(suffixes.hasRemaining() ? size + 1 : 0);
+    for (int index = 0; index + 1 < usedIds.size; index++) {
+      prefixIndexes[suffixCount] = index;
+      suffixCount += (FIRST_PREFIX_CODE - 1 - elements[index]) >>> 31;
+    }
+    for (int position = 0; position < suffixCount; position++) {
+      int index = prefixIndexes[position];
+      int code = elements[index];
+      elements[index] =
+          code == ESCAPE_CODE
+              ? suffixes.readInt()
+              : FIRST_PREFIX_CODE + ((code - FIRST_PREFIX_CODE) << Byte.SIZE) + suffixes.readByte();
+    }
+    ids.size = size;
+  }
+
+  /** Replaces the references in {@link #ids}. */
+  private void resolveReferences(int[] idsByReference) {
+    int[] elements = ids.values;
     int referenceLimit = references.size;
     int lastNewId = 0;
-    for (int index = 0; index < size; index++) {
-      int code = array[codeStart + index] & 0xFF;
-      int excess = code - FIRST_PREFIX_CODE;
-      int suffixMask = ~excess >> 31;
-      suffixIndex -= code == ESCAPE_CODE ? -Integer.BYTES : suffixMask;
-      if (suffixIndex > lastSuffixIndex) {
-        throw new MalformedDataException("reference " + index + " lacks its suffix");
-      }
-      int reference =
-          code == ESCAPE_CODE
-              ? new ByteReader(array, suffixIndex + 1 - Integer.BYTES, Integer.BYTES).readInt()
-              : code
-                  + (((excess << Byte.SIZE) - excess + (array[suffixIndex] & 0xFF)) & suffixMask);
+    for (int index = 0, size = ids.size; index < size; index++) {
+      int reference = elements[index];
       if (reference < 0 || reference >= referenceLimit) {
         throw new MalformedDataException(
             "reference " + reference + " exceeds the maximum " + (referenceLimit - 1));
@@ -216,7 +241,6 @@ final class SymbolSequence {
       elements[index] = idsByReference[reference] + (lastNewId & newMask);
     }
     requireEqual("symbols", descriptors.size, lastNewId);
-    ids.size = size;
   }
 
   /** Returns {@code id}, which must not be {@link #PREDICTED}. */

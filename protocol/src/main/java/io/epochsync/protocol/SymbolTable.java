@@ -1,5 +1,7 @@
 package io.epochsync.protocol;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -10,7 +12,9 @@ final class SymbolTable {
   private static final long HASH_MULTIPLIER = new SecureRandom().nextLong() | 1;
 
   private static final int MIN_SLOT_COUNT = 64;
-  private static final int MAX_EXACT_KEY_BYTES = 7;
+  private static final int KEY_BYTES = 2 * Long.BYTES;
+
+  private static final ByteBuffer EMPTY_VIEW = ByteBuffer.allocate(0);
 
   final ByteWriter bytes = new ByteWriter();
 
@@ -20,10 +24,16 @@ final class SymbolTable {
   /** A hash table of IDs with linear probing. It is filled only when a symbol is looked up. */
   private final IntList slots = new IntList();
 
-  /** For each hashed ID, its bytes and length if they fit, or else a negative hash. */
+  /**
+   * Two elements for each hashed ID: its bytes and then its length in the highest byte, or, for a
+   * longer symbol, a hash and -1.
+   */
   private long[] keys = new long[0];
 
   private int hashedIdLimit;
+
+  /** A view of the array that was last looked up, from which keys are loaded without a loop. */
+  private ByteBuffer sourceView = EMPTY_VIEW;
 
   SymbolTable() {
     clear();
@@ -33,6 +43,7 @@ final class SymbolTable {
     bytes.clear();
     starts.fillZeros(2);
     slots.size = 0;
+    sourceView = EMPTY_VIEW;
     hashedIdLimit = 1;
   }
 
@@ -56,17 +67,25 @@ final class SymbolTable {
   /** Returns the ID of a symbol, which is added if it is new. */
   int internSymbol(byte[] source, int start, int length) {
     int idLimit = getIdLimit();
-    if (hashedIdLimit < idLimit || 2 * idLimit >= slots.size) {
+    if (hashedIdLimit < idLimit || 4 * idLimit >= slots.size) {
       rebuildSlots();
     }
-    long key = computeKey(source, start, length);
-    int slot = findSlot(key, source, start, length);
-    if (slots.values[slot] == 0) {
-      starts.add(bytes.writeRaw(source, start, length).size());
-      keys[idLimit] = key;
-      slots.values[slot] = hashedIdLimit++;
+    storeKey(idLimit, source, start, length);
+    long low = keys[2 * idLimit];
+    long high = keys[2 * idLimit + 1];
+    int[] ids = slots.values;
+    int slot = selectFirstSlot(low, high);
+    for (int id = ids[slot]; id != 0; id = ids[slot]) {
+      if (keys[2 * id] == low
+          && keys[2 * id + 1] == high
+          && (high >= 0 || matchesSymbol(id, source, start, length))) {
+        return id;
+      }
+      slot = (slot + 1) & (slots.size - 1);
     }
-    return slots.values[slot];
+    starts.add(bytes.writeRaw(source, start, length).size());
+    ids[slot] = idLimit;
+    return hashedIdLimit++;
   }
 
   /** Adds the symbols of {@code source}, and fills {@code idMap} with the ID here of each. */
@@ -85,7 +104,7 @@ final class SymbolTable {
 
   private void rebuildSlots() {
     int idLimit = getIdLimit();
-    int slotCount = Math.max(MIN_SLOT_COUNT, 8 * Integer.highestOneBit(idLimit));
+    int slotCount = Math.max(MIN_SLOT_COUNT, 16 * Integer.highestOneBit(idLimit));
     slots.fillZeros(slotCount);
     if (keys.length < slotCount / 2) {
       keys = Arrays.copyOf(keys, slotCount / 2);
@@ -93,9 +112,9 @@ final class SymbolTable {
     byte[] array = bytes.getArray();
     for (int id = 1; id < idLimit; id++) {
       if (id >= hashedIdLimit) {
-        keys[id] = computeKey(array, getStart(id), getLength(id));
+        storeKey(id, array, getStart(id), getLength(id));
       }
-      int slot = selectFirstSlot(keys[id]);
+      int slot = selectFirstSlot(keys[2 * id], keys[2 * id + 1]);
       while (slots.values[slot] != 0) {
         slot = (slot + 1) & (slotCount - 1);
       }
@@ -104,36 +123,40 @@ final class SymbolTable {
     hashedIdLimit = idLimit;
   }
 
-  private static long computeKey(byte[] source, int start, int length) {
-    long key = length;
-    if (length <= MAX_EXACT_KEY_BYTES) {
+  private void storeKey(int id, byte[] source, int start, int length) {
+    if (length >= KEY_BYTES || start + KEY_BYTES > source.length || sourceView.array() != source) {
+      storeKeySlowly(id, source, start, length);
+      return;
+    }
+    int lowBitCount = Byte.SIZE * Math.min(length, Long.BYTES);
+    int highBitCount = Byte.SIZE * length - lowBitCount;
+    // A shift by 64 bits takes two steps.
+    keys[2 * id] = sourceView.getLong(start) & ~(-1L << (lowBitCount / 2) << (lowBitCount / 2));
+    keys[2 * id + 1] =
+        (sourceView.getLong(start + Long.BYTES) & ~(-1L << highBitCount))
+            | (long) length << (Long.SIZE - Byte.SIZE);
+  }
+
+  private void storeKeySlowly(int id, byte[] source, int start, int length) {
+    if (length >= KEY_BYTES) {
+      long hash = length;
       for (int position = start; position < start + length; position++) {
-        key = key << Byte.SIZE | (source[position] & 0xFF);
+        hash = (Long.rotateLeft(hash, Byte.SIZE) + source[position]) * HASH_MULTIPLIER;
       }
-      return key;
+      keys[2 * id] = hash;
+      keys[2 * id + 1] = -1;
+      return;
     }
-    for (int position = start; position < start + length; position++) {
-      key = (Long.rotateLeft(key, Byte.SIZE) + source[position]) * HASH_MULTIPLIER;
-    }
-    return key | Long.MIN_VALUE;
+    boolean isPadded = start + KEY_BYTES <= source.length;
+    byte[] padded = isPadded ? source : Arrays.copyOfRange(source, start, start + KEY_BYTES);
+    sourceView = ByteBuffer.wrap(padded).order(ByteOrder.LITTLE_ENDIAN);
+    storeKey(id, padded, isPadded ? start : 0, length);
   }
 
-  private int selectFirstSlot(long key) {
-    long hash = key * HASH_MULTIPLIER;
-    hash = (hash ^ hash >>> Integer.SIZE) * HASH_MULTIPLIER;
+  private int selectFirstSlot(long low, long high) {
+    long hash = low * HASH_MULTIPLIER;
+    hash = ((hash ^ hash >>> Integer.SIZE) + high) * HASH_MULTIPLIER;
     return (int) (hash >>> Long.numberOfLeadingZeros(slots.size - 1));
-  }
-
-  /** Returns the slot that has the symbol, or else the empty slot for it. */
-  private int findSlot(long key, byte[] source, int start, int length) {
-    int slot = selectFirstSlot(key);
-    for (int id = slots.values[slot]; id != 0; id = slots.values[slot]) {
-      if (keys[id] == key && (key >= 0 || matchesSymbol(id, source, start, length))) {
-        break;
-      }
-      slot = (slot + 1) & (slots.size - 1);
-    }
-    return slot;
   }
 
   private boolean matchesSymbol(int id, byte[] source, int start, int length) {

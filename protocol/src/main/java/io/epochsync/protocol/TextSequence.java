@@ -1,5 +1,8 @@
 package io.epochsync.protocol;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
 /**
  * The values of a block, as words and digits. Not thread-safe.
  *
@@ -9,6 +12,9 @@ package io.epochsync.protocol;
  */
 final class TextSequence {
   private static final byte DIGIT_PLACEHOLDER = '0';
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = LOW_BITS << 7;
+  private static final int PADDING_BYTES = 3 * Long.BYTES;
 
   final SymbolSequence words = new SymbolSequence();
   final ByteWriter digits = new ByteWriter();
@@ -16,7 +22,8 @@ final class TextSequence {
   /** The number of placeholders in each word of the table, after {@link #readColumns}. */
   private final IntList digitCounts = new IntList();
 
-  private final ByteWriter maskedValue = new ByteWriter();
+  /** The current value without its digits, then a space and room for reading 8 bytes at a time. */
+  private ByteBuffer maskedValue = ByteBuffer.allocate(0);
 
   void clear() {
     words.clear();
@@ -28,10 +35,7 @@ final class TextSequence {
     byte[] masked = maskDigits(source, start, length);
     int previousSize = words.ids.size;
     for (int wordStart = 0; wordStart <= length; ) {
-      int end = wordStart;
-      while (masked[end] != ' ') {
-        end++;
-      }
+      int end = findSpace(wordStart);
       if (wordStart > 0 && isPunctuation(masked[wordStart])) {
         // An empty word keeps the space.
         words.addSymbol(masked, wordStart, 0);
@@ -110,22 +114,46 @@ final class TextSequence {
     SymbolSequence.requireEqual("digits", digits.size(), countDigits(0, words.ids.size));
   }
 
-  /** Moves the digits of a value to {@link #digits}, and returns the rest followed by a space. */
+  /** Moves the digits of a value to {@link #digits}, and the rest to {@link #maskedValue}. */
   private byte[] maskDigits(byte[] source, int start, int length) {
-    byte[] masked = maskedValue.reserve(length + 1);
+    if (maskedValue.capacity() < length + PADDING_BYTES) {
+      maskedValue = ByteBuffer.allocate(2 * length + PADDING_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    }
+    byte[] masked = maskedValue.array();
     System.arraycopy(source, start, masked, 0, length);
-    masked[length] = ' ';
+    maskedValue.putLong(length, ' ' * LOW_BITS);
     byte[] digitArray = digits.reserve(length);
     int digitCount = digits.size();
-    for (int index = 0; index < length; index++) {
-      byte next = masked[index];
-      if ((char) (next - '0') <= 9) {
-        digitArray[digitCount++] = next;
-        masked[index] = DIGIT_PLACEHOLDER;
+    for (int index = 0; index < length; index += Long.BYTES) {
+      // A digit's byte becomes at most 9, and only such a byte keeps its high bit clear in the sum.
+      long offsets = maskedValue.getLong(index) ^ ('0' * LOW_BITS);
+      long digitBits = ~(((offsets & ~HIGH_BITS) + (0x7F - 9) * LOW_BITS) | offsets) & HIGH_BITS;
+      for (; digitBits != 0; digitBits &= digitBits - 1) {
+        int position = index + Long.numberOfTrailingZeros(digitBits) / Byte.SIZE;
+        digitArray[digitCount++] = masked[position];
+        masked[position] = DIGIT_PLACEHOLDER;
       }
     }
     digits.setSize(digitCount);
     return masked;
+  }
+
+  /** Returns the index of the first space in {@link #maskedValue} from {@code start}. */
+  private int findSpace(int start) {
+    for (int index = start; ; index += 2 * Long.BYTES) {
+      int lowIndex = findSpaceInBytes(maskedValue.getLong(index));
+      int highIndex = findSpaceInBytes(maskedValue.getLong(index + Long.BYTES));
+      int distance = lowIndex + (lowIndex >>> 3) * highIndex;
+      if (distance < 2 * Long.BYTES) {
+        return index + distance;
+      }
+    }
+  }
+
+  /** Returns the index of the first space in eight bytes, or 8. */
+  private static int findSpaceInBytes(long bytes) {
+    long differences = bytes ^ (' ' * LOW_BITS);
+    return Long.numberOfTrailingZeros((differences - LOW_BITS) & ~differences & HIGH_BITS) >>> 3;
   }
 
   private static boolean isPunctuation(byte value) {

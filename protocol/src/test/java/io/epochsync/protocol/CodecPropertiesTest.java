@@ -11,6 +11,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.CharRange;
 import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
 import net.jqwik.api.constraints.StringLength;
 
 /** Round-trip properties of the codecs, and comparisons of their fast paths with plain models. */
@@ -62,6 +63,22 @@ final class CodecPropertiesTest {
     assertThat(ChangeBlock.decode(block, 0)).isEqualTo(changes);
     assertThat(ChangeBlock.decode(block, fromOffset))
         .isEqualTo(changes.stream().filter(change -> change.offset() >= fromOffset).toList());
+  }
+
+  /** Each value differs from another one only in its last byte, or only in its length. */
+  @Property(seed = "11")
+  void blockKeepsSimilarValuesOfAnyBytes(@ForAll @Size(max = 40) byte[] bytes, @ForAll byte last) {
+    List<Field> fields = new ArrayList<>();
+    for (int length = 0; length <= bytes.length; length++) {
+      for (int suffix : new int[] {last, 0, '9', ' '}) {
+        ByteWriter json = new ByteWriter().writeByte('"').writeRaw(bytes, 0, length);
+        fields.add(
+            new Field("f".repeat(length), json.writeByte(suffix).writeByte('"').toByteArray()));
+      }
+    }
+    Operations operations = Operations.of(Operation.create("r", fields.toArray(new Field[0])));
+    List<Event.Change> changes = List.of(new Event.Change("p", 1, "u", 0, operations, 0));
+    assertThat(ChangeBlock.decode(ChangeBlock.encode(changes), 0)).isEqualTo(changes);
   }
 
   @Property(seed = "5")
