@@ -32,8 +32,8 @@ record ImageBuild(PatientCopy copy, long resumeOffset, Cursor.@Nullable PartialS
   }
 
   @Override
-  public boolean isShortLived() {
-    return false;
+  public Retention getRetention() {
+    return Retention.LONG;
   }
 
   @Override

@@ -79,7 +79,8 @@ public final class PagePlanner {
         .takeWhile(copy -> copy.getAdmission().offset() > team.getFeed().getHorizon())
         .filter(copy -> copy.getRecordBytesBound() <= Limits.DEFAULT_PAGE_BYTES)
         .limit(MAX_VISITED_COPIES)
-        .<SharedBuild<byte[]>>map(copy -> new StateBuild(team, copy, copy.getAdmission().offset()))
+        .<SharedBuild<byte[]>>map(
+            copy -> new StateBuild(team, copy, copy.getAdmission().offset(), false))
         .toList();
   }
 
@@ -319,7 +320,9 @@ public final class PagePlanner {
     statePatients.add(copy.getPatient());
     partialState = null;
     if (previous == null && stateBytes <= budget.maxBytes) {
-      parts.add(new PagePlan.SharedFrame(Frame.Type.STATE, 0, new StateBuild(team, copy, offset)));
+      parts.add(
+          new PagePlan.SharedFrame(
+              Frame.Type.STATE, 0, new StateBuild(team, copy, offset, resync == null)));
     } else {
       SharedBuild<PatientImage> image = new ImageBuild(copy, offset, previous);
       chunk =

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param resumeOffset the reader's feed continues here, so the records must include every earlier
  *     change, but need not include later ones
  */
-record StateBuild(Team team, PatientCopy copy, long resumeOffset) implements SharedBuild<byte[]> {
+record StateBuild(Team team, PatientCopy copy, long resumeOffset, boolean isForResync)
+    implements SharedBuild<byte[]> {
   @Override
   public Object getKey() {
     return copy;
@@ -28,8 +29,8 @@ record StateBuild(Team team, PatientCopy copy, long resumeOffset) implements Sha
   }
 
   @Override
-  public boolean isShortLived() {
-    return false;
+  public Retention getRetention() {
+    return isForResync ? Retention.SPARE : Retention.LONG;
   }
 
   @Override

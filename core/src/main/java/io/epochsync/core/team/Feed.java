@@ -158,7 +158,7 @@ public final class Feed extends Persistent {
     if (isShared && isWorthSharing && startOffset >= firstSkippableOffset) {
       Segment segment =
           createSegment(
-              block == tail ? block.createSlice(startOffset, endOffset, true) : block,
+              block == tail ? block.createSlice(startOffset, endOffset) : block,
               startOffset,
               endOffset,
               block.estimateRawBytes(startOffset, endOffset),
@@ -172,7 +172,7 @@ public final class Feed extends Persistent {
       endOffset = offset + (endOffset - offset) * 3 / 4;
     }
     return new Segment(
-        block.createSlice(offset, endOffset, true),
+        block.createSlice(offset, endOffset),
         offset,
         endOffset,
         estimateBytes(block, offset, endOffset, estimator));

@@ -150,8 +150,8 @@ final class FeedBlock implements SharedBuild<byte[]> {
   }
 
   /** Returns the build of a block that has only the changes of a range of this one. */
-  SharedBuild<byte[]> createSlice(long fromOffset, long toOffset, boolean isShortLived) {
-    return new Slice(this, fromOffset, toOffset, isShortLived);
+  SharedBuild<byte[]> createSlice(long fromOffset, long toOffset) {
+    return new Slice(this, fromOffset, toOffset);
   }
 
   @Override
@@ -175,8 +175,8 @@ final class FeedBlock implements SharedBuild<byte[]> {
   }
 
   @Override
-  public boolean isShortLived() {
-    return false;
+  public Retention getRetention() {
+    return Retention.LONG;
   }
 
   @Override
@@ -191,7 +191,7 @@ final class FeedBlock implements SharedBuild<byte[]> {
           accessLog.getLastEpoch(), store -> ChangeBlock.filter(outdated.value(), filter.get()));
     }
     if (rows != null) {
-      return createSlice(startOffset, getEndOffset(), false).createJob(null);
+      return createSlice(startOffset, getEndOffset()).createJob(null);
     }
     Supplier<VisibilityFilter> filter =
         accessLog.feedRemovals.captureFilter(cleanEpoch, startOffset, getEndOffset());
@@ -236,8 +236,13 @@ final class FeedBlock implements SharedBuild<byte[]> {
     return Table.BLOCK.createKey(team, startOffset);
   }
 
-  private record Slice(FeedBlock block, long fromOffset, long toOffset, boolean isShortLived)
+  private record Slice(FeedBlock block, long fromOffset, long toOffset)
       implements SharedBuild<byte[]> {
+    @Override
+    public Retention getRetention() {
+      return Retention.SHORT;
+    }
+
     @Override
     public Object getKey() {
       return this;

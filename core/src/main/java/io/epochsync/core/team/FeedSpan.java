@@ -68,8 +68,8 @@ final class FeedSpan implements SharedBuild<byte[]> {
   }
 
   @Override
-  public boolean isShortLived() {
-    return false;
+  public Retention getRetention() {
+    return Retention.LONG;
   }
 
   /** The first job evicts the blocks, so that the cache holds their changes once. */

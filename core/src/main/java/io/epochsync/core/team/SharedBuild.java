@@ -10,6 +10,15 @@ import org.jspecify.annotations.Nullable;
  * every later request whose required stamp is not higher.
  */
 public interface SharedBuild<T> {
+  /** How long a value is worth caching. */
+  enum Retention {
+    /** Only concurrent readers are likely to need it. */
+    SHORT,
+    /** Few readers need it, so it should not displace what a storm needs. */
+    SPARE,
+    LONG
+  }
+
   /** A cached value. */
   record Stamped<T>(long stamp, T value) {}
 
@@ -21,8 +30,7 @@ public interface SharedBuild<T> {
 
   long getRequiredStamp();
 
-  /** Returns whether only concurrent readers are likely to need the value. */
-  boolean isShortLived();
+  Retention getRetention();
 
   /** Returns the work that builds the value, which may start from an {@code outdated} one. */
   Job<T> createJob(@Nullable Stamped<T> outdated);

@@ -57,7 +57,7 @@ final class PageBuilder {
             .noneMatch(
                 part ->
                     part instanceof PagePlan.SharedFrame shared
-                        && !shared.payload().isShortLived()
+                        && shared.payload().getRetention() != SharedBuild.Retention.SHORT
                         && context.builds.findCurrent(shared.payload()) == null);
   }
 

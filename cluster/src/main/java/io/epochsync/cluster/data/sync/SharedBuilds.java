@@ -19,14 +19,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The node's cache of built blocks and states. Concurrent readers of one value share one job.
  * Values that only concurrent readers need have a small region of their own, so that they do not
- * evict the others. Owned by the event loop, with a deterministic eviction order.
+ * evict the others. The states of resyncs get the unused memory, and at least a quarter. Owned by
+ * the event loop, with a deterministic eviction order.
  */
 public final class SharedBuilds {
   private static final int ENTRY_OVERHEAD_BYTES = 160;
 
   private final Region longLived = new Region();
+  private final Region spare = new Region();
   private final Region shortLived = new Region();
   private final Map<Object, Running> running = new HashMap<>();
+
+  /** The budget of {@link #longLived} and {@link #spare} together. */
+  private long sharedBudgetBytes;
 
   private static final class Entry {
     final int partition;
@@ -93,12 +98,19 @@ public final class SharedBuilds {
   }
 
   public void setBudgetBytes(long budgetBytes) {
-    longLived.setBudgetBytes(budgetBytes - budgetBytes / 16);
+    sharedBudgetBytes = budgetBytes - budgetBytes / 16;
     shortLived.setBudgetBytes(budgetBytes / 16);
+    divideSharedBudget();
+  }
+
+  private void divideSharedBudget() {
+    long guaranteedBytes = sharedBudgetBytes / 4;
+    longLived.setBudgetBytes(sharedBudgetBytes - Math.min(spare.byteCount, guaranteedBytes));
+    spare.setBudgetBytes(Math.max(guaranteedBytes, sharedBudgetBytes - longLived.byteCount));
   }
 
   public long getUsedBytes() {
-    return longLived.byteCount + shortLived.byteCount;
+    return longLived.byteCount + spare.byteCount + shortLived.byteCount;
   }
 
   /** Returns the cached value of {@code build} if it is recent enough, or null. */
@@ -152,6 +164,7 @@ public final class SharedBuilds {
 
   public void discardPartition(int partition) {
     longLived.removePartition(partition);
+    spare.removePartition(partition);
     shortLived.removePartition(partition);
   }
 
@@ -196,6 +209,7 @@ public final class SharedBuilds {
               : ((byte[]) value.value()).length;
       getRegion(build)
           .put(build.getKey(), new Entry(partition, value, weight + ENTRY_OVERHEAD_BYTES));
+      divideSharedBudget();
     }
   }
 
@@ -204,6 +218,10 @@ public final class SharedBuilds {
   }
 
   private Region getRegion(SharedBuild<?> build) {
-    return build.isShortLived() ? shortLived : longLived;
+    return switch (build.getRetention()) {
+      case SHORT -> shortLived;
+      case SPARE -> spare;
+      case LONG -> longLived;
+    };
   }
 }

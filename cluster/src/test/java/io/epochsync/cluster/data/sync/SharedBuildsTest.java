@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -49,8 +50,10 @@ final class SharedBuildsTest {
     }
 
     @Override
-    public boolean isShortLived() {
-      return key.startsWith("slice");
+    public Retention getRetention() {
+      return key.startsWith("slice")
+          ? Retention.SHORT
+          : key.startsWith("state") ? Retention.SPARE : Retention.LONG;
     }
 
     @Override
@@ -117,6 +120,25 @@ final class SharedBuildsTest {
     List.of("slice1", "slice2", "slice3").forEach(key -> loadValue(new TestBuild(key, 1)));
     assertThat(selectCachedKeys("block", "slice1", "slice2", "slice3"))
         .containsExactly("block", "slice3");
+  }
+
+  @Test
+  void statesOfResyncsUseOnlySpareMemoryOrTheirQuarter() {
+    builds.setBudgetBytes(9 * VALUE_BYTES);
+    String[] blocks =
+        IntStream.range(0, 6).mapToObj(index -> "block" + index).toArray(String[]::new);
+    String[] states =
+        IntStream.range(0, 20).mapToObj(index -> "state" + index).toArray(String[]::new);
+    loadValue(new TestBuild(blocks[0], 1));
+    Stream.of(states).forEach(key -> loadValue(new TestBuild(key, 1)));
+    assertThat(selectCachedKeys(blocks)).containsExactly(blocks[0]);
+    assertThat(selectCachedKeys(states)).hasSize(7);
+    assertThat(builds.isWorthPreparing(new TestBuild(blocks[1], 1))).isTrue();
+
+    Stream.of(blocks).forEach(key -> loadValue(new TestBuild(key, 1)));
+    assertThat(selectCachedKeys(blocks)).containsExactly(blocks);
+    assertThat(selectCachedKeys(states)).hasSize(2);
+    assertThat(builds.getUsedBytes()).isLessThanOrEqualTo(9 * VALUE_BYTES);
   }
 
   @Test
