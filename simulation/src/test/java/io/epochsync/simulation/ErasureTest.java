@@ -9,6 +9,7 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
@@ -107,6 +108,40 @@ final class ErasureTest {
         "node 3 receives the purged data", 30_000, () -> !scanNode(added).isEmpty());
     setMaintenanceSuspended(slowNodes, false);
     fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+
+    assertThat(fixture.findMarkers()).isEmpty();
+  }
+
+  @Test
+  void purgedDiscardedWriteIsErasedAlsoAfterAHandoffAndARepeat() {
+    Fixture fixture = new Fixture(FOUR_NODES);
+    Mutation write =
+        Mutation.of("k", "p", Operations.of(Operation.update("visit", createMarkedField("visit"))));
+    Runnable push =
+        () ->
+            fixture.awaitResult(
+                fixture.cluster.pushMutations(
+                    fixture.cluster.getNodes().getFirst(),
+                    SimulatedCluster.ADMINISTRATOR,
+                    List.of(write)));
+    fixture.awaitResult(
+        fixture.administrator.importPatient("p", List.of("north"), Operations.EMPTY));
+    push.run();
+    fixture.callNode(
+        node ->
+            node.getHeldWriteService().discardHeldWrites(AdminCall.of("admin"), "p", List.of("k")));
+    assertThat(fixture.findMarkers()).contains("visit");
+
+    var request = new AdminService.PurgeRequest("p", List.of(HeldWrite.createPurgeId("k")), null);
+    String purge =
+        fixture
+            .callAdminService(service -> service.purge(AdminCall.of("admin"), request))
+            .outcome()
+            .purge();
+    fixture.awaitResult(fixture.administrator.assignPatient("p", List.of("east")));
+    fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
+    fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+    push.run();
 
     assertThat(fixture.findMarkers()).isEmpty();
   }

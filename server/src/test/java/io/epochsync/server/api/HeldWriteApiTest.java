@@ -3,6 +3,7 @@ package io.epochsync.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.core.testing.Conditions;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,6 +67,30 @@ class HeldWriteApiTest {
         "[{'record':'chart','current':{'note':'newer'},'result':{'note':'old'}},"
             + "{'record':'visit','current':null,'result':{'note':'seen'}}]");
     assertThat(patient.sendAsAdmin("GET", "/held/unknown", "").statusCode()).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ID, 2, applied", "lost-team, 1, applied", "lost-team, 2, base_lost"})
+  void baseVersionIsLostOnlyIfItIsNewerThanALostHistory(
+      String team, int baseVersion, String expected) throws Exception {
+    TestPatient patient = createChangedPatient();
+    String cursor = patient.pullTeam().get("cursor").asText();
+    long pullMillis = System.currentTimeMillis();
+    Conditions.waitUntil("the clock advances", () -> System.currentTimeMillis() > pullMillis);
+    patient.push("colleague", "later", "", setNote("later"));
+    String body =
+        "{'histories':[{'team':'%s','cursor':'%s'}],'mutations':[%s]}"
+            .formatted(
+                team.replace("ID", patient.id),
+                cursor,
+                patient.formatMutation(
+                    "k", "'history':0,'baseVersion':" + baseVersion + ",", VISIT));
+
+    assertThat(
+            node.callSuccessfully(
+                    "POST /v1/push", body, node.createDeviceToken(patient.id + "-nurse", "tablet"))
+                .toString())
+        .contains(expected);
   }
 
   @Test
