@@ -36,15 +36,25 @@ public final class WriteCost {
     return cost;
   }
 
-  public void addMutation(Mutation mutation) {
-    byteCount += IDENTIFIER_BYTES + mutation.estimateBytes();
-    work += MUTATION_WORK;
+  public static int countWork(Mutation mutation) {
+    int units = MUTATION_WORK;
     for (OperationScanner scanner = mutation.operations().scan(); scanner.nextOperation(); ) {
-      work += OPERATION_WORK;
+      units += OPERATION_WORK;
       while (scanner.nextField()) {
-        work += FIELD_WORK;
+        units += FIELD_WORK;
       }
     }
+    return units;
+  }
+
+  public void addMutation(Mutation mutation) {
+    addMutation(countWork(mutation), mutation.estimateBytes());
+  }
+
+  /** Adds a mutation with the given {@link #countWork} and {@link Mutation#estimateBytes}. */
+  public void addMutation(int workUnits, int mutationBytes) {
+    work += workUnits;
+    byteCount += IDENTIFIER_BYTES + mutationBytes;
   }
 
   /** Returns whether the mutations wait for admission, so that live writes overtake them. */

@@ -21,6 +21,7 @@ import io.epochsync.protocol.ApiException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +43,17 @@ public final class CommandQueue {
   private final DataContext context;
   private final PartitionReplica replica;
   private final Deque<Pending> queue = new ArrayDeque<>();
-  private int uncommittedEntries;
+
+  /** The entries that are proposed and not applied, by payload. */
+  private final IdentityHashMap<byte[], LogEntry> proposals =
+      new IdentityHashMap<>(MAX_UNCOMMITTED_ENTRIES);
+
   private boolean isFlushScheduled;
   private @Nullable UnavailableException closure;
 
   private record Pending(
-      byte[] command,
+      Command command,
+      byte[] encoded,
       long weight,
       CommandDeadline deadline,
       Reservation reservation,
@@ -97,6 +103,11 @@ public final class CommandQueue {
         ? context.bulkWrites.submitCommand(
             replica.partition, bulkWeight, request, () -> enqueue(command, deadline, bulkWeight))
         : enqueue(command, deadline, 0);
+  }
+
+  /** Returns the entry that this queue encoded as {@code payload}, which saves decoding it. */
+  @Nullable LogEntry findProposal(byte[] payload) {
+    return proposals.get(payload);
   }
 
   void close(UnavailableException failure) {
@@ -171,6 +182,7 @@ public final class CommandQueue {
     replica.addLoad(1 + encoded.length / 1024);
     Pending pending =
         new Pending(
+            command,
             encoded,
             Math.max(encoded.length, bulkWeight),
             deadline,
@@ -195,7 +207,7 @@ public final class CommandQueue {
   }
 
   private boolean canPropose() {
-    return !queue.isEmpty() && uncommittedEntries < MAX_UNCOMMITTED_ENTRIES;
+    return !queue.isEmpty() && proposals.size() < MAX_UNCOMMITTED_ENTRIES;
   }
 
   private void proposeEntry() {
@@ -210,16 +222,19 @@ public final class CommandQueue {
             () -> pending.result.completeExceptionally(CommandDeadline.createFailure()));
         continue;
       }
-      commands.add(pending.command);
+      commands.add(pending.encoded);
       proposed.add(pending);
       weight += pending.weight;
     }
     if (commands.isEmpty()) {
       return;
     }
-    uncommittedEntries++;
-    CompletableFuture<Object> proposal =
-        replica.getGroup().propose(LogEntry.encode(replica.getWriteLevel(), timeMillis, commands));
+    int featureLevel = replica.getWriteLevel();
+    byte[] payload = LogEntry.encode(featureLevel, timeMillis, commands);
+    proposals.put(
+        payload,
+        new LogEntry(featureLevel, timeMillis, proposed.stream().map(Pending::command).toList()));
+    CompletableFuture<Object> proposal = replica.getGroup().propose(payload);
     // Only an immediate failure is a refusal. After a later one, the entry can still commit.
     if (proposal.isCompletedExceptionally()) {
       proposed.forEach(pending -> pending.reservation.cancelDecisions());
@@ -228,7 +243,7 @@ public final class CommandQueue {
         context.loop,
         proposal,
         results -> {
-          finishEntry();
+          finishEntry(payload);
           for (int index = 0; index < proposed.size(); index++) {
             CommandResult result = (CommandResult) ((List<?>) results).get(index);
             proposed.get(index).reservation.releaseUnusedQuota(result);
@@ -236,13 +251,13 @@ public final class CommandQueue {
           }
         },
         failure -> {
-          finishEntry();
+          finishEntry(payload);
           proposed.forEach(pending -> pending.result.completeExceptionally(failure));
         });
   }
 
-  private void finishEntry() {
-    uncommittedEntries--;
+  private void finishEntry(byte[] payload) {
+    proposals.remove(payload);
     scheduleFlush();
   }
 }

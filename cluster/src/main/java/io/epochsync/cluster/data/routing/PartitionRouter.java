@@ -143,7 +143,7 @@ public final class PartitionRouter {
         .toByteArray();
   }
 
-  @Nullable PartitionReplica findLocalLeader(int partition) {
+  public @Nullable PartitionReplica findLocalLeader(int partition) {
     PartitionReplica replica = replicas.get(partition);
     return replica != null && replica.isServingLeader() ? replica : null;
   }

@@ -51,6 +51,7 @@ public final class HistoryCheck {
       MutationResult.refused(MutationResult.Reason.UNAVAILABLE);
 
   private final DataContext context;
+  private final PushPlan plan;
 
   /** The cutoff time of each lost history. */
   private final Map<History, Long> cutoffs = new HashMap<>();
@@ -62,49 +63,50 @@ public final class HistoryCheck {
 
   record Answer(List<Timeline.Position> lostPositions) {}
 
-  private HistoryCheck(DataContext context) {
+  /** Decodes the cursors of {@code plan}. Any thread may call it. */
+  HistoryCheck(DataContext context, PushPlan plan) {
     this.context = context;
+    this.plan = plan;
+    for (Mutation mutation : plan.mutations) {
+      History history = mutation.history();
+      if (history != null && !unconfirmed.containsKey(history) && !cutoffs.containsKey(history)) {
+        Cursor cursor = CursorCodec.decodeUnverified(history.cursor());
+        if (cursor == null) {
+          cutoffs.put(history, 0L);
+        } else {
+          unconfirmed.put(history, cursor);
+        }
+      }
+    }
   }
 
   /**
-   * Passes {@code mutations} to {@code push}, with a restore cutoff where their history is lost. If
-   * a partition does not answer, the mutations that name it and their patients' later ones get
-   * {@code retry}.
+   * Passes the mutations to {@code push}, with a restore cutoff where their history is lost. If a
+   * partition does not answer, the mutations that name it and their patients' later ones get {@code
+   * retry}.
    */
-  static CompletableFuture<List<MutationResult>> checkAndPush(
-      DataContext context,
-      List<Mutation> mutations,
-      Function<List<Mutation>, CompletableFuture<List<MutationResult>>> push) {
-    HistoryCheck check = new HistoryCheck(context);
-    Set<History> visited = new HashSet<>();
-    for (Mutation mutation : mutations) {
-      History history = mutation.history();
-      if (history != null && visited.add(history)) {
-        check.checkLocally(history);
-      }
-    }
-    if (check.unconfirmed.isEmpty() && check.cutoffs.isEmpty()) {
-      return push.apply(mutations);
+  CompletableFuture<List<MutationResult>> checkAndPush(
+      Function<PushPlan, CompletableFuture<List<MutationResult>>> push) {
+    unconfirmed.entrySet().removeIf(entry -> isConfirmedLocally(entry.getKey(), entry.getValue()));
+    if (unconfirmed.isEmpty() && cutoffs.isEmpty()) {
+      return push.apply(plan);
     }
     Map<String, List<History>> byTeam =
-        check.unconfirmed.keySet().stream()
+        unconfirmed.keySet().stream()
             .collect(Collectors.groupingBy(History::team, TreeMap::new, Collectors.toList()));
-    return Futures.callAll(List.copyOf(byTeam.values()), check::askLeader)
-        .thenCompose(_ -> check.pushChecked(mutations, push));
+    return Futures.callAll(List.copyOf(byTeam.values()), this::askLeader)
+        .thenCompose(
+            _ ->
+                unconfirmed.isEmpty() && cutoffs.isEmpty()
+                    ? push.apply(plan)
+                    : pushChecked(plan.mutations, push));
   }
 
   /** A replica that lacks the position can be merely behind. */
-  private void checkLocally(History history) {
-    Cursor cursor = CursorCodec.decodeUnverified(history.cursor());
-    if (cursor == null) {
-      cutoffs.put(history, 0L);
-      return;
-    }
+  private boolean isConfirmedLocally(History history, Cursor cursor) {
     TeamRef team = context.view.findCachedTeam(history.team());
     PartitionReplica replica = team == null ? null : context.replicas.get(team.partition());
-    if (replica == null || !replica.getState().hasInHistory(cursor.timeline())) {
-      unconfirmed.put(history, cursor);
-    }
+    return replica != null && replica.getState().hasInHistory(cursor.timeline());
   }
 
   /** {@code histories} are of one team. They stay unconfirmed if the call fails. */
@@ -139,8 +141,7 @@ public final class HistoryCheck {
   }
 
   private CompletableFuture<List<MutationResult>> pushChecked(
-      List<Mutation> mutations,
-      Function<List<Mutation>, CompletableFuture<List<MutationResult>>> push) {
+      List<Mutation> mutations, Function<PushPlan, CompletableFuture<List<MutationResult>>> push) {
     Set<String> blockedPatients = new HashSet<>();
     List<Mutation> checked = new ArrayList<>();
     BitSet isBlocked = new BitSet();
@@ -156,7 +157,7 @@ public final class HistoryCheck {
         checked.add(cutoffMillis == null ? mutation : mutation.withRestoreCutoff(cutoffMillis));
       }
     }
-    return push.apply(checked)
+    return push.apply(new PushPlan(checked))
         .thenApply(
             results -> {
               Iterator<MutationResult> remaining = results.iterator();

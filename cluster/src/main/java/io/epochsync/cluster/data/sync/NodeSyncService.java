@@ -8,7 +8,6 @@ import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
-import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.TeamRef;
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves the calls of tablets onto the event loop, and bounds the memory of unanswered pushes. */
 public final class NodeSyncService implements SyncService {
-  private static final int MUTATION_OVERHEAD_BYTES = 300;
-
   /** Less than the 20 s after which a client repeats an unanswered request. */
   private static final long PUSH_TIMEOUT_MILLIS = 19_000;
 
@@ -73,24 +70,22 @@ public final class NodeSyncService implements SyncService {
   @Override
   public CompletableFuture<List<MutationResult>> push(
       Caller caller, List<Mutation> mutations, RequestDeadline deadline) {
-    long byteCount = estimateBytes(mutations);
-    boolean isBulk = WriteCost.of(mutations).isBulk();
+    PushPlan plan = new PushPlan(mutations);
+    HistoryCheck histories = new HistoryCheck(context, plan);
     return ApiCalls.runOnLoop(
         context.loop,
         () -> {
-          ApiException refusal = findMemoryRefusal(isBulk);
+          ApiException refusal = findMemoryRefusal(plan.isBulk);
           if (refusal != null) {
             throw refusal;
           }
-          pendingPushBytes += byteCount;
-          return HistoryCheck.checkAndPush(
-                  context,
-                  mutations,
-                  checked -> new PushJob(context, caller, checked, isBulk, deadline).run())
+          pendingPushBytes += plan.memoryBytes;
+          return histories
+              .checkAndPush(checked -> new PushJob(context, caller, checked, deadline).run())
               .whenComplete(
                   (_, _) -> {
-                    pendingPushBytes -= byteCount;
-                    if (!isBulk) {
+                    pendingPushBytes -= plan.memoryBytes;
+                    if (!plan.isBulk) {
                       context.bulkWrites.recordLivePush(
                           context.loop.getMonotonicMillis() - deadline.arrivalMillis());
                     }
@@ -143,13 +138,5 @@ public final class NodeSyncService implements SyncService {
   public void pullForOutdatedClient(Caller caller, PullRequest request, ResponseChannel channel) {
     context.loop.execute(
         () -> new Pull(caller, request, PageEncoding.BINARY, true, channel).start(context, spill));
-  }
-
-  private static long estimateBytes(List<Mutation> mutations) {
-    long byteCount = 0;
-    for (Mutation mutation : mutations) {
-      byteCount += MUTATION_OVERHEAD_BYTES + mutation.estimateBytes();
-    }
-    return byteCount;
   }
 }

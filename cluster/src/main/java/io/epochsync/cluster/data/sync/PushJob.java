@@ -20,6 +20,8 @@ import io.epochsync.core.directory.Target;
 import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Mutation;
@@ -35,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -58,11 +59,10 @@ final class PushJob {
   private final Caller caller;
   private final Author author;
   private final List<Mutation> mutations;
-  private final boolean isBulk;
+  private final PushPlan plan;
   private final RequestDeadline deadline;
   private final MutationResult[] results;
 
-  /** For each mutation, the index of its patient's next one, or -1. */
   private final int[] nextIndexes;
 
   /** Counted from the first rerouting, because a push can wait long for admission before it. */
@@ -77,7 +77,7 @@ final class PushJob {
   /** The undecided mutations of one patient. */
   private static final class PatientQueue {
     final String patient;
-    int headIndex = -1;
+    int headIndex;
     int sentCount;
     int rerouteCount;
     WriteRoute.@Nullable ToTeam route;
@@ -91,49 +91,85 @@ final class PushJob {
     /** Whether the directory's leader provided the last entry, as a rejection requires. */
     boolean isEntryCurrent;
 
-    PatientQueue(String patient) {
+    PatientQueue(String patient, int headIndex, WriteRoute.@Nullable ToTeam route) {
       this.patient = patient;
+      this.headIndex = headIndex;
+      this.route = route;
     }
   }
 
-  PushJob(
-      DataContext context,
-      Caller caller,
-      List<Mutation> mutations,
-      boolean isBulk,
-      RequestDeadline deadline) {
+  PushJob(DataContext context, Caller caller, PushPlan plan, RequestDeadline deadline) {
     this.context = context;
     this.caller = caller;
     author = new Author(caller.user(), caller.device());
-    this.mutations = mutations;
-    this.isBulk = isBulk;
+    this.plan = plan;
+    mutations = plan.mutations;
+    nextIndexes = plan.nextIndexes;
     this.deadline = deadline;
     results = new MutationResult[mutations.size()];
-    nextIndexes = new int[mutations.size()];
     undecidedCount = mutations.size();
   }
 
   CompletableFuture<List<MutationResult>> run() {
-    SequencedMap<String, PatientQueue> queues = LinkedHashMap.newLinkedHashMap(mutations.size());
-    for (int index = mutations.size() - 1; index >= 0; index--) {
-      PatientQueue queue =
-          queues.computeIfAbsent(mutations.get(index).patient(), PatientQueue::new);
-      nextIndexes[index] = queue.headIndex;
-      queue.headIndex = index;
-    }
+    List<PatientQueue> queues = new ArrayList<>(plan.firstIndexes.length);
     String previousHint = null;
     WriteRoute.ToTeam route = null;
-    for (PatientQueue queue : queues.values()) {
-      Mutation head = mutations.get(queue.headIndex);
+    for (int index : plan.firstIndexes) {
+      Mutation head = mutations.get(index);
       if (previousHint == null || !previousHint.equals(head.team())) {
         TeamRef team = guessTeam(head);
         route = team == null ? null : WriteRoute.createDirectRoute(caller, team);
         previousHint = head.team();
       }
-      queue.route = route;
+      queues.add(new PatientQueue(head.patient(), index, route));
     }
-    dispatch(queues.reversed().values());
+    if (queues.size() > 1) {
+      dispatchByRole(queues);
+    } else {
+      dispatch(queues);
+    }
     return completion;
+  }
+
+  /**
+   * Starts the patients that a local leader only mirrors, or lacks, on their own. Their further
+   * round trips then overlap the commit of the others and its mirror messages.
+   */
+  private void dispatchByRole(List<PatientQueue> queues) {
+    List<PatientQueue> homeQueues = new ArrayList<>(queues.size());
+    List<PatientQueue> otherQueues = new ArrayList<>();
+    groupByRoute(queues, otherQueues)
+        .forEach(
+            (route, group) -> {
+              @Nullable PatientCopy[] copies = findLocalCopies(route.team(), group);
+              if (copies == null) {
+                homeQueues.addAll(group);
+                return;
+              }
+              for (int index = 0; index < copies.length; index++) {
+                PatientCopy copy = copies[index];
+                if (copy == null) {
+                  group.get(index).route = null;
+                }
+                boolean isHome = copy != null && copy.getRole() != PatientCopy.Role.MIRROR;
+                (isHome ? homeQueues : otherQueues).add(group.get(index));
+              }
+            });
+    dispatch(otherQueues);
+    dispatch(homeQueues);
+  }
+
+  /** Returns null unless this node leads {@code team} and has its roster in memory. */
+  private @Nullable PatientCopy @Nullable [] findLocalCopies(
+      TeamRef team, List<PatientQueue> queues) {
+    PartitionReplica leader = context.router.findLocalLeader(team.partition());
+    Team state = leader == null ? null : leader.getState().findTeam(team.name());
+    if (leader == null || state == null) {
+      return null;
+    }
+    List<Mutation> heads = new ArrayList<>(queues.size());
+    queues.forEach(queue -> heads.add(mutations.get(queue.headIndex)));
+    return leader.getState().store.findLoaded(() -> state.findCopies(heads));
   }
 
   /** Returns the hinted team, or the home according to a local replica of the directory. */
@@ -168,8 +204,23 @@ final class PushJob {
       }
       return;
     }
-    Map<WriteRoute.ToTeam, List<PatientQueue>> byRoute = new LinkedHashMap<>();
     List<PatientQueue> unrouted = new ArrayList<>();
+    groupByRoute(queues, unrouted)
+        .forEach(
+            (route, group) -> {
+              for (int start = 0; start < group.size(); ) {
+                start = sendCommand(route, group, start);
+              }
+            });
+    if (!unrouted.isEmpty()) {
+      reroute(unrouted);
+    }
+  }
+
+  /** Groups the queues that have mutations, and adds those without a route to {@code unrouted}. */
+  private static Map<WriteRoute.ToTeam, List<PatientQueue>> groupByRoute(
+      Collection<PatientQueue> queues, List<PatientQueue> unrouted) {
+    Map<WriteRoute.ToTeam, List<PatientQueue>> byRoute = new LinkedHashMap<>();
     WriteRoute.ToTeam previousRoute = null;
     List<PatientQueue> previousGroup = unrouted;
     for (PatientQueue queue : queues) {
@@ -184,15 +235,7 @@ final class PushJob {
         previousGroup.add(queue);
       }
     }
-    byRoute.forEach(
-        (route, group) -> {
-          for (int start = 0; start < group.size(); ) {
-            start = sendCommand(route, group, start);
-          }
-        });
-    if (!unrouted.isEmpty()) {
-      reroute(unrouted);
-    }
+    return byRoute;
   }
 
   /** Sends one command from the queues at {@code start}, and returns the index after them. */
@@ -206,7 +249,7 @@ final class PushJob {
       for (int index = queue.headIndex; index >= 0 && !isFull; index = nextIndexes[index]) {
         batch.add(mutations.get(index));
         queue.sentCount++;
-        cost.addMutation(mutations.get(index));
+        plan.addCost(index, cost);
         isFull = cost.getWeight() >= MAX_COMMAND_WEIGHT;
       }
     }
@@ -356,7 +399,7 @@ final class PushJob {
             context.directories.runOperation(
                 Target.ofPatient(queue.patient), caller.user(), admission);
     CompletableFuture<AccessOutcome> outcome =
-        isBulk ? context.pushedPatients.submit(1, deadline, call) : call.get();
+        plan.isBulk ? context.pushedPatients.submit(1, deadline, call) : call.get();
     // Otherwise the retries during an outage would use up the quota.
     Futures.onComplete(
         context.loop, outcome, _ -> {}, _ -> context.createdPatientQuota.release(author, 1));
