@@ -16,8 +16,51 @@ patient that stayed visible.
 | The server does not know a held write, after a restore. | Leave it held: the note never reaches the server. Always queue it again, which was the first implementation: "100 mg" replaces its author's later "10 mg", because a device does not conflict with itself. | Queue it again unless a later write overlapped it. That is a stored flag, because applied writes are deleted. |
 | A request with one write gets 400 or 413. | Reject it: a token of 8.3 KB then destroys the queue. Repeat it: it blocks the team's other patients. | Keep it queued, and push the other patients first. |
 
+The rows on the base version and on lost held writes describe release 0.2.0; [forms](#forms) replaced both.
+
 Queued writes of 0.1.0 are sent with `hold`. The server's content hash covers only operations, so a repeat still matches.
-A store of 0.1.0 does not name its user, so it trusts the first token after the upgrade.
+Some had no base version, and overwrote everything; they get version 0.
+
+## Forms
+
+In 0.2.0 a form kept only a version number. The client lowered it to that of any overlapping queued write, but that write
+could be held or dismissed before the form was saved, and nothing tied two saves together: "morphine 1000 mg". A mutation now
+lists the writes that its author saw. The question for the client is where that knowledge lives, because the store deletes a
+write once a page includes it.
+
+| Option | Result |
+| --- | --- |
+| List every shown write | A queue of n saves of one record sends n²/2 entries. |
+| List only the last write of each record | A form can show two writes of which neither depends on the other. |
+| Keep a row for each finished write | Forms survive restarts, but the rows need reference counts or an expiry, and erasure. |
+| A registry of open forms | The application must close each form, and a forgotten one leaks. |
+| **A snapshot in the view, and a summary of later saves in memory** | Chosen. For each record, both have the last writer of each field and the writes on which no other depends. |
+
+The summary is lost at a restart. An older form then cannot know what was saved since, so its edit names a key that is never
+pushed, and is held. Using only the stored writes was rejected, because it misses a held write that was dismissed.
+
+An edit without a base is a form opened at that moment. Using the last view that `getPatient` returned was rejected: a list
+that reads every patient would move the base of an open form, so it is no safer, and it is harder to predict.
+
+The view's overlay is cached and extended by each write. Release 0.2.0 scanned the patient's queue on each save. Saves of one record
+to `MemoryStorage`, three alternating runs on 3 cores:
+
+| Saves | 0.2.0 | Now |
+| --- | --- | --- |
+| 5,000 | 2.1 to 4.1 s | 0.23 to 0.37 s |
+| 20,000 | 25 to 32 s | 0.8 to 1.4 s |
+
+After a restore, three things show that an acknowledged write is lost: `dependency_lost`, `history_changed`, and a pull that
+lacks it. A cursor from before the backup stays valid, so a colleague's change can also arrive under the lost write's version.
+A change has no key; the client compares its user and records. It misses a change by the same user to the same records from
+another store.
+
+## Owner of a migrated store
+
+A store of 0.1.0 does not name its user, and 0.2.0 trusted the first token. A cursor's HMAC covers the user, so a pull that
+continues it is a proof. The server answers a non-member with the team's removal before it verifies the cursor. Applying that
+would let a second user delete the owner's data and proof; ignoring it would keep a revoked owner's patients. The client
+repeats that pull without the token, which succeeds only for the cursor's user.
 
 ## Full disk
 
@@ -38,8 +81,13 @@ One run each, on tmpfs, with a store of 7.7 MB and 300 patients. The removed pat
 | 200 KB | Erased | Stored; the first erasure fails |
 | 500 KB and 3 MB | Erased | Erased |
 
-In the middle rows, the next cursor would confirm a purge that is not erased, and not pulling would miss later removals. The
-client pulls with the cursor from before the purge, and only hides what it receives.
+In the middle rows, the next cursor would confirm a purge that is not erased, and not pulling would miss later removals. Release
+0.2.0 pulled with the cursor from before the purge, but kept that only in memory, so a restart confirmed the purge. Erasing before
+the cursor is stored fixed that, but split each removal into several transactions and stopped all data while erasure failed. Now
+each pull first tries the erasure, and sends `isErasurePending` if it fails.
+
+The marker for unsaved removals was a new empty file, without an fsync. That needs an inode and perhaps a directory block. It
+is now written in advance with one byte, and truncated.
 
 ## Slow links
 

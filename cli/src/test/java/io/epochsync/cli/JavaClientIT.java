@@ -8,6 +8,7 @@ import io.epochsync.client.ClientConfig;
 import io.epochsync.client.Edit;
 import io.epochsync.client.SyncClient;
 import io.epochsync.client.SyncListener;
+import io.epochsync.client.ViewVersion;
 import io.epochsync.client.runtime.TrustStores;
 import io.epochsync.client.sqlite.SqliteStorage;
 import io.epochsync.client.store.LocalWrite;
@@ -121,14 +122,14 @@ final class JavaClientIT {
     syncClients(first, second, first);
     assertThat(readRecords(first).get("chart"))
         .isEqualTo(Map.of("dose", "1.00", "pulse", "72", "weight", "80", "alert", "null"));
-    assertThat(second.getPatient(patient)).isEqualTo(first.getPatient(patient));
+    assertThat(readRecords(second)).isEqualTo(readRecords(first));
     assertThat(resolvedWrites.getLast().result().conflicts())
         .containsExactly(new MutationResult.Conflict("chart", "pulse"));
   }
 
   @Test
   void holdsEditOfFormThatWasOpenedBeforeNewerOrder() {
-    long formVersion = second.getPatient(patient).orElseThrow().version();
+    ViewVersion formVersion = second.getPatient(patient).orElseThrow().version();
     first.write(updateChart(Field.of("dose", "2")));
     syncClients(first, second);
     second.write(updateChart(Field.of("dose", "3")).withBaseVersion(formVersion));
@@ -251,7 +252,7 @@ final class JavaClientIT {
 
   @Test
   void appliesEachWriteOnceWhileEveryNodeIsKilled() throws Exception {
-    long version = first.getPatient(patient).orElseThrow().version();
+    long version = first.getPatient(patient).orElseThrow().version().getNumber();
     first.startFollowing();
     second.startFollowing();
     for (int node = 0; node < 3; node++) {
@@ -269,7 +270,7 @@ final class JavaClientIT {
     }
     syncClients(first, second);
     assertThat(first.listWrites()).isEmpty();
-    assertThat(second.getPatient(patient).orElseThrow().version()).isEqualTo(version);
+    assertThat(second.getPatient(patient).orElseThrow().version().getNumber()).isEqualTo(version);
   }
 
   @Test

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Identifiers;
 import io.epochsync.protocol.Limits;
-import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +24,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param overwritesOnConflict whether the server applies the write, instead of holding it, if it
  *     replaces a value that another writer set after the base version
- * @param baseVersion the {@link PatientView#version} that the author saw, or {@link
- *     Mutation#NO_BASE_VERSION} for the version that the device has when the edit is written
+ * @param baseVersion the {@link PatientView#version} that the author saw. Null claims that the
+ *     author sees what {@link SyncClient#getPatient} returns at the moment of the write
  * @param newPatientTeam the team in which to create the patient if it does not exist
  */
 public record Edit(
     String patient,
     List<Operation> operations,
     boolean overwritesOnConflict,
-    long baseVersion,
+    @Nullable ViewVersion baseVersion,
     @Nullable String newPatientTeam) {
   private static final JsonFactory JSON =
       JsonFactory.builder()
@@ -49,8 +49,9 @@ public record Edit(
     if (newPatientTeam != null) {
       requireIdentifier("newPatientTeam", newPatientTeam);
     }
-    if (baseVersion != Mutation.NO_BASE_VERSION) {
-      requireVersion(baseVersion);
+    if (baseVersion != null && !baseVersion.patient.equals(patient)) {
+      throw new IllegalArgumentException(
+          "baseVersion is of patient " + baseVersion.patient + ", expected " + patient);
     }
     if (operations.isEmpty()) {
       throw new IllegalArgumentException("operations must contain at least one operation");
@@ -59,8 +60,9 @@ public record Edit(
     operations.forEach(Edit::validateOperation);
   }
 
+  /** Returns an edit without a base. To save a form, use {@link PatientView#createEdit}. */
   public static Edit of(String patient, Operation... operations) {
-    return new Edit(patient, Arrays.asList(operations), false, Mutation.NO_BASE_VERSION, null);
+    return new Edit(patient, Arrays.asList(operations), false, null, null);
   }
 
   /**
@@ -77,20 +79,14 @@ public record Edit(
     return new Edit(patient, operations, true, baseVersion, newPatientTeam);
   }
 
-  /** Bases this edit on {@code version}, such as the one at which its form was opened. */
-  public Edit withBaseVersion(long version) {
-    requireVersion(version);
+  /** Bases this edit on the {@code version} of the view from which its form was opened. */
+  public Edit withBaseVersion(ViewVersion version) {
+    Objects.requireNonNull(version, "version");
     return new Edit(patient, operations, overwritesOnConflict, version, newPatientTeam);
   }
 
   public Edit createPatientIn(String team) {
     return new Edit(patient, operations, overwritesOnConflict, baseVersion, team);
-  }
-
-  private static void requireVersion(long version) {
-    if (version < 0) {
-      throw new IllegalArgumentException("baseVersion is " + version + ", expected at least 0");
-    }
   }
 
   private static void validateOperation(Operation operation) {

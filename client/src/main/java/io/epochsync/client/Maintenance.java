@@ -36,14 +36,9 @@ final class Maintenance {
               ERASURE_DELAY_MILLIS,
               () -> {
                 erasureTimer = null;
-                runAndReport(this::eraseRemovedData);
+                runAndReport(pageProcessor::eraseRemovedData);
               });
     }
-  }
-
-  void eraseRemovedData() {
-    pageProcessor.saveRemovals();
-    context.storage.completeErasure();
   }
 
   void close() {

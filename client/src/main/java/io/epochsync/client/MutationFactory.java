@@ -1,115 +1,114 @@
 package io.epochsync.client;
 
 import io.epochsync.client.store.LocalWrite;
-import io.epochsync.client.store.PatientCopy;
 import io.epochsync.client.wire.RequestEncoder;
-import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Turns an edit into a mutation: chooses its key, its base version and its routing hint. */
+/**
+ * Turns an edit into a mutation: chooses its key, its base, its dependencies and its routing hint.
+ */
 final class MutationFactory {
+  /** What a dependency's version, or the index of the history, can add to a pushed mutation. */
+  private static final int MAX_NUMBER_MEMBER_BYTES = 32;
+
   private final SyncContext context;
   private final PatientReader patientReader;
-  private long lastKeyMillis;
+  private final DependencyTracker tracker;
 
-  MutationFactory(SyncContext context, PatientReader patientReader) {
+  MutationFactory(SyncContext context, PatientReader patientReader, DependencyTracker tracker) {
     this.context = context;
     this.patientReader = patientReader;
-    lastKeyMillis = context.store.getMetadata().lastKeyMillis();
-    // A store of release 0.1.0 has keys but no metadata.
-    for (LocalWrite write : context.store.getWrites().listWrites()) {
-      lastKeyMillis = Math.max(lastKeyMillis, getKeyMillis(write.mutation().key()));
-    }
+    this.tracker = tracker;
   }
 
   static long getKeyMillis(String key) {
     return UUID.fromString(key).getMostSignificantBits() >>> 16;
   }
 
-  Mutation createMutation(Edit edit) {
-    PatientCopy copy = findBaseCopy(edit.patient());
-    List<LocalWrite> earlierWrites = context.store.getWrites().listWrites(edit.patient());
-    String team = copy == null ? null : copy.getTeam();
-    long baseVersion = copy == null ? 0 : copy.getVersion();
+  /** Creates the mutation for {@code edit}, whose patient has {@code overlay}. */
+  Mutation createMutation(Edit edit, Overlay overlay) {
+    LocalWrite lastWrite = context.store.getWrites().getLastWrite(edit.patient());
+    String team = overlay.copy == null ? null : overlay.copy.getTeam();
     boolean createsPatient = false;
-    if (copy == null && !earlierWrites.isEmpty()) {
-      LocalWrite last = earlierWrites.get(earlierWrites.size() - 1);
-      team = last.mutation().team();
-      baseVersion = Math.max(0, last.mutation().baseVersion());
+    if (overlay.copy == null && lastWrite != null) {
+      team = lastWrite.mutation().team();
       // If the admission alone is rejected, the later notes must still have a patient.
       createsPatient =
-          last.mutation().createPatient()
-              && (last.isQueued() || last.hasStatus(MutationResult.Status.REJECTED));
+          lastWrite.mutation().createPatient()
+              && (lastWrite.isQueued() || lastWrite.hasStatus(MutationResult.Status.REJECTED));
     }
-    if (edit.baseVersion() != Mutation.NO_BASE_VERSION) {
-      baseVersion = edit.baseVersion();
-    } else if (isEditOfNewPatient(edit)) {
-      baseVersion = 0;
+    ViewVersion base =
+        edit.baseVersion() != null
+            ? edit.baseVersion()
+            : createCurrentBase(edit, overlay, lastWrite);
+    List<Dependency> after = tracker.computeAfter(base, edit.operations());
+    if (!tracker.knowsSavesSince(base)) {
+      // The edit may build on a forgotten write. A key that is never pushed makes the server hold
+      // it.
+      after.add(
+          new Dependency(
+              createKey(),
+              Dependency.UNACKNOWLEDGED,
+              Collections.emptyList(),
+              Collections.emptyList()));
     }
     Mutation mutation =
         new Mutation(
             createKey(),
             edit.patient(),
             Operations.encode(edit.operations()),
-            limitBaseVersion(baseVersion, edit, earlierWrites),
+            base.getNumber(),
             edit.newPatientTeam() != null ? edit.newPatientTeam() : team,
             !edit.overwritesOnConflict(),
-            createsPatient || edit.newPatientTeam() != null);
-    requireSizeWithinLimit(mutation);
+            createsPatient || edit.newPatientTeam() != null,
+            base.history,
+            Collections.unmodifiableList(after));
+    requireSizeWithinLimit(mutation, after.size());
     return mutation;
+  }
+
+  /** Returns the base of a form that is opened now, even if the patient is hidden or lost. */
+  private ViewVersion createCurrentBase(
+      Edit edit, Overlay overlay, @Nullable LocalWrite lastWrite) {
+    long number = 0;
+    Mutation.History history = null;
+    if (!isEditOfNewPatient(edit)) {
+      if (overlay.copy != null) {
+        number = overlay.copy.getVersion();
+        history = patientReader.getHistory(overlay.copy);
+      } else if (lastWrite != null) {
+        number = lastWrite.mutation().baseVersion();
+        history = lastWrite.mutation().history();
+      }
+    }
+    return new ViewVersion(
+        edit.patient(), number, history, context.lastKeyMillis, overlay.getWritesByRecord());
   }
 
   /** Returns whether the author of {@code edit} sees a new patient, without any server data. */
   private boolean isEditOfNewPatient(Edit edit) {
     return patientReader.findNewestCopy(edit.patient()) == null
-        && (edit.newPatientTeam() != null || patientReader.isCreationVisible(edit.patient()));
+        && (edit.newPatientTeam() != null || !patientReader.listTeams(edit.patient()).isEmpty());
   }
 
-  /** Falls back to a hidden copy, because an edit can be saved after its team has expired. */
-  private @Nullable PatientCopy findBaseCopy(String patient) {
-    PatientCopy newest = patientReader.findNewestCopy(patient);
-    return newest != null
-        ? newest
-        : context.store.getCopies(patient).stream()
-            .max(Comparator.comparingLong(PatientCopy::getVersion))
-            .orElse(null);
-  }
-
-  /**
-   * A queued write covers, in the view, what others wrote to its fields after its base version. The
-   * author of an edit to those fields has not seen these values, so the edit gets that version too.
-   */
-  private static long limitBaseVersion(long baseVersion, Edit edit, List<LocalWrite> writes) {
-    WriteSet writeSet = new WriteSet(edit);
-    long limitedVersion = baseVersion;
-    for (LocalWrite write : writes) {
-      long earlierVersion = Math.max(0, write.mutation().baseVersion());
-      if (write.isQueued()
-          && earlierVersion < limitedVersion
-          && writeSet.overlaps(write.mutation().operations())) {
-        limitedVersion = earlierVersion;
-      }
-    }
-    return limitedVersion;
-  }
-
-  private static void requireSizeWithinLimit(Mutation mutation) {
-    ByteWriter json = new ByteWriter();
-    RequestEncoder.writeMutation(mutation, json);
-    if (json.size() > Limits.MAX_MUTATION_BYTES) {
+  private static void requireSizeWithinLimit(Mutation mutation, int dependencyCount) {
+    int byteCount =
+        RequestEncoder.measureMutation(mutation) + (dependencyCount + 1) * MAX_NUMBER_MEMBER_BYTES;
+    if (byteCount > Limits.MAX_MUTATION_BYTES) {
       throw new IllegalArgumentException(
           "the edit of patient "
               + mutation.patient()
               + " has "
-              + json.size()
+              + byteCount
               + " bytes, expected at most "
               + Limits.MAX_MUTATION_BYTES);
     }
@@ -120,9 +119,10 @@ final class MutationFactory {
    * can therefore tell it from the keys that it has forgotten.
    */
   private String createKey() {
-    lastKeyMillis = Math.max(lastKeyMillis + 1, context.runtime.scheduler().getWallClockMillis());
+    context.lastKeyMillis =
+        Math.max(context.lastKeyMillis + 1, context.runtime.scheduler().getWallClockMillis());
     Random random = context.runtime.random();
-    long mostSignificantBits = lastKeyMillis << 16 | 0x7000 | random.nextInt(0x1000);
+    long mostSignificantBits = context.lastKeyMillis << 16 | 0x7000 | random.nextInt(0x1000);
     return new UUID(mostSignificantBits, random.nextLong() >>> 2 | Long.MIN_VALUE).toString();
   }
 }

@@ -2,9 +2,8 @@ package io.epochsync.client;
 
 import io.epochsync.client.store.Identity;
 import io.epochsync.client.wire.Problem;
-import io.epochsync.client.wire.RequestEncoder;
+import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Event;
-import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Page;
 import io.epochsync.protocol.PullRequest;
@@ -14,35 +13,42 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the owner of a store that an earlier release left without one. A cursor is valid only for
  * the user to whom it was issued, so a pull that continues a stored cursor proves the token's user.
- * Of the pages that it receives, it stores only the removal of a team.
+ *
+ * <p>Any user outside a team gets its removal, whatever the cursor. That pull is therefore repeated
+ * without the token, which the server answers only for a valid cursor.
  */
 final class OwnerProver extends RequestLoop {
-  private final PageProcessor pageProcessor;
-
   /** The last team that was tried in this pass over the teams, which is in ascending order. */
   private String triedTeam = "";
 
   private String team = "";
-  private @Nullable String cursor;
   private @Nullable Identity refutedIdentity;
 
-  OwnerProver(
-      SyncContext context, Observer observer, List<String> nodes, PageProcessor pageProcessor) {
+  /** The identity that got the team's removal, and that the next pull names without a token. */
+  private @Nullable Identity removedIdentity;
+
+  OwnerProver(SyncContext context, Observer observer, List<String> nodes) {
     super(context, observer, nodes);
-    this.pageProcessor = pageProcessor;
   }
 
   @Override
   void sendIfNeeded() {
     for (String storedTeam : context.store.listTeams()) {
-      cursor = context.store.getCursor(storedTeam);
+      String cursor = context.store.getCursor(storedTeam);
       if (cursor != null && storedTeam.compareTo(triedTeam) > 0) {
         team = storedTeam;
-        send(
-            RequestEncoder.getPullPath(team),
-            Frame.MEDIA_TYPE,
-            RequestEncoder.encodePull(
-                new PullRequest(team, cursor, false, Limits.MIN_PAGE_BYTES, 0, false)));
+        // The files have the data of an earlier release, so this pull must confirm no erasure.
+        sendPull(
+            new PullRequest(
+                team,
+                cursor,
+                false,
+                Limits.MIN_PAGE_BYTES,
+                0,
+                false,
+                context.store.getMetadata().storeId(),
+                true),
+            removedIdentity);
         return;
       }
     }
@@ -51,17 +57,25 @@ final class OwnerProver extends RequestLoop {
 
   @Override
   void handlePage(Page page) {
-    Identity identity = getRequestIdentity();
+    Identity identity = removedIdentity != null ? removedIdentity : getRequestIdentity();
     cancel();
     route.recordSuccess();
-    triedTeam = team;
-    if (page.events().stream().anyMatch(Event.RemoveTeam.class::isInstance)) {
-      // The server sends this to every user outside the team, without verifying the cursor.
-      pageProcessor.processPage(team, cursor, page);
-    } else if (identity != null && page.events().stream().noneMatch(OwnerProver::refutesCursor)) {
-      context.ownership.bindStore(identity);
+    if (identity == null || page.events().stream().anyMatch(OwnerProver::refutesCursor)) {
+      refuteIdentity(identity);
+    } else if (removedIdentity == null
+        && page.events().stream().anyMatch(Event.RemoveTeam.class::isInstance)) {
+      removedIdentity = identity;
     } else {
-      refutedIdentity = identity;
+      context.ownership.bindStore(identity);
+    }
+  }
+
+  @Override
+  void handleRefusal(String baseUrl, Problem problem) {
+    if (removedIdentity != null && problem.hasCode(ErrorCode.UNAUTHENTICATED)) {
+      refuteIdentity(removedIdentity);
+    } else {
+      super.handleRefusal(baseUrl, problem);
     }
   }
 
@@ -71,6 +85,12 @@ final class OwnerProver extends RequestLoop {
         baseUrl,
         Problem.withoutResponse("the stream of team " + team + " ended before its first page"),
         false);
+  }
+
+  private void refuteIdentity(@Nullable Identity identity) {
+    refutedIdentity = identity;
+    removedIdentity = null;
+    triedTeam = team;
   }
 
   private void failPass() {

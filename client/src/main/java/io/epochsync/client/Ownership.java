@@ -1,7 +1,6 @@
 package io.epochsync.client;
 
 import io.epochsync.client.store.Identity;
-import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
 import java.util.Set;
 import java.util.TreeSet;
@@ -74,14 +73,8 @@ final class Ownership {
   /** Makes {@code owner} the owner, and permits access. */
   void bindStore(Identity owner) {
     if (!owner.equals(context.store.getMetadata().owner())) {
-      unsavedOwner = owner;
-      try {
-        context.store.runUpdate(() -> context.store.setOwner(owner));
-        unsavedOwner = null;
-      } catch (StorageException e) {
-        // A full disk must not stop the request. The next token repeats the update.
-        context.reportStorageFailure(e);
-      }
+      // A full disk must not stop the request. The next token repeats the update.
+      unsavedOwner = context.tryUpdate(() -> context.store.setOwner(owner)) ? null : owner;
     }
     setMismatch(null);
   }

@@ -78,6 +78,22 @@ final class PageProcessor {
     context.unsavedRemovals.saveRemovals(writeQueue::reconcileWrites);
   }
 
+  /** Removes from the files all data that is deleted or hidden. */
+  void eraseRemovedData() {
+    saveRemovals();
+    context.storage.completeErasure();
+  }
+
+  /** Returns whether the files now have no removed text. {@link Maintenance} reports a failure. */
+  boolean tryEraseRemovedData() {
+    try {
+      eraseRemovedData();
+      return !writeQueue.hasTextOfMissingPatients();
+    } catch (StorageException e) {
+      return false;
+    }
+  }
+
   private PageOutcome storePage(
       String team, @Nullable String answeredCursor, Page page, Effects effects) {
     PageOutcome outcome =
@@ -106,6 +122,7 @@ final class PageProcessor {
     if (effects.completesRemovals() && outcome instanceof PageOutcome.Applied) {
       context.store.setLastSyncMillis(team, context.runtime.scheduler().getWallClockMillis());
     }
+    writeQueue.replayer.inspectPage(page.events(), effects.patients());
     if (!page.hasMore()) {
       writeQueue.finishPull(team);
     } else if (effects.clearsTeam()) {

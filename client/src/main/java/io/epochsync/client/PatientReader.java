@@ -3,10 +3,14 @@ package io.epochsync.client;
 import io.epochsync.client.replica.RecordSet;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.PatientCopy;
+import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -17,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * applied to them on each read, which is what rebases an edit on incoming changes.
  */
 final class PatientReader {
+  private static final int CACHED_OVERLAY_COUNT = 64;
+
   private final SyncContext context;
+  private final Map<String, Overlay> overlaysByPatient = new LruMap<>(CACHED_OVERLAY_COUNT);
 
   PatientReader(SyncContext context) {
     this.context = context;
@@ -54,8 +61,9 @@ final class PatientReader {
     }
     Set<String> patients = new TreeSet<>(context.store.listPatients(team));
     for (LocalWrite write : context.store.getWrites().listWrites()) {
-      if (team.equals(getNewPatientTeam(write))) {
-        patients.add(write.mutation().patient());
+      String patient = write.mutation().patient();
+      if (team.equals(write.getAdmissionTeam()) && context.store.getCopies(patient).isEmpty()) {
+        patients.add(patient);
       }
     }
     patients.removeIf(patient -> context.unsavedRemovals.isCopyHidden(team, patient));
@@ -74,45 +82,70 @@ final class PatientReader {
     return newest;
   }
 
-  /** Returns whether the patient is visible without a copy, because a local write creates it. */
-  boolean isCreationVisible(String patient) {
-    return context.store.getWrites().listWrites(patient).stream()
-        .map(this::getNewPatientTeam)
-        .anyMatch(team -> team != null && isVisible(team, patient));
+  /** Returns the visible copy, or else the hidden one, with the highest version. */
+  @Nullable PatientCopy findBaseCopy(String patient) {
+    PatientCopy newest = findNewestCopy(patient);
+    return newest != null
+        ? newest
+        : context.store.getCopies(patient).stream()
+            .max(Comparator.comparingLong(PatientCopy::getVersion))
+            .orElse(null);
+  }
+
+  /** Returns the team of {@code copy} and its cursor, or null if it has none. */
+  Mutation.@Nullable History getHistory(@Nullable PatientCopy copy) {
+    String cursor = copy == null ? null : context.store.getCursor(copy.getTeam());
+    return copy == null || cursor == null ? null : new Mutation.History(copy.getTeam(), cursor);
+  }
+
+  /** Returns the overlay on the patient's {@linkplain #findBaseCopy base copy}. */
+  Overlay getOverlay(String patient) {
+    PatientCopy copy = findBaseCopy(patient);
+    Overlay overlay = overlaysByPatient.get(patient);
+    if (overlay == null || !overlay.isCurrent(copy)) {
+      overlay = new Overlay(context.store, patient, copy);
+      overlaysByPatient.put(patient, overlay);
+    }
+    return overlay;
+  }
+
+  /** Returns the visible teams that have a copy of the patient, or else a write that admits it. */
+  List<String> listTeams(String patient) {
+    Set<String> teams = new TreeSet<>();
+    context.store.getCopies(patient).forEach(copy -> teams.add(copy.getTeam()));
+    if (teams.isEmpty()) {
+      teams.addAll(getOverlay(patient).admissionTeams);
+    }
+    teams.removeIf(team -> !isVisible(team, patient));
+    return Collections.unmodifiableList(new ArrayList<>(teams));
   }
 
   @Nullable PatientView readPatient(String patient) {
-    List<LocalWrite> writes = context.store.getWrites().listWrites(patient);
-    Set<String> teams = new TreeSet<>();
-    context.store.getCopies(patient).forEach(copy -> teams.add(copy.getTeam()));
-    for (LocalWrite write : writes) {
-      String newPatientTeam = getNewPatientTeam(write);
-      if (newPatientTeam != null) {
-        teams.add(newPatientTeam);
-      }
-    }
-    teams.removeIf(team -> !isVisible(team, patient));
+    Overlay overlay = getOverlay(patient);
+    PatientCopy copy = overlay.copy;
+    // The overlay's copy is hidden only if all are, and a hidden team stays so.
+    List<String> teams = listTeams(patient);
     if (teams.isEmpty()) {
       return null;
     }
-    PatientCopy copy = findNewestCopy(patient);
-    long version = copy == null ? 0 : copy.getVersion();
     RecordSet records = copy == null ? new RecordSet() : context.store.readRecords(copy);
-    int queuedWriteCount = 0;
-    for (LocalWrite write : writes) {
-      MutationResult result = write.result();
-      queuedWriteCount += result == null ? 1 : 0;
-      if (result == null || result.version() > version) {
-        records.apply(write.mutation().operations());
-      }
-    }
+    overlay.getShownWrites().forEach(write -> records.apply(write.mutation().operations()));
     records.removeRecords(record -> context.unsavedRemovals.isRecordPurged(patient, record));
+    Map<String, RecordWrites> shownWrites = new HashMap<>();
+    overlay
+        .getWritesByRecord()
+        .forEach((record, writes) -> shownWrites.put(record, writes.createCopy()));
     return new PatientView(
         patient,
-        Collections.unmodifiableList(new ArrayList<>(teams)),
-        version,
+        teams,
+        new ViewVersion(
+            patient,
+            copy == null ? 0 : copy.getVersion(),
+            getHistory(copy),
+            context.lastKeyMillis,
+            shownWrites),
         copy == null || copy.isExact(),
-        queuedWriteCount,
+        overlay.getQueuedWriteCount(),
         records.toJsonValues());
   }
 
@@ -164,15 +197,5 @@ final class PatientReader {
 
   private boolean isVisible(String team, String patient) {
     return isTeamVisible(team) && !context.unsavedRemovals.isCopyHidden(team, patient);
-  }
-
-  /** Returns the team of a patient that exists, so far, only as {@code write}. */
-  private @Nullable String getNewPatientTeam(LocalWrite write) {
-    boolean isInEffect = write.isQueued() || write.hasStatus(MutationResult.Status.APPLIED);
-    return write.createsUndeliveredPatient()
-            && isInEffect
-            && context.store.getCopies(write.mutation().patient()).isEmpty()
-        ? write.mutation().team()
-        : null;
   }
 }

@@ -1,5 +1,6 @@
 package io.epochsync.client;
 
+import io.epochsync.protocol.Operation;
 import java.util.List;
 import java.util.Map;
 
@@ -7,7 +8,7 @@ import java.util.Map;
  * A snapshot of a patient: the copy with the highest version, with the local edits applied on top.
  *
  * @param teams the visible teams that have the patient
- * @param version the server's version of the copy, or 0 if there is no copy yet
+ * @param version identifies what this view shows, as the base of an edit
  * @param isExact false while changes that follow a state split over pages are still to come
  * @param queuedWriteCount the number of local edits that the server has not answered
  * @param records the JSON text of each value by record ID and field name
@@ -15,10 +16,15 @@ import java.util.Map;
 public record PatientView(
     String patient,
     List<String> teams,
-    long version,
+    ViewVersion version,
     boolean isExact,
     int queuedWriteCount,
     Map<String, Map<String, String>> records) {
+  /** Returns an edit by an author who has seen this view, and this device's writes since then. */
+  public Edit createEdit(Operation... operations) {
+    return Edit.of(patient, operations).withBaseVersion(version);
+  }
+
   /** Omits the records, so that a log message cannot contain field values. */
   @Override
   public String toString() {

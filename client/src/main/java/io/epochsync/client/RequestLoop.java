@@ -8,12 +8,14 @@ import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.PageReader;
 import io.epochsync.client.wire.Problem;
+import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.Page;
+import io.epochsync.protocol.PullRequest;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +88,11 @@ abstract class RequestLoop {
     retryLater(baseUrl, problem, !problem.isTransient());
   }
 
+  /** Handles a request that was not sent because there is no token. The default is to retry. */
+  void handleMissingToken(String baseUrl, Problem problem) {
+    retryLater(baseUrl, problem, !problem.isTransient());
+  }
+
   /** Makes the next request, or its response, smaller than the one that has just failed. */
   void reduceSize() {}
 
@@ -142,6 +149,19 @@ abstract class RequestLoop {
   }
 
   final void send(String path, String accept, byte @Nullable [] body) {
+    startExchange(path, accept, body, true);
+  }
+
+  /** Sends a pull with a token, or without one if it names {@code tokenlessOwner}. */
+  final void sendPull(PullRequest request, @Nullable Identity tokenlessOwner) {
+    startExchange(
+        RequestEncoder.getPullPath(request.team()),
+        Frame.MEDIA_TYPE,
+        RequestEncoder.encodePull(request, tokenlessOwner),
+        tokenlessOwner == null);
+  }
+
+  private void startExchange(String path, String accept, byte @Nullable [] body, boolean hasToken) {
     requestGeneration = context.generation;
     requestMillis = context.getMonotonicMillis();
     int bufferedBytes = body == null ? 0 : Math.min(body.length, MAX_BUFFERED_UPLOAD_BYTES);
@@ -156,7 +176,12 @@ abstract class RequestLoop {
             .runtime
             .transport()
             .send(
-                new Transport.Request(started.baseUrl, path, accept, body, started::getToken),
+                new Transport.Request(
+                    started.baseUrl,
+                    path,
+                    accept,
+                    body,
+                    () -> hasToken ? started.getToken() : null),
                 started);
     started.checkTimeout();
   }
@@ -262,7 +287,8 @@ abstract class RequestLoop {
           () -> {
             Problem problem = tokenProblem;
             if (problem != null) {
-              retryLater(baseUrl, problem, !problem.isTransient());
+              cancel();
+              handleMissingToken(baseUrl, problem);
               return;
             }
             if (status == Problem.NO_RESPONSE) {

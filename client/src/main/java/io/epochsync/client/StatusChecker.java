@@ -9,7 +9,6 @@ import io.epochsync.protocol.MutationResult;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * Asks by ID for the outcome of held writes, and whether text that the device still stores was
@@ -17,21 +16,13 @@ import java.util.function.Consumer;
  */
 final class StatusChecker extends BatchLoop {
   private final WriteQueue writeQueue;
-  private final Consumer<LocalWrite> uploadConsumer;
   private final Set<Long> uncheckedSequences = new LinkedHashSet<>();
   private boolean isRoundRequested;
   private long roundGeneration;
 
-  /** Creates a checker that passes each write that is queued again to {@code uploadConsumer}. */
-  StatusChecker(
-      SyncContext context,
-      Observer observer,
-      List<String> nodes,
-      WriteQueue writeQueue,
-      Consumer<LocalWrite> uploadConsumer) {
+  StatusChecker(SyncContext context, Observer observer, List<String> nodes, WriteQueue writeQueue) {
     super(context, observer, nodes);
     this.writeQueue = writeQueue;
-    this.uploadConsumer = uploadConsumer;
   }
 
   void requestRound() {
@@ -66,10 +57,6 @@ final class StatusChecker extends BatchLoop {
     int retryCount = 0;
     for (int index = 0; index < batch.size(); index++) {
       long sequence = batch.get(index).sequence();
-      LocalWrite write = context.store.getWrites().getWrite(sequence);
-      if (write != null && write.isQueued() && !batch.get(index).isQueued()) {
-        uploadConsumer.accept(write);
-      }
       MutationResult result = statuses.get(index).result();
       uncheckedSequences.remove(sequence);
       if (result != null && result.status() == MutationResult.Status.RETRY) {

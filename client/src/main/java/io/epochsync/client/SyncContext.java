@@ -5,6 +5,7 @@ import io.epochsync.client.routing.NodeHealth;
 import io.epochsync.client.routing.Route;
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.store.LocalStore;
+import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
@@ -37,6 +38,9 @@ final class SyncContext {
   /** A wipe replaces it, so that a token of the former owner cannot bind the store again. */
   TokenSource tokenSource;
 
+  /** The timestamp of the newest key of this store. */
+  long lastKeyMillis;
+
   boolean isFollowing;
   boolean isClosed;
 
@@ -48,6 +52,11 @@ final class SyncContext {
     this.unsavedRemovals = new UnsavedRemovals(storage, store);
     this.nodeHealth = new NodeHealth(runtime.scheduler()::getMonotonicMillis);
     this.tokenSource = new TokenSource(this);
+    lastKeyMillis = store.getMetadata().lastKeyMillis();
+    // A store of release 0.1.0 has keys but no metadata.
+    for (LocalWrite write : store.getWrites().listWrites()) {
+      lastKeyMillis = Math.max(lastKeyMillis, MutationFactory.getKeyMillis(write.mutation().key()));
+    }
   }
 
   long getMonotonicMillis() {
@@ -78,6 +87,19 @@ final class SyncContext {
   void notifyListeners(Consumer<SyncListener> notification) {
     for (SyncListener listener : listeners) {
       runCallback(() -> notification.accept(listener));
+    }
+  }
+
+  /**
+   * Runs a transaction whose failure must not stop the caller, and returns whether it succeeded.
+   */
+  boolean tryUpdate(Runnable update) {
+    try {
+      store.runUpdate(update);
+      return true;
+    } catch (StorageException e) {
+      reportStorageFailure(e);
+      return false;
     }
   }
 

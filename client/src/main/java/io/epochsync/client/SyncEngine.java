@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +68,14 @@ final class SyncEngine implements RequestLoop.Observer {
     this.pageProcessor = pageProcessor;
     maintenance = new Maintenance(context, patientReader, pageProcessor);
     directory = new TeamDirectory(context, this, this::handleTeamList);
-    ownerProver = new OwnerProver(context, this, directory.getReplicas(NO_TEAM), pageProcessor);
-    statusChecker =
-        new StatusChecker(
-            context, this, directory.getReplicas(NO_TEAM), writeQueue, this::addUpload);
+    ownerProver = new OwnerProver(context, this, directory.getReplicas(NO_TEAM));
+    statusChecker = new StatusChecker(context, this, directory.getReplicas(NO_TEAM), writeQueue);
+    if (context.store.getMetadata().storeId() == null) {
+      Random random = context.runtime.random();
+      context.tryUpdate(
+          () ->
+              context.store.setStoreId(new UUID(random.nextLong(), random.nextLong()).toString()));
+    }
     updateTeams(context.store.listTeams());
     context.store.getWrites().listWrites().stream()
         .filter(LocalWrite::isQueued)
@@ -137,6 +143,7 @@ final class SyncEngine implements RequestLoop.Observer {
 
   @Override
   public void advance() {
+    addRequeuedUploads();
     pullers.values().removeIf(puller -> puller.isTeamRemoved);
     if (isActive() && context.ownership.needsProof()) {
       advanceOwnerProof();
@@ -186,7 +193,9 @@ final class SyncEngine implements RequestLoop.Observer {
       directory.refreshNow();
     }
     directory.poll();
-    if (directory.settledGeneration == 0 && !hasDirectoryFailed) {
+    if (directory.settledGeneration == 0
+        && !hasDirectoryFailed
+        && context.tokenSource.getProblem() == null) {
       // The first list names the leaders, which saves the other requests a redirect.
       return;
     }
@@ -197,7 +206,7 @@ final class SyncEngine implements RequestLoop.Observer {
     statusChecker.poll();
     for (Sync sync : syncs) {
       if (hasUploads(sync)) {
-        // A status call can queue a write again.
+        // A write can be queued again after a restore.
         sync.pullGeneration = Long.MAX_VALUE;
       } else if (sync.pullGeneration == Long.MAX_VALUE) {
         sync.pullGeneration = ++context.generation;
@@ -208,13 +217,17 @@ final class SyncEngine implements RequestLoop.Observer {
     long currentGeneration = findOldestGeneration(puller -> puller.currentGeneration);
     if (directory.settledGeneration > 0) {
       updateStorage(() -> writeQueue.settleWrites(currentGeneration));
+      if (addRequeuedUploads()) {
+        advanceRequests();
+        return;
+      }
     }
     for (Sync sync : new ArrayList<>(syncs)) {
       if (sync.future.isDone()
           || (directory.settledGeneration >= sync.startGeneration
               && statusChecker.settledGeneration >= sync.startGeneration
               && settledGeneration >= sync.pullGeneration)) {
-        updateStorage(maintenance::eraseRemovedData);
+        updateStorage(pageProcessor::eraseRemovedData);
         finishSync(
             sync,
             sync.permanentProblem == null
@@ -222,6 +235,13 @@ final class SyncEngine implements RequestLoop.Observer {
                 : new SyncException("sync failed", sync.permanentProblem));
       }
     }
+  }
+
+  /** Returns whether any write was queued again since the last call. */
+  private boolean addRequeuedUploads() {
+    List<LocalWrite> writes = writeQueue.replayer.takeRequeuedWrites();
+    writes.forEach(this::addUpload);
+    return !writes.isEmpty();
   }
 
   private long findOldestGeneration(ToLongFunction<TeamPuller> generationGetter) {

@@ -1,20 +1,16 @@
 package io.epochsync.client;
 
 import io.epochsync.client.replica.PageOutcome;
+import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
-import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Event;
-import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Page;
 import io.epochsync.protocol.PullRequest;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * generation. If the client is following, it then keeps the stream open or polls.
  *
  * <p>After a purge it erases the files and pulls once more, because presenting the new cursor is
- * what confirms the purge to the server.
+ * what confirms the purge to the server. While an erasure fails, its pulls confirm nothing.
+ *
+ * <p>If it gets no valid token, it pulls only the removals, for which the cursor is enough.
  *
  * <p>If the storage fails, it reads on to the end of the removals, and only hides their data.
  */
@@ -35,13 +33,7 @@ final class TeamPuller extends RequestLoop {
    */
   private static final int MIN_OFFLINE_PAGE_BYTES = 64 << 10;
 
-  /**
-   * A purge that is stored but not confirmed.
-   *
-   * @param cursor the last cursor before it
-   * @param appliedRemovals the removals of patients that were applied since that cursor
-   */
-  private record UnconfirmedPurge(@Nullable String cursor, Set<Event> appliedRemovals) {}
+  private static final long CONFIRMATION_RETRY_MILLIS = 60_000;
 
   /** The generation of the latest request that reached the head of the feed. */
   long currentGeneration;
@@ -61,8 +53,20 @@ final class TeamPuller extends RequestLoop {
   private boolean hasReceivedPage;
   private boolean isAtHead;
   private boolean hasBacklog;
-  private @Nullable UnconfirmedPurge unconfirmedPurge;
-  private boolean isConfirmingPurge;
+  private boolean hasUnconfirmedPurge;
+
+  /** Whether the latest request said that an erasure is pending, and so confirmed nothing. */
+  private boolean isErasurePending;
+
+  /** Whether the latest request had no token, and whether the next one must have none. */
+  private boolean isTokenless;
+
+  private boolean needsTokenlessPull;
+
+  /** Why a request of {@link #tokenProblemGeneration} failed. It is reported after the removals. */
+  private @Nullable Problem tokenProblem;
+
+  private long tokenProblemGeneration;
   private int consecutiveGapCount;
   private long eventCount;
 
@@ -90,7 +94,10 @@ final class TeamPuller extends RequestLoop {
             && hasOpenRequest()
             && (!isStreamPermitted
                 || (isAtHead
-                    && (needsNewRequest || unconfirmedPurge != null || canReturnToLeader())));
+                    && (needsNewRequest
+                        || hasUnconfirmedPurge
+                        || isConfirmationDue()
+                        || canReturnToLeader())));
     if (isStreamOutdated || (isWaitingForPoll && (needsNewRequest || isStreamPermitted))) {
       cancel();
     }
@@ -115,18 +122,35 @@ final class TeamPuller extends RequestLoop {
     }
     isWaitingForPoll = false;
     storageFailure = null;
+    hasUnconfirmedPurge = false;
+    isErasurePending = !pageProcessor.tryEraseRemovedData();
     answeredCursor = context.store.getCursor(team);
-    isConfirmingPurge = unconfirmedPurge != null;
-    if (unconfirmedPurge != null) {
-      erasePurgedData(unconfirmedPurge);
+    // While the supplier fails, the removals do not wait for its timeout.
+    Identity tokenlessOwner =
+        needsTokenlessPull || (!isTokenless && context.tokenSource.getProblem() != null)
+            ? findTokenlessOwner()
+            : null;
+    isTokenless = tokenlessOwner != null;
+    needsTokenlessPull = false;
+    if (!isTokenless) {
+      tokenProblem = null;
     }
-    isFollowStream = isStreamPermitted;
+    isFollowStream = isStreamPermitted && !isTokenless;
     hasReceivedPage = false;
     isAtHead = false;
     hasBacklog = false;
-    PullRequest request =
-        new PullRequest(team, answeredCursor, false, pageLimit.getBytes(), 0, isFollowStream);
-    send(RequestEncoder.getPullPath(team), Frame.MEDIA_TYPE, RequestEncoder.encodePull(request));
+    String storeId = context.store.getMetadata().storeId();
+    sendPull(
+        new PullRequest(
+            team,
+            answeredCursor,
+            false,
+            pageLimit.getBytes(),
+            0,
+            isFollowStream,
+            storeId,
+            isErasurePending),
+        tokenlessOwner);
   }
 
   @Override
@@ -145,7 +169,12 @@ final class TeamPuller extends RequestLoop {
   }
 
   @Override
-  void handlePage(Page page) {
+  void handlePage(Page receivedPage) {
+    // Removals without a token do not make the team current.
+    Page page =
+        isTokenless && receivedPage.cursor() != null
+            ? new Page(receivedPage.events(), receivedPage.cursor(), true)
+            : receivedPage;
     if (storageFailure == null) {
       try {
         storePage(page);
@@ -153,31 +182,29 @@ final class TeamPuller extends RequestLoop {
         storageFailure = e;
       }
     } else {
-      List<Event> events = new ArrayList<>(page.events());
-      if (isConfirmingPurge && unconfirmedPurge != null) {
-        // The older cursor brings these again, although their patients may have returned.
-        events.removeAll(unconfirmedPurge.appliedRemovals());
-      }
-      pageProcessor.hideRemovals(team, new Page(events, page.cursor(), page.hasMore()));
+      pageProcessor.hideRemovals(team, page);
     }
     if (storageFailure != null && PageProcessor.completesRemovals(page)) {
       throw storageFailure;
     }
   }
 
+  /** Returns whether a stream that confirmed nothing is old enough to try the erasure again. */
+  private boolean isConfirmationDue() {
+    return isErasurePending
+        && context.getMonotonicMillis() - requestMillis >= CONFIRMATION_RETRY_MILLIS;
+  }
+
   private boolean isPullDue() {
     return context.isFollowing || settledGeneration < context.generation;
   }
 
-  /** If the erasure fails, the next request asks for removals without confirming {@code purge}. */
-  private void erasePurgedData(UnconfirmedPurge purge) {
-    try {
-      context.storage.completeErasure();
-      unconfirmedPurge = null;
-    } catch (StorageException e) {
-      storageFailure = e;
-      answeredCursor = purge.cursor();
-    }
+  /** Returns the owner that a pull without a token names, or null if no such pull is possible. */
+  private @Nullable Identity findTokenlessOwner() {
+    Identity owner = context.ownership.getOwner();
+    return owner != null && owner.device() != null && context.store.getCursor(team) != null
+        ? owner
+        : null;
   }
 
   private void storePage(Page page) {
@@ -207,7 +234,7 @@ final class TeamPuller extends RequestLoop {
       // The token expired or the node is stopping. The jitter spreads the reconnections.
       isAtHead = false;
       pause((long) (context.runtime.random().nextDouble() * 1000));
-    } else if (isAtHead && (unconfirmedPurge == null || isConfirmingPurge)) {
+    } else if (isAtHead && !hasUnconfirmedPurge) {
       markCurrent();
       if (context.isFollowing) {
         pause(pollIntervalMillis);
@@ -228,16 +255,35 @@ final class TeamPuller extends RequestLoop {
                 false));
       }
       recordTeamRemoval();
+    } else if (problem.hasCode(ErrorCode.UNAUTHENTICATED)) {
+      handleMissingToken(baseUrl, problem);
     } else {
       super.handleRefusal(baseUrl, problem);
     }
   }
 
+  @Override
+  void handleMissingToken(String baseUrl, Problem problem) {
+    if (isTokenless) {
+      // There are no more removals. Unless a token has just failed, the next request tries one.
+      if (tokenProblem != null && tokenProblemGeneration == requestGeneration) {
+        super.handleMissingToken(baseUrl, tokenProblem);
+      }
+    } else if (findTokenlessOwner() != null) {
+      needsTokenlessPull = true;
+      tokenProblem = problem;
+      tokenProblemGeneration = requestGeneration;
+    } else {
+      super.handleMissingToken(baseUrl, problem);
+    }
+  }
+
   private void recordProgress(Page page) {
     route.recordSuccess();
-    trackPurges(page);
+    hasUnconfirmedPurge |= page.events().stream().anyMatch(TeamPuller::isPurge);
     answeredCursor = page.cursor();
     hasReceivedPage = true;
+    needsTokenlessPull = isTokenless;
     hasBacklog = page.hasMore() && PageProcessor.completesRemovals(page);
     isAtHead = !page.hasMore();
     long totalEventCount = eventCount + page.events().size();
@@ -256,17 +302,6 @@ final class TeamPuller extends RequestLoop {
   private void recordTeamRemoval() {
     isTeamRemoved = requestGeneration == context.generation;
     isAtHead = false;
-  }
-
-  private void trackPurges(Page page) {
-    if (unconfirmedPurge == null && page.events().stream().anyMatch(TeamPuller::isPurge)) {
-      unconfirmedPurge = new UnconfirmedPurge(answeredCursor, new HashSet<>());
-    }
-    if (unconfirmedPurge != null) {
-      page.events().stream()
-          .filter(Event.RemovePatient.class::isInstance)
-          .forEach(unconfirmedPurge.appliedRemovals()::add);
-    }
   }
 
   private static boolean isPurge(Event event) {

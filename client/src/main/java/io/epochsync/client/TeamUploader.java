@@ -5,6 +5,7 @@ import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * exceeds a quota waits for all other writes, and a new one ends the retry delay.
  */
 final class TeamUploader extends BatchLoop {
+  /** The typical size of an entry of {@code after}. */
+  private static final int DEPENDENCY_BYTES = 100;
+
   private final WriteQueue writeQueue;
   private final TreeMap<Long, String> patientsBySequence = new TreeMap<>();
   private final Map<String, Integer> writeCountsByPatient = new HashMap<>();
@@ -91,7 +95,9 @@ final class TeamUploader extends BatchLoop {
 
   @Override
   int estimateBytes(LocalWrite write) {
-    return write.mutation().operations().getByteCount();
+    List<Dependency> after = write.mutation().after();
+    return write.mutation().operations().getByteCount()
+        + (after == null ? 0 : after.size() * DEPENDENCY_BYTES);
   }
 
   @Override
@@ -99,6 +105,7 @@ final class TeamUploader extends BatchLoop {
     List<MutationResult> results = ResponseDecoder.decodePushResults(body, batch.size());
     int retryCount = 0;
     int overQuotaCount = 0;
+    Set<String> restoredPatients = new HashSet<>();
     for (int index = 0; index < batch.size(); index++) {
       LocalWrite write = batch.get(index);
       MutationResult.Reason reason = results.get(index).reason();
@@ -109,12 +116,18 @@ final class TeamUploader extends BatchLoop {
       } else if (results.get(index).status() == MutationResult.Status.RETRY) {
         deferPatient(write);
         retryCount++;
+        if (reason == MutationResult.Reason.DEPENDENCY_LOST) {
+          restoredPatients.add(write.mutation().patient());
+        }
       } else {
         unsavedResults.put(write.sequence(), results.get(index));
         removeWrite(write.sequence());
       }
     }
     trySaveResults();
+    if (!restoredPatients.isEmpty()) {
+      writeQueue.replayPatients(restoredPatients);
+    }
     if (overQuotaCount < batch.size()) {
       finishBatch(baseUrl, retryCount);
     }

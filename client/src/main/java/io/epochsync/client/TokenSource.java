@@ -24,6 +24,7 @@ final class TokenSource {
   private long callDeadlineMillis;
   private boolean isSupplierBlocked;
   private @Nullable String lastToken;
+  private volatile @Nullable Problem lastProblem;
 
   TokenSource(SyncContext context) {
     this.context = context;
@@ -31,6 +32,20 @@ final class TokenSource {
 
   /** Returns a token, or throws {@link SyncException}. The caller must not hold the lock. */
   String getToken() {
+    try {
+      return awaitToken();
+    } catch (SyncException e) {
+      lastProblem = e.getProblem();
+      throw e;
+    }
+  }
+
+  /** Returns why the latest request got no token, or null if the supplier has since given one. */
+  @Nullable Problem getProblem() {
+    return lastProblem;
+  }
+
+  private String awaitToken() {
     CompletableFuture<String> sharedCall;
     long waitMillis;
     synchronized (context) {
@@ -84,6 +99,7 @@ final class TokenSource {
         lastToken = null;
         context.ownership.requireOwner(identity);
         lastToken = token;
+        lastProblem = null;
       }
       result.complete(token);
     } catch (RuntimeException e) {

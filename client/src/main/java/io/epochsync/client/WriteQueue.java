@@ -28,15 +28,20 @@ import org.jspecify.annotations.Nullable;
  *   <li>An applied write is kept, and stays visible, until a copy of the patient includes it. That
  *       page may never come, so it also ends when every team has been pulled by a later request.
  *   <li>A held or rejected write is kept until the application dismisses it. A status call can
- *       resolve a held one, or queue it again if the server has lost it.
+ *       resolve a held one.
+ *   <li>An applied or held write that a restore has lost is queued again; see {@link
+ *       WriteReplayer}.
  *   <li>No write keeps an operation on a patient or record that is known to be purged.
  *   <li>A held or discarded write keeps no operation once the device has lost its patient.
  * </ul>
  */
 final class WriteQueue {
+  final WriteReplayer replayer;
+
   private final SyncContext context;
   private final LocalStore store;
   private final PatientReader patientReader;
+  private final DependencyTracker tracker;
   private final MutationFactory mutationFactory;
 
   /** The generation of each applied write's result by its sequence, in order of generation. */
@@ -52,13 +57,18 @@ final class WriteQueue {
     this.context = context;
     this.store = context.store;
     this.patientReader = patientReader;
-    mutationFactory = new MutationFactory(context, patientReader);
+    tracker = new DependencyTracker(context.lastKeyMillis);
+    mutationFactory = new MutationFactory(context, patientReader, tracker);
+    replayer =
+        new WriteReplayer(context, tracker, write -> appliedGenerations.remove(write.sequence()));
     lastSequence = store.getWrites().getLastSequence();
     for (LocalWrite write : store.getWrites().listWrites()) {
       if (write.hasStatus(Status.APPLIED)) {
         appliedGenerations.put(write.sequence(), context.generation);
+        tracker.recordResult(write);
       }
     }
+    addMissingHistories();
   }
 
   long getLastSequence() {
@@ -71,27 +81,25 @@ final class WriteQueue {
 
   /** Stores {@code edit} durably. The result is already rejected if all its records are purged. */
   LocalWrite enqueue(Edit edit) {
-    Mutation mutation = mutationFactory.createMutation(edit);
+    Overlay overlay = patientReader.getOverlay(edit.patient());
+    Mutation mutation = mutationFactory.createMutation(edit, overlay);
+    LocalWrite lastWrite = store.getWrites().getLastWrite(edit.patient());
     boolean inheritsObsoleteCreation =
         mutation.createPatient()
             && edit.newPatientTeam() == null
-            && store.getWrites().listWrites(edit.patient()).stream()
-                .anyMatch(LocalWrite::isCreationObsolete);
+            && lastWrite != null
+            && lastWrite.isCreationObsolete();
     LocalWrite write =
         patientReader.excludePurgedData(
             new LocalWrite(
-                ++lastSequence,
-                mutation,
-                null,
-                Collections.emptyList(),
-                false,
-                inheritsObsoleteCreation));
+                ++lastSequence, mutation, null, Collections.emptyList(), inheritsObsoleteCreation));
     store.runUpdate(
         () -> {
-          markSupersededWrites(edit);
           store.getWrites().putWrite(write);
+          overlay.addWrite(write);
           store.setLastKeyMillis(MutationFactory.getKeyMillis(mutation.key()));
         });
+    tracker.recordSave(mutation);
     context.notifyPatientsChanged(Collections.singleton(edit.patient()));
     if (!write.isQueued()) {
       context.notifyListeners(listener -> listener.onWriteResolved(write));
@@ -122,23 +130,31 @@ final class WriteQueue {
   void storeResults(Map<Long, MutationResult> results) {
     Set<String> patients = new LinkedHashSet<>();
     store.runUpdate(
-        () ->
-            results.forEach(
-                (sequence, result) -> {
-                  // A purge during the push may have resolved the write.
-                  LocalWrite write = store.getWrites().getWrite(sequence);
-                  if (write != null && write.isQueued()) {
-                    replaceWrite(
-                        write,
-                        excludeReportedPurges(
-                            write.withResult(result), result, result.purgedRecords()));
-                    patients.add(write.mutation().patient());
-                  }
-                }));
+        () -> {
+          results.forEach(
+              (sequence, result) -> {
+                // A purge during the push may have resolved the write.
+                LocalWrite write = store.getWrites().getWrite(sequence);
+                if (write != null && write.isQueued()) {
+                  replaceWrite(
+                      write,
+                      excludeReportedPurges(
+                          write.withResult(result), result, result.purgedRecords()));
+                  patients.add(write.mutation().patient());
+                }
+              });
+          patients.forEach(this::storeDependencyVersions);
+        });
     context.notifyPatientsChanged(patients);
     if (results.keySet().stream().anyMatch(this::needsNewPull)) {
       context.generation++;
     }
+  }
+
+  /** Queues the answered writes of {@code patients} again, because the server has lost one. */
+  void replayPatients(Set<String> patients) {
+    store.runUpdate(() -> replayer.replayPatients(patients));
+    context.notifyPatientsChanged(patients);
   }
 
   /** Returns the writes whose outcome, or the purge of whose text, no page will report. */
@@ -158,12 +174,25 @@ final class WriteQueue {
   /** Stores the response to a status call for {@code batch}. */
   void storeStatuses(List<LocalWrite> batch, List<WriteStatus> statuses) {
     Set<String> patients = new LinkedHashSet<>();
+    Set<Long> lostSequences = new HashSet<>();
     store.runUpdate(
         () -> {
           for (int index = 0; index < batch.size(); index++) {
-            if (storeStatus(batch.get(index), statuses.get(index))) {
-              patients.add(batch.get(index).mutation().patient());
+            LocalWrite write = batch.get(index);
+            boolean isLost = write.hasStatus(Status.HELD) && statuses.get(index).result() == null;
+            if (isLost) {
+              lostSequences.add(write.sequence());
             }
+            if (storeStatus(write, statuses.get(index))
+                || (isLost && !write.listRecords().isEmpty())) {
+              patients.add(write.mutation().patient());
+            }
+          }
+          for (String patient : patients) {
+            storeDependencyVersions(patient);
+            replayer.requeueWrites(
+                patient,
+                write -> write.hasStatus(Status.HELD) && lostSequences.contains(write.sequence()));
           }
         });
     context.notifyPatientsChanged(patients);
@@ -188,6 +217,11 @@ final class WriteQueue {
     resyncedPatients.computeIfAbsent(team, unused -> new HashSet<>()).addAll(patients);
   }
 
+  /** Returns whether a write keeps text only because a resync may bring its patient back. */
+  boolean hasTextOfMissingPatients() {
+    return store.getWrites().listWrites().stream().anyMatch(this::hasServerTextWithoutCopy);
+  }
+
   /** Handles the patients that a resync did not bring back, inside its last page's transaction. */
   void finishPull(String team) {
     resyncedPatients.remove(team);
@@ -198,7 +232,10 @@ final class WriteQueue {
     }
   }
 
-  /** Deletes the applied writes whose results arrived before {@code pulledGeneration}. */
+  /**
+   * Ends the applied writes whose results arrived before {@code pulledGeneration}. If a copy still
+   * lacks one, a restore has lost it.
+   */
   void settleWrites(long pulledGeneration) {
     List<LocalWrite> writes = new ArrayList<>();
     Set<String> patients = new LinkedHashSet<>();
@@ -215,7 +252,17 @@ final class WriteQueue {
     if (!writes.isEmpty()) {
       store.runUpdate(
           () -> {
-            writes.forEach(this::deleteAppliedWrite);
+            Set<String> restoredPatients = new HashSet<>();
+            for (LocalWrite write : writes) {
+              if (patientReader.findNewestCopy(write.mutation().patient()) != null
+                  && !isIncludedInCopy(write)
+                  && !replayer.wasReplayed(write)) {
+                restoredPatients.add(write.mutation().patient());
+              } else {
+                deleteAppliedWrite(write);
+              }
+            }
+            replayer.replayPatients(restoredPatients);
             store.getWrites().requestErasure();
           });
       context.notifyPatientsChanged(patients);
@@ -252,11 +299,34 @@ final class WriteQueue {
         .findFirst();
   }
 
-  private void markSupersededWrites(Edit edit) {
-    WriteSet writeSet = new WriteSet(edit);
-    for (LocalWrite write : store.getWrites().listWrites(edit.patient())) {
-      if (!write.isSuperseded() && writeSet.overlaps(write.mutation().operations())) {
-        store.getWrites().putWrite(write.markSuperseded());
+  /** Gives the writes of an earlier release a history, so that a later restore is detected. */
+  private void addMissingHistories() {
+    List<LocalWrite> updatedWrites = new ArrayList<>();
+    for (LocalWrite write : store.getWrites().listWrites()) {
+      Mutation mutation = write.mutation();
+      if (mutation.after() == null && mutation.history() == null) {
+        Mutation.History history =
+            patientReader.getHistory(patientReader.findBaseCopy(mutation.patient()));
+        if (history != null) {
+          updatedWrites.add(write.withHistory(history));
+        }
+      }
+    }
+    if (!updatedWrites.isEmpty()) {
+      context.tryUpdate(() -> updatedWrites.forEach(store.getWrites()::putWrite));
+    }
+  }
+
+  /** Stores the versions of acknowledged dependencies, whose keys the server may forget. */
+  private void storeDependencyVersions(String patient) {
+    for (LocalWrite write : store.getWrites().listWrites(patient)) {
+      if (!write.hasStatus(Status.APPLIED)) {
+        LocalWrite updated =
+            write.withDependencyVersions(
+                entry -> Math.max(entry.version(), tracker.getVersion(entry.key())));
+        if (!updated.equals(write)) {
+          store.getWrites().putWrite(updated);
+        }
       }
     }
   }
@@ -280,14 +350,9 @@ final class WriteQueue {
     MutationResult result = status.result();
     LocalWrite updated = write;
     // The status of a write that was queued at the time of the call is older than its push result.
-    if (requested.hasStatus(Status.HELD) && write.hasStatus(Status.HELD)) {
-      if (result == null) {
-        // The server was restored from a backup, so the device has the only copy of the text.
-        // A device does not conflict with itself, so a superseded write would undo its correction.
-        boolean canPushAgain = !write.isSuperseded() && !write.mutation().operations().isEmpty();
-        updated = canPushAgain ? write.withResult(null) : write;
-      } else if (result.status() == Status.APPLIED) {
-        // A release may keep current values, so only a page can say what the chart has now.
+    if (requested.hasStatus(Status.HELD) && write.hasStatus(Status.HELD) && result != null) {
+      if (result.status() == Status.APPLIED) {
+        // Release 0.2.0 could apply a part of a write, so only a page can say what the chart has.
         updated = write.withResult(result).withoutOperations();
       } else if (result.status() != Status.RETRY && !hasOutcome(write, result)) {
         updated = write.withResult(result);
@@ -303,6 +368,7 @@ final class WriteQueue {
   private boolean replaceWrite(LocalWrite stored, LocalWrite updated) {
     LocalWrite unpurged = patientReader.excludePurgedData(updated);
     LocalWrite write = mustEraseOperations(unpurged) ? unpurged.withoutOperations() : unpurged;
+    tracker.recordResult(write);
     boolean isApplied = write.hasStatus(Status.APPLIED);
     if (isApplied && (write.mutation().operations().isEmpty() || isIncludedInCopy(write))) {
       deleteAppliedWrite(write);
@@ -333,11 +399,13 @@ final class WriteQueue {
 
   /** Returns whether {@code write} has text that the server has too, of a patient that is lost. */
   private boolean mustEraseOperations(LocalWrite write) {
-    return write.isHeldOrDiscarded()
-        && !write.mutation().operations().isEmpty()
-        && !hasCopy(write)
+    return hasServerTextWithoutCopy(write)
         && resyncedPatients.values().stream()
             .noneMatch(patients -> patients.contains(write.mutation().patient()));
+  }
+
+  private boolean hasServerTextWithoutCopy(LocalWrite write) {
+    return write.isHeldOrDiscarded() && !write.mutation().operations().isEmpty() && !hasCopy(write);
   }
 
   /** Returns whether an open stream might never deliver the page that includes the write. */

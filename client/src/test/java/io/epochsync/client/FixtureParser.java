@@ -35,9 +35,6 @@ final class FixtureParser {
         Edit.of(
             write.get("patient").asText(),
             parseOperations(write.get("operations")).toArray(Operation[]::new));
-    if (write.has("baseVersion")) {
-      edit = edit.withBaseVersion(write.get("baseVersion").asLong());
-    }
     if (write.has("newPatientTeam")) {
       edit = edit.createPatientIn(write.get("newPatientTeam").asText());
     }

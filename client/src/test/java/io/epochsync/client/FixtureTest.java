@@ -29,9 +29,11 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +56,7 @@ final class FixtureTest {
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private final Map<String, String> namesByKey = new HashMap<>();
+  private final Map<String, ViewVersion> formsByName = new HashMap<>();
   private OfflineClient client;
   private long lastKeyMillis;
 
@@ -126,6 +129,11 @@ final class FixtureTest {
     JsonNode argument = step.get(action);
     switch (action) {
       case "page" -> applyPage(argument);
+      case "openForm" ->
+          formsByName.put(
+              argument.get("name").asText(),
+              client.reader.readPatient(argument.get("patient").asText()).version());
+      case "dismiss" -> assertThat(client.queue.dismissWrite(findKey(argument.asText()))).isTrue();
       case "write" -> enqueueWrite(argument);
       case "push" -> pushWrites(argument);
       case "status" -> checkStatuses(argument);
@@ -170,7 +178,11 @@ final class FixtureTest {
           .isInstanceOf(IllegalArgumentException.class);
       return;
     }
-    String key = client.queue.enqueue(FixtureParser.parseEdit(step)).mutation().key();
+    Edit edit = FixtureParser.parseEdit(step);
+    if (step.has("form")) {
+      edit = edit.withBaseVersion(formsByName.get(step.get("form").asText()));
+    }
+    String key = client.queue.enqueue(edit).mutation().key();
     assertThat(MutationFactory.getKeyMillis(key)).isGreaterThan(lastKeyMillis);
     lastKeyMillis = MutationFactory.getKeyMillis(key);
     namesByKey.put(key, step.get("name").asText());
@@ -178,10 +190,15 @@ final class FixtureTest {
 
   private void pushWrites(JsonNode step) throws IOException {
     List<LocalWrite> batch = client.listWrites().stream().filter(LocalWrite::isQueued).toList();
-    JsonNode mutations =
-        JSON.readTree(RequestEncoder.encodePush(client.queue.createPushedMutations(batch)))
-            .get("mutations");
+    JsonNode push =
+        JSON.readTree(RequestEncoder.encodePush(client.queue.createPushedMutations(batch)));
+    JsonNode mutations = push.get("mutations");
     for (JsonNode mutation : mutations) {
+      for (JsonNode entry : mutation.get("after")) {
+        ((ObjectNode) entry).put("name", namesByKey.get(entry.get("key").asText())).remove("key");
+      }
+      ((ObjectNode) mutation)
+          .set("history", push.path("histories").get(mutation.path("history").asInt(-1)));
       ((ObjectNode) mutation)
           .put("createPatient", mutation.path("createPatient").asBoolean())
           .putPOJO(
@@ -197,8 +214,24 @@ final class FixtureTest {
         ResponseDecoder.decodePushResults(JSON.writeValueAsBytes(step), batch.size()).iterator();
     Map<Long, MutationResult> resultsBySequence = new TreeMap<>();
     batch.forEach(write -> resultsBySequence.put(write.sequence(), results.next()));
+    Set<String> restoredPatients =
+        batch.stream()
+            .filter(
+                write ->
+                    resultsBySequence.get(write.sequence()).reason()
+                        == MutationResult.Reason.DEPENDENCY_LOST)
+            .map(write -> write.mutation().patient())
+            .collect(Collectors.toSet());
     resultsBySequence.values().removeIf(result -> result.status() == MutationResult.Status.RETRY);
     client.queue.storeResults(resultsBySequence);
+    client.queue.replayPatients(restoredPatients);
+  }
+
+  private String findKey(String name) {
+    return namesByKey.keySet().stream()
+        .filter(key -> namesByKey.get(key).equals(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void checkStatuses(JsonNode step) throws IOException {
@@ -246,7 +279,9 @@ final class FixtureTest {
     for (Map.Entry<String, JsonNode> patient : expected.path("patients").properties()) {
       PatientView view = client.reader.readPatient(patient.getKey());
       assertSameJson(
-          view == null ? null : Map.of("version", view.version(), "records", view.records()),
+          view == null
+              ? null
+              : Map.of("version", view.version().getNumber(), "records", view.records()),
           patient.getValue());
     }
     for (Map.Entry<String, JsonNode> patient : expected.path("heldWrites").properties()) {

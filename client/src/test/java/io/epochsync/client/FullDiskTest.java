@@ -108,20 +108,21 @@ final class FullDiskTest extends ScriptedClientTest {
     storePatients(2);
     disk.failsErasure = true;
     startFollowing();
-    Event purge = new Event.RemoveRecord("p1", "visit");
-    transport
-        .getOpen(PULL)
-        .streamPage(createPage("c3", purge, createRemoval("q0"), createState("q0", 2)));
-    assertThat(transport.getOpen(PULL).getBody()).contains("\"c2\"");
-    transport
-        .getOpen(PULL)
-        .streamPage(
-            createPage(
-                "c4", purge, createRemoval("q0"), createRemoval("q1"), createState("q0", 2)));
-    assertThat(client.listPatients("north")).containsExactly("p1", "q0");
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"isErasurePending\":true");
+    transport.getOpen(PULL).streamPage(createPage("c3", new Event.RemoveRecord("p1", "visit")));
+    assertThatThrownBy(client::close).isInstanceOf(StorageException.class);
+    openClient();
+    startFollowing();
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"c3\"", "\"isErasurePending\":true");
     disk.failsErasure = false;
-    measureDelayMillis(PULL);
-    assertThat(transport.getOpen(PULL).getBody()).contains("\"c3\"");
+    for (int count = 0; count < 4; count++) {
+      scheduler.advance(15_000);
+      transport.getOpen(PULL).streamPage(createPage("c4", createRemoval("q0")));
+    }
+    assertThat(client.listPatients("north")).containsExactly("p1", "q1");
+    assertThat(transport.getOpen(PULL).getBody())
+        .contains("\"c4\"")
+        .doesNotContain("isErasurePending");
   }
 
   private void storePatients(int patientCount) {

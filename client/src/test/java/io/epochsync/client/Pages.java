@@ -27,7 +27,7 @@ final class Pages {
   }
 
   static Event.Change createChange(String patient, long version, Operation... operations) {
-    return new Event.Change(patient, version, "nurse-2", 0, Operations.of(operations), version);
+    return new Event.Change(patient, version, "nurse-1", 0, Operations.of(operations), version);
   }
 
   /** Encodes {@code page}, with one block for each sequence of changes whose offsets ascend. */

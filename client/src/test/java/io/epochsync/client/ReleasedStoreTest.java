@@ -5,6 +5,7 @@ import static io.epochsync.client.Pages.createPage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.store.LocalWrite;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Operation;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -78,15 +79,32 @@ final class ReleasedStoreTest extends ExtractedStoreTest {
                 .map(ManualTransport.Exchange::getBody)
                 .collect(Collectors.joining()))
         .containsSubsequence(
-            noteKey, "\"baseVersion\":4", "queued", admissionKey, "\"createPatient\":true")
-        .doesNotContain("acknowledged", "lost patient", "overwrite");
+            noteKey,
+            "\"baseVersion\":4,\"history\"",
+            "queued",
+            admissionKey,
+            "\"createPatient\":true")
+        .doesNotContain("acknowledged", "lost patient", "overwrite", "after");
     assertThat(transport.getOpen("/south/pull").getBody()).contains("\"cursor\":\"s1\"");
     assertThat(transport.getOpen("/north/pull").getBody()).contains("\"cursor\":\"n2\"");
     transport
         .getOpen("/north/pull")
         .streamPage(createPage("n3", createChange("p1", 5, Operation.create("visit-1"))));
-    assertThat(client.getPatient("p1").orElseThrow().version()).isEqualTo(5);
+    assertThat(client.getPatient("p1").orElseThrow().version().getNumber()).isEqualTo(5);
     assertThat(client.listHeldWrites("p3").get(0).listRecords()).isEmpty();
+  }
+
+  @Test
+  void givesEveryWriteBaseVersion() {
+    assertThat(client.listWrites()).allMatch(write -> write.mutation().baseVersion() >= 0);
+  }
+
+  @Test
+  void makesNewWriteDependOnQueuedOne() {
+    client.write(Edit.of("p1", Operation.delete("visit-2")));
+    assertThat(client.listWrites().get(5).mutation().after())
+        .extracting(Dependency::key)
+        .containsExactly(noteKey);
   }
 
   @Test

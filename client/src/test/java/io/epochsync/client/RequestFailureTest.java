@@ -75,7 +75,7 @@ final class RequestFailureTest extends ScriptedClientTest {
 
   @Test
   void batchShrinksAfterFailureAndGrowsAfterSuccess() {
-    IntStream.range(0, 10).forEach(index -> writeNote("p1", 30_000));
+    IntStream.range(0, 10).forEach(index -> writeNote("q" + index, 30_000));
     startFollowing();
     assertThat(transport.getOpen(PUSH).getBody()).hasSizeBetween(60_000, 61_000);
     transport.getOpen(PUSH).resetConnection();
@@ -115,7 +115,7 @@ final class RequestFailureTest extends ScriptedClientTest {
   void avoidsSilentNodeForOneMinuteAndThenReturnsStreamToLeader() {
     startFollowing();
     transport.getOpen(PULL).streamPage(createPage("c1"));
-    scheduler.advance(20_100);
+    scheduler.advance(20_200);
     writePulse(72);
     assertThat(transport.getOpen(PUSH).request.baseUrl()).isEqualTo("follower");
     transport.getOpen(PUSH).respond(200, APPLIED);

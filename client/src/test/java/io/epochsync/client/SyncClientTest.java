@@ -37,6 +37,18 @@ final class SyncClientTest extends ScriptedClientTest {
   }
 
   @Test
+  void confirmsNothingWhileResyncKeepsHeldWrite() {
+    writePulse(72);
+    startFollowing();
+    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'held','reason':'conflict'}]}");
+    transport.getOpen(PULL).respond(new Page(List.of(Pages.INITIAL_SYNC), "c2", true));
+    assertThat(transport.getOpen(PULL).getBody()).contains("isErasurePending");
+    transport.getOpen(PULL).respond(createPage("c3"));
+    measureDelayMillis(PULL);
+    assertThat(transport.getOpen(PULL).getBody()).doesNotContain("isErasurePending");
+  }
+
+  @Test
   void createsPatientWithWriteThatPrecedesItsAdmission() {
     writeNote("p9", 100_000);
     String admissionKey =
@@ -111,7 +123,7 @@ final class SyncClientTest extends ScriptedClientTest {
   void failsOverAfterTimeoutAndIgnoresLateResponse() {
     CompletableFuture<Void> sync = startSync();
     ManualTransport.Exchange stalled = transport.getOpen(PULL);
-    scheduler.advance(20_100);
+    scheduler.advance(20_200);
     assertThat(transport.getOpen(PULL).request.baseUrl()).isEqualTo("follower");
     transport
         .getOpen(PULL)
@@ -239,7 +251,7 @@ final class SyncClientTest extends ScriptedClientTest {
 
   @Test
   void followingConvergesAfterServerHasLostAnsweredWrites() {
-    writePulse(72);
+    String appliedKey = writePulse(72);
     String heldKey = writeNote("p1", 1);
     startFollowing();
     transport.getOpen(PULL).streamPage(createPage("c1"));
@@ -255,9 +267,13 @@ final class SyncClientTest extends ScriptedClientTest {
     assertThat(getPulse()).isEqualTo("72");
     transport.getOpen(TEAMS).respond(200, NORTH);
     transport.getOpen(PULL).streamPage(createPage("c1"));
+    assertThat(transport.getOpen(PUSH).getBody()).containsSubsequence(appliedKey, heldKey);
+    transport
+        .getOpen(PUSH)
+        .respond(
+            200,
+            "{'results':[{'status':'held','reason':'conflict'},{'status':'applied','version':4}]}");
     assertThat(getPulse()).isEqualTo("60");
-    transport.getOpen(STATUS).respond(200, "{'results':[{'status':'unknown'}]}");
-    assertThat(transport.getOpen(PUSH).getBody()).contains(heldKey);
   }
 
   @Test

@@ -15,6 +15,52 @@ import org.junit.jupiter.api.Test;
 
 /** Tests tokens of another identity, and a token supplier that fails. */
 final class TokenTest extends ScriptedClientTest {
+  private static final String OWNER_MEMBERS = "\"user\":\"nurse-1\",\"device\":\"tablet-1\"";
+  private static final String UNAUTHENTICATED = "{'code':'unauthenticated'}";
+
+  @Test
+  void getsRemovalsWithoutTokenAfterRestart() {
+    writePulse(72);
+    client.close();
+    openClient();
+    scheduler.blocksTasks = true;
+    client.startFollowing();
+    assertThat(transport.getOpen(TEAMS).fetchToken()).isNull();
+    long expectedSyncMillis = storage.load().teams().get(0).lastSyncMillis();
+    assertThat(transport.getOpen(PULL).getBody()).contains(OWNER_MEMBERS).doesNotContain("follow");
+    transport.getOpen(PULL).respond(createPage("c2", createRemoval("p1")));
+    assertThat(client.getPatient("p1")).isEmpty();
+    assertThat(storage.load().teams().get(0).lastSyncMillis()).isEqualTo(expectedSyncMillis);
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"c2\"", OWNER_MEMBERS);
+    transport.getOpen(PULL).respond(401, UNAUTHENTICATED);
+    scheduler.blocksTasks = false;
+    assertThat(transport.getOpen(PULL).fetchToken()).isEqualTo(token);
+  }
+
+  @Test
+  void getsRemovalsUnderAnotherIdentityAndAfterRefusedToken() {
+    writePulse(72);
+    startFollowing();
+    transport.getOpen(PULL).respond(401, UNAUTHENTICATED);
+    assertThat(transport.getOpen(PULL).getBody()).contains(OWNER_MEMBERS);
+    transport.getOpen(PULL).respond(401, UNAUTHENTICATED);
+    assertThat(measureDelayMillis(PULL)).isPositive();
+    token = createToken("nurse-2", "tablet-1");
+    assertThat(transport.getOpen(PULL).fetchToken()).isNull();
+    assertThat(transport.getOpen(PULL).getBody()).contains(OWNER_MEMBERS);
+    transport.getOpen(PULL).respond(REMOVAL);
+    assertThat(storage.load().copies()).isEmpty();
+  }
+
+  @Test
+  void keepsStoreIdThroughWipeAndRestart() {
+    String storeId = storage.load().metadata().storeId();
+    client.wipe(false);
+    client.close();
+    openClient();
+    startFollowing();
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"store\":\"" + storeId + "\"");
+  }
 
   @Test
   void sendsNothingUnderAnotherIdentity() {
@@ -25,7 +71,12 @@ final class TokenTest extends ScriptedClientTest {
       token = otherToken;
       CompletableFuture<Void> sync = client.sync(Duration.ofMinutes(1));
       while (!sync.isDone()) {
-        transport.listOpen("").forEach(exchange -> assertThat(exchange.fetchToken()).isNull());
+        for (ManualTransport.Exchange exchange : transport.listOpen("")) {
+          assertThat(exchange.fetchToken()).isNull();
+          if (exchange.getBody().contains(OWNER_MEMBERS)) {
+            exchange.respond(401, UNAUTHENTICATED);
+          }
+        }
         scheduler.advance(100);
       }
       assertFailed(

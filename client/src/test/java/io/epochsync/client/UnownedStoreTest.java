@@ -40,6 +40,21 @@ final class UnownedStoreTest extends ExtractedStoreTest {
   }
 
   @Test
+  void appliesRemovalOfTeamOnlyForUserOfItsCursor() {
+    token = createToken("nurse-2", "tablet-1");
+    client.startFollowing();
+    answerPull("north", ScriptedClientTest.REMOVAL);
+    assertThat(transport.getOpen("").getBody()).contains("\"user\":\"nurse-2\"");
+    transport.getOpen("").respond(401, "{'code':'unauthenticated'}");
+    token = createToken("nurse-1", "tablet-1");
+    answerPull("south", ScriptedClientTest.REMOVAL);
+    answerPull("south", ScriptedClientTest.REMOVAL);
+    transport.getOpen("/v1/teams").respond(200, "{'teams':[]}");
+    transport.getOpen("/south/pull").respond(ScriptedClientTest.REMOVAL);
+    assertThat(client.listTeams()).containsExactly("north");
+  }
+
+  @Test
   void needsConfiguredUserWithoutCursors() throws SQLException {
     client.close();
     executeSql("UPDATE team SET cursor = NULL");

@@ -6,9 +6,11 @@ import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -37,6 +39,11 @@ public final class RecordSet {
         }
       }
     }
+  }
+
+  /** Returns a mutable copy of the IDs of the records. */
+  public Set<String> listRecords() {
+    return new HashSet<>(fieldsByRecord.keySet());
   }
 
   public void removeRecords(Predicate<String> recordFilter) {

@@ -1,5 +1,6 @@
 package io.epochsync.client.runtime;
 
+import io.epochsync.protocol.PullRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -166,8 +167,12 @@ public final class HttpTransport implements Transport {
       okhttp3.Request.Builder builder =
           new okhttp3.Request.Builder()
               .url(BaseUrls.requireSecure(request.baseUrl()) + request.path())
-              .header("Authorization", "Bearer " + request.tokenSupplier().get())
+              .header(PullRequest.CLIENT_HEADER, CLIENT_VERSION)
               .header("Accept", request.accept());
+      String token = request.tokenSupplier().get();
+      if (token != null) {
+        builder.header("Authorization", "Bearer " + token);
+      }
       byte[] body = request.body();
       return (body == null ? builder : builder.post(new ProgressBody(body, handler))).build();
     }

@@ -6,18 +6,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends HTTP requests for a client. It applies no timeout and no retry; the client does. */
 public interface Transport extends AutoCloseable {
+  /** The value to send in the header {@code Epochsync-Client} of each request. */
+  String CLIENT_VERSION = "java/0.3.0";
+
   /**
    * A GET if {@code body} is null, otherwise a POST of JSON.
    *
-   * @param tokenSupplier gives the bearer token; it can block, so {@link #send} must not wait for
-   *     it. If it throws, the request must fail without being sent
+   * @param tokenSupplier gives the bearer token, or null for a request without one; it can block,
+   *     so {@link #send} must not wait for it. If it throws, the request must fail without being
+   *     sent
    */
   record Request(
       String baseUrl,
       String path,
       String accept,
       byte @Nullable [] body,
-      Supplier<String> tokenSupplier) {}
+      Supplier<@Nullable String> tokenSupplier) {}
 
   /**
    * Receives {@link #onHeaders}, any number of {@link #onData} and {@link #onEnd}; or {@link

@@ -122,6 +122,12 @@ public final class LocalStore implements ReplicaStore {
             owner, getMetadata().lastKeyMillis(), false, getMetadata().storeId()));
   }
 
+  public void setStoreId(String storeId) {
+    Storage.MetadataRow row = getMetadata();
+    putMetadata(
+        new Storage.MetadataRow(row.owner(), row.lastKeyMillis(), row.needsOwnerProof(), storeId));
+  }
+
   public void setLastKeyMillis(long lastKeyMillis) {
     putMetadata(
         new Storage.MetadataRow(

@@ -1,7 +1,6 @@
 package io.epochsync.client.store;
 
-import io.epochsync.protocol.ByteReader;
-import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Reason;
@@ -15,6 +14,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * @param mutation has only the operations that the device still stores
  * @param result null while the write is queued; never has the status {@code RETRY}
  * @param purgedRecords the records whose operations a purge removed from {@code mutation}
- * @param isSuperseded whether a later write of this device may have changed the same data
  * @param isCreationObsolete whether {@code mutation} creates a patient that a page has already
  *     delivered or removed, so that this write no longer makes the patient visible
  */
@@ -33,10 +34,7 @@ public record LocalWrite(
     Mutation mutation,
     @Nullable MutationResult result,
     List<String> purgedRecords,
-    boolean isSuperseded,
     boolean isCreationObsolete) {
-  private static final int FORMAT_VERSION = 2;
-
   public boolean isQueued() {
     return result == null;
   }
@@ -44,6 +42,13 @@ public record LocalWrite(
   /** Returns whether this write creates a patient that no page has delivered or removed yet. */
   public boolean createsUndeliveredPatient() {
     return mutation.createPatient() && !isCreationObsolete;
+  }
+
+  /** Returns the team in which this write makes an undelivered patient visible, or null. */
+  public @Nullable String getAdmissionTeam() {
+    return createsUndeliveredPatient() && (isQueued() || hasStatus(Status.APPLIED))
+        ? mutation.team()
+        : null;
   }
 
   public boolean hasStatus(Status status) {
@@ -54,11 +59,14 @@ public record LocalWrite(
     return hasStatus(Status.HELD) || hasReason(Reason.DISCARDED);
   }
 
-  /** Returns whether this write has text that the server may lack. It keeps a discarded write's. */
+  /**
+   * Returns whether this write has text that the server may lack. It keeps a discarded write's, but
+   * did not before writes had {@code after}.
+   */
   public boolean isOnlyCopy() {
     return isQueued()
         || (hasStatus(Status.REJECTED)
-            && !hasReason(Reason.DISCARDED)
+            && !(hasReason(Reason.DISCARDED) && mutation.after() != null)
             && !mutation.operations().isEmpty());
   }
 
@@ -76,24 +84,17 @@ public record LocalWrite(
   }
 
   public LocalWrite withResult(@Nullable MutationResult newResult) {
-    return new LocalWrite(
-        sequence, mutation, newResult, purgedRecords, isSuperseded, isCreationObsolete);
-  }
-
-  public LocalWrite markSuperseded() {
-    return new LocalWrite(sequence, mutation, result, purgedRecords, true, isCreationObsolete);
+    return new LocalWrite(sequence, mutation, newResult, purgedRecords, isCreationObsolete);
   }
 
   /** Returns this write unchanged if it does not create its patient. */
   public LocalWrite markCreationObsolete() {
-    return new LocalWrite(
-        sequence, mutation, result, purgedRecords, isSuperseded, mutation.createPatient());
+    return new LocalWrite(sequence, mutation, result, purgedRecords, mutation.createPatient());
   }
 
   /** Returns this write with the {@code createPatient} and {@code team} of {@code admission}. */
   public LocalWrite withAdmission(Mutation admission) {
-    return new LocalWrite(
-        sequence,
+    return withMutation(
         new Mutation(
             mutation.key(),
             mutation.patient(),
@@ -101,21 +102,33 @@ public record LocalWrite(
             mutation.baseVersion(),
             admission.team(),
             mutation.holdOnConflict(),
-            true),
-        result,
-        purgedRecords,
-        isSuperseded,
-        isCreationObsolete);
+            true,
+            mutation.history(),
+            mutation.after()));
+  }
+
+  public LocalWrite withHistory(Mutation.History history) {
+    return withMutation(replaceParts(mutation.operations(), history, mutation.after()));
+  }
+
+  public LocalWrite withAfter(List<Dependency> after) {
+    return withMutation(replaceParts(mutation.operations(), mutation.history(), after));
+  }
+
+  /** Returns this write with the version that {@code versionGetter} gives each dependency. */
+  public LocalWrite withDependencyVersions(ToLongFunction<Dependency> versionGetter) {
+    return mapDependencies(
+        entry ->
+            new Dependency(
+                entry.key(), versionGetter.applyAsLong(entry), entry.fields(), entry.deletions()));
   }
 
   public LocalWrite withoutOperations() {
-    return new LocalWrite(
-        sequence,
-        replaceOperations(Operations.EMPTY),
-        result,
-        purgedRecords,
-        isSuperseded,
-        isCreationObsolete);
+    return withMutation(
+        replaceParts(
+            Operations.EMPTY,
+            mutation.history(),
+            mutation.after() == null ? null : Collections.emptyList()));
   }
 
   /**
@@ -137,9 +150,10 @@ public record LocalWrite(
             replaceOperations(remainder),
             result,
             Collections.unmodifiableList(allExcluded),
-            isSuperseded,
             isCreationObsolete);
-    return remainder.isEmpty() ? write.purgeAllOperations() : write;
+    return remainder.isEmpty()
+        ? write.purgeAllOperations()
+        : write.mapDependencies(entry -> excludeRecords(entry, excluded));
   }
 
   /** Returns this write without operations, and rejected as purged unless it was applied. */
@@ -164,84 +178,31 @@ public record LocalWrite(
 
   /** Returns the bytes that a {@link Storage} adapter stores. */
   public byte[] encode() {
-    ByteWriter writer =
-        new ByteWriter()
-            .writeByte(FORMAT_VERSION)
-            .writeVarint(sequence)
-            .writeString(mutation.key())
-            .writeString(mutation.patient());
-    mutation.operations().write(writer);
-    writer
-        .writeSignedVarint(mutation.baseVersion())
-        .writeOptionalString(mutation.team())
-        .writeBoolean(mutation.holdOnConflict())
-        .writeBoolean(mutation.createPatient())
-        .writeBoolean(result != null);
-    if (result != null) {
-      Reason reason = result.reason();
-      writer.writeEnum(result.status()).writeBoolean(reason != null);
-      if (reason != null) {
-        writer.writeEnum(reason);
-      }
-      writer.writeVarint(result.version()).writeOptionalString(result.detail());
-    }
-    return writer
-        .writeStrings(purgedRecords)
-        .writeBoolean(isSuperseded)
-        .writeBoolean(isCreationObsolete)
-        .toByteArray();
+    return LocalWriteCodec.encode(this);
   }
 
-  /**
-   * Decodes the bytes of {@link #encode}, or those of format version 1. Conflicts are reported to
-   * listeners only and not stored.
-   */
+  /** Decodes the bytes that this or an earlier release has encoded. */
   public static LocalWrite decode(byte[] bytes) {
-    boolean isVersion1 = new ByteReader(bytes).readByte() == 1;
-    ByteReader reader = new ByteReader(bytes);
-    reader.readFormatVersion("local write", isVersion1 ? 1 : FORMAT_VERSION);
-    long sequence = reader.readVarint();
-    Mutation mutation =
-        new Mutation(
-            reader.readString(),
-            reader.readString(),
-            Operations.read(reader),
-            reader.readSignedVarint(),
-            reader.readOptionalString(),
-            // In version 1, overwriting was the default and not a choice of the author.
-            reader.readBoolean() || isVersion1,
-            reader.readBoolean());
-    MutationResult result = null;
-    if (reader.readBoolean()) {
-      result = isVersion1 ? readVersion1Result(reader) : readResult(reader);
-    }
-    return new LocalWrite(
-        sequence,
-        mutation,
-        result,
-        isVersion1 ? Collections.emptyList() : reader.readStrings(),
-        isVersion1 || reader.readBoolean(),
-        !isVersion1 && reader.readBoolean());
+    return LocalWriteCodec.decode(bytes);
   }
 
-  private static MutationResult readResult(ByteReader reader) {
-    return new MutationResult(
-        reader.readEnum(Status.values()),
-        reader.readBoolean() ? reader.readEnum(Reason.values()) : null,
-        reader.readVarint(),
-        false,
-        Collections.emptyList(),
-        reader.readOptionalString(),
-        Collections.emptyList());
+  private LocalWrite withMutation(Mutation newMutation) {
+    return new LocalWrite(sequence, newMutation, result, purgedRecords, isCreationObsolete);
   }
 
-  private static MutationResult readVersion1Result(ByteReader reader) {
-    return reader.readBoolean()
-        ? MutationResult.refused(reader.readEnum(Reason.values()), reader.readOptionalString())
-        : MutationResult.applied(reader.readVarint(), false, Collections.emptyList());
+  private LocalWrite mapDependencies(UnaryOperator<Dependency> mapper) {
+    List<Dependency> after = mutation.after();
+    return after == null
+        ? this
+        : withAfter(after.stream().map(mapper).collect(Collectors.toList()));
   }
 
   private Mutation replaceOperations(Operations operations) {
+    return replaceParts(operations, mutation.history(), mutation.after());
+  }
+
+  private Mutation replaceParts(
+      Operations operations, Mutation.@Nullable History history, @Nullable List<Dependency> after) {
     return new Mutation(
         mutation.key(),
         mutation.patient(),
@@ -249,6 +210,16 @@ public record LocalWrite(
         mutation.baseVersion(),
         mutation.team(),
         mutation.holdOnConflict(),
-        mutation.createPatient());
+        mutation.createPatient(),
+        history,
+        after);
+  }
+
+  private static Dependency excludeRecords(Dependency entry, Set<String> records) {
+    List<Dependency.RecordField> fields = new ArrayList<>(entry.fields());
+    fields.removeIf(field -> records.contains(field.record()));
+    List<String> deletions = new ArrayList<>(entry.deletions());
+    deletions.removeAll(records);
+    return new Dependency(entry.key(), entry.version(), fields, deletions);
   }
 }

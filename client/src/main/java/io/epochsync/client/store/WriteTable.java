@@ -13,6 +13,7 @@ public final class WriteTable {
   private final Storage storage;
   private final TreeMap<Long, LocalWrite> writesBySequence = new TreeMap<>();
   private final Map<String, TreeMap<Long, LocalWrite>> writesByPatient = new HashMap<>();
+  private final Map<String, Object> revisionsByPatient = new HashMap<>();
 
   WriteTable(Storage storage) {
     this.storage = storage;
@@ -38,6 +39,16 @@ public final class WriteTable {
     return writes == null ? Collections.emptyList() : new ArrayList<>(writes.values());
   }
 
+  public @Nullable LocalWrite getLastWrite(String patient) {
+    TreeMap<Long, LocalWrite> writes = writesByPatient.get(patient);
+    return writes == null ? null : writes.lastEntry().getValue();
+  }
+
+  /** Returns an object that each change of the patient's writes replaces, or null without any. */
+  public @Nullable Object getRevision(String patient) {
+    return revisionsByPatient.get(patient);
+  }
+
   public void putWrite(LocalWrite write) {
     storage.putWrite(write);
     addToIndexes(write);
@@ -50,6 +61,7 @@ public final class WriteTable {
         write.mutation().patient(),
         (patient, writes) -> {
           writes.remove(write.sequence());
+          revisionsByPatient.compute(patient, (key, old) -> writes.isEmpty() ? null : new Object());
           return writes.isEmpty() ? null : writes;
         });
   }
@@ -60,6 +72,7 @@ public final class WriteTable {
   }
 
   void addToIndexes(LocalWrite write) {
+    revisionsByPatient.put(write.mutation().patient(), new Object());
     writesBySequence.put(write.sequence(), write);
     writesByPatient
         .computeIfAbsent(write.mutation().patient(), unused -> new TreeMap<>())

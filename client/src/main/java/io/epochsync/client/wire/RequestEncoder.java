@@ -1,15 +1,23 @@
 package io.epochsync.client.wire;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.PullRequest;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the JSON bodies of a tablet's requests. Field values are already JSON text, so they are
@@ -25,6 +33,10 @@ public final class RequestEncoder {
   private static final byte[] PATIENT = toBytes(",\"patient\":");
   private static final byte[] TEAM = toBytes(",\"team\":");
   private static final byte[] BASE_VERSION = toBytes(",\"baseVersion\":");
+  private static final byte[] HISTORY = toBytes(",\"history\":");
+  private static final byte[] HISTORIES = toBytes(",\"histories\":");
+  private static final byte[] HISTORY_TEAM = toBytes("{\"team\":");
+  private static final byte[] AFTER = toBytes(",\"after\":");
   private static final byte[] HOLD_ON_CONFLICT = toBytes(",\"onConflict\":\"hold\"");
   private static final byte[] OVERWRITE_ON_CONFLICT = toBytes(",\"onConflict\":\"overwrite\"");
   private static final byte[] CREATE_PATIENT = toBytes(",\"createPatient\":true");
@@ -43,11 +55,21 @@ public final class RequestEncoder {
   }
 
   public static byte[] encodePull(PullRequest request) {
+    return encodePull(request, null);
+  }
+
+  /** Encodes a pull, which names {@code owner} if it is sent without a token. */
+  public static byte[] encodePull(PullRequest request, @Nullable Identity owner) {
     ByteWriter output =
         new ByteWriter(256).writeRaw(toBytes("{\"maxBytes\":" + request.maxBytes()));
-    String cursor = request.cursor();
-    if (cursor != null) {
-      writeString(cursor, output.writeRaw(toBytes(",\"cursor\":")));
+    writeOptionalMember("cursor", request.cursor(), output);
+    writeOptionalMember("store", request.store(), output);
+    if (owner != null) {
+      writeOptionalMember("user", owner.user(), output);
+      writeOptionalMember("device", owner.device(), output);
+    }
+    if (request.isErasurePending()) {
+      output.writeRaw(toBytes(",\"isErasurePending\":true"));
     }
     if (request.fromHead()) {
       output.writeRaw(toBytes(",\"from\":\"head\""));
@@ -63,21 +85,17 @@ public final class RequestEncoder {
 
   /** Encodes a status call, which has only the IDs of {@code writes}. */
   public static byte[] encodeStatusCall(List<LocalWrite> writes) {
-    ByteWriter output = new ByteWriter().writeRaw(toBytes("{\"writes\":["));
-    String writeSeparator = "";
-    for (LocalWrite write : writes) {
-      writeString(write.mutation().key(), output.writeRaw(toBytes(writeSeparator)).writeRaw(KEY));
-      writeString(write.mutation().patient(), output.writeRaw(PATIENT));
-      output.writeRaw(toBytes(",\"records\":["));
-      String recordSeparator = "";
-      for (String record : write.listRecords()) {
-        writeString(record, output.writeRaw(toBytes(recordSeparator)));
-        recordSeparator = ",";
-      }
-      output.writeByte(']').writeByte('}');
-      writeSeparator = ",";
-    }
-    return output.writeByte(']').writeByte('}').toByteArray();
+    ByteWriter output = new ByteWriter().writeRaw(toBytes("{\"writes\":"));
+    writeArray(
+        writes,
+        output,
+        write -> {
+          writeString(write.mutation().key(), output.writeRaw(KEY));
+          writeString(write.mutation().patient(), output.writeRaw(PATIENT));
+          writeStrings(write.listRecords(), output.writeRaw(toBytes(",\"records\":")));
+          output.writeByte('}');
+        });
+    return output.writeByte('}').toByteArray();
   }
 
   public static byte[] encodePush(List<Mutation> mutations) {
@@ -88,18 +106,37 @@ public final class RequestEncoder {
 
   /** Appends the body of a push to {@code output}, which the caller can reuse. */
   public static void writePush(List<Mutation> mutations, ByteWriter output) {
+    Map<Mutation.History, Integer> historyIndexes = new LinkedHashMap<>();
     output.writeRaw(PUSH_START);
     for (int index = 0; index < mutations.size(); index++) {
       if (index > 0) {
         output.writeByte(',');
       }
-      writeMutation(mutations.get(index), output);
+      writeMutation(mutations.get(index), historyIndexes, output);
     }
-    output.writeByte(']').writeByte('}');
+    output.writeByte(']');
+    if (!historyIndexes.isEmpty()) {
+      writeArray(
+          historyIndexes.keySet(),
+          output.writeRaw(HISTORIES),
+          history -> {
+            writeString(history.team(), output.writeRaw(HISTORY_TEAM));
+            writeOptionalMember("cursor", history.cursor(), output);
+            output.writeByte('}');
+          });
+    }
+    output.writeByte('}');
   }
 
-  /** Appends {@code mutation} as one element of a push. */
-  public static void writeMutation(Mutation mutation, ByteWriter output) {
+  /** Returns the size of {@code mutation} as the first element of a push. */
+  public static int measureMutation(Mutation mutation) {
+    ByteWriter output = new ByteWriter();
+    writeMutation(mutation, new LinkedHashMap<>(), output);
+    return output.size();
+  }
+
+  private static void writeMutation(
+      Mutation mutation, Map<Mutation.History, Integer> historyIndexes, ByteWriter output) {
     writeString(mutation.key(), output.writeRaw(KEY));
     writeString(mutation.patient(), output.writeRaw(PATIENT));
     String team = mutation.team();
@@ -108,6 +145,15 @@ public final class RequestEncoder {
     }
     if (mutation.baseVersion() != Mutation.NO_BASE_VERSION) {
       output.writeRaw(BASE_VERSION).writeRaw(toBytes(Long.toString(mutation.baseVersion())));
+    }
+    Mutation.History history = mutation.history();
+    if (history != null) {
+      historyIndexes.putIfAbsent(history, historyIndexes.size());
+      output.writeRaw(HISTORY).writeRaw(toBytes(String.valueOf(historyIndexes.get(history))));
+    }
+    List<Dependency> after = mutation.after();
+    if (after != null) {
+      writeArray(after, output.writeRaw(AFTER), entry -> writeDependency(entry, output));
     }
     if (mutation.holdOnConflict()) {
       output.writeRaw(HOLD_ON_CONFLICT);
@@ -119,6 +165,32 @@ public final class RequestEncoder {
     }
     writeOperations(mutation.operations(), output.writeRaw(OPERATIONS));
     output.writeByte(']').writeByte('}');
+  }
+
+  private static void writeDependency(Dependency entry, ByteWriter output) {
+    writeString(entry.key(), output.writeRaw(KEY));
+    if (entry.version() != Dependency.UNACKNOWLEDGED) {
+      output.writeRaw(toBytes(",\"version\":" + entry.version()));
+    }
+    if (!entry.fields().isEmpty()) {
+      Map<String, List<String>> fieldsByRecord = new LinkedHashMap<>();
+      for (Dependency.RecordField field : entry.fields()) {
+        fieldsByRecord
+            .computeIfAbsent(field.record(), unused -> new ArrayList<>())
+            .add(field.field());
+      }
+      String separator = ",\"fields\":{";
+      for (Map.Entry<String, List<String>> fields : fieldsByRecord.entrySet()) {
+        writeString(fields.getKey(), output.writeRaw(toBytes(separator)));
+        writeStrings(fields.getValue(), output.writeByte(':'));
+        separator = ",";
+      }
+      output.writeByte('}');
+    }
+    if (!entry.deletions().isEmpty()) {
+      writeStrings(entry.deletions(), output.writeRaw(toBytes(",\"deletions\":")));
+    }
+    output.writeByte('}');
   }
 
   private static void writeOperations(Operations operations, ByteWriter output) {
@@ -166,6 +238,30 @@ public final class RequestEncoder {
       }
     }
     output.writeByte(isInUnset ? ']' : '}');
+  }
+
+  private static void writeOptionalMember(String name, @Nullable String value, ByteWriter output) {
+    if (value != null) {
+      writeString(value, output.writeRaw(toBytes(",\"" + name + "\":")));
+    }
+  }
+
+  private static void writeStrings(Collection<String> texts, ByteWriter output) {
+    writeArray(texts, output, text -> writeString(text, output));
+  }
+
+  private static <T> void writeArray(
+      Collection<T> elements, ByteWriter output, Consumer<T> elementWriter) {
+    output.writeByte('[');
+    boolean isFirst = true;
+    for (T element : elements) {
+      if (!isFirst) {
+        output.writeByte(',');
+      }
+      isFirst = false;
+      elementWriter.accept(element);
+    }
+    output.writeByte(']');
   }
 
   private static void writeString(String text, ByteWriter output) {

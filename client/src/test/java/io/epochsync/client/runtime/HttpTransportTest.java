@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
@@ -25,6 +27,17 @@ final class HttpTransportTest {
     assertThat(Long.parseLong(fetchRetryAfter("token", date))).isBetween(3000L, 3600L);
     assertThat(fetchRetryAfter("token", "30")).isEqualTo("30");
     assertThat(requestHeaders.getFirst("Authorization")).isEqualTo("Bearer token");
+  }
+
+  @Test
+  void sendsProjectVersionAndOmitsMissingToken() throws IOException {
+    fetchRetryAfter(null, "1");
+    assertThat(requestHeaders.getFirst("Authorization")).isNull();
+    assertThat(Files.readString(Path.of("pom.xml")))
+        .contains(
+            "<version>"
+                + requestHeaders.getFirst("Epochsync-Client").substring("java/".length())
+                + "</version>");
   }
 
   private String fetchRetryAfter(String token, String retryAfterHeader) throws IOException {

@@ -3,9 +3,9 @@ package io.epochsync.simulation.workload;
 import io.epochsync.client.ClientConfig;
 import io.epochsync.client.ClientRuntime;
 import io.epochsync.client.Edit;
-import io.epochsync.client.PatientView;
 import io.epochsync.client.SyncClient;
 import io.epochsync.client.SyncListener;
+import io.epochsync.client.ViewVersion;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.MemoryStorage;
 import io.epochsync.client.wire.Problem;
@@ -46,6 +46,7 @@ public final class Tablet implements SyncListener {
   private final ClientConfig config;
   private final MemoryStorage storage = new MemoryStorage();
   private final Map<String, PendingEdit> editsByKey = new LinkedHashMap<>();
+  private final Map<String, ViewVersion> formsByPatient = new LinkedHashMap<>();
   private final Set<String> seenPatients = new TreeSet<>();
   private final Set<String> seenTeams = new TreeSet<>();
   private final Set<String> deliveredPatients = new TreeSet<>();
@@ -109,6 +110,7 @@ public final class Tablet implements SyncListener {
    */
   void restartClient() {
     client.close();
+    formsByPatient.clear();
     clockErrorMillis =
         choices.drawBoolean(0.5)
             ? 0
@@ -120,14 +122,13 @@ public final class Tablet implements SyncListener {
   String writeEdit(String patient, List<Operation> operations, String newPatientTeam) {
     long seenVersion = readVersion(patient);
     Edit edit =
-        new Edit(
-            patient,
-            operations,
-            !choices.drawBoolean(holdProbability),
-            Mutation.NO_BASE_VERSION,
-            newPatientTeam);
-    if (seenVersion > 0 && choices.drawBoolean(0.1)) {
-      edit = edit.withBaseVersion(--seenVersion);
+        new Edit(patient, operations, !choices.drawBoolean(holdProbability), null, newPatientTeam);
+    ViewVersion form = formsByPatient.get(patient);
+    if (form != null && choices.drawBoolean(0.1)) {
+      edit = edit.withBaseVersion(form);
+      seenVersion = form.getNumber();
+    } else if (seenVersion > 0) {
+      client.getPatient(patient).ifPresent(view -> formsByPatient.put(patient, view.version()));
     }
     String key = client.write(edit);
     editsByKey.put(key, new PendingEdit(edit, seenVersion));
@@ -177,7 +178,7 @@ public final class Tablet implements SyncListener {
                 checkers
                     .violations()
                     .require(
-                        view.version() == version
+                        view.version().getNumber() == version
                             && view.isExact()
                             && view.queuedWriteCount() == 0
                             && view.records().equals(expected),
@@ -300,7 +301,7 @@ public final class Tablet implements SyncListener {
 
   /** Returns the visible version or -1, and records whether the view has server data. */
   private long readVersion(String patient) {
-    long version = client.getPatient(patient).map(PatientView::version).orElse(-1L);
+    long version = client.getPatient(patient).map(view -> view.version().getNumber()).orElse(-1L);
     if (version > 0) {
       deliveredPatients.add(patient);
     }
