@@ -16,6 +16,10 @@ public record Dependency(
   /** Names one field of one record. */
   public record RecordField(String record, String field) {}
 
+  public Dependency withVersion(long newVersion) {
+    return new Dependency(key, newVersion, fields, deletions);
+  }
+
   /** Returns about the encoded size. */
   public int estimateBytes() {
     int byteCount = Long.BYTES + key.length();

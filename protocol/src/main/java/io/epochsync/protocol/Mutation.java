@@ -90,6 +90,20 @@ public record Mutation(
         restoreCutoffMillis);
   }
 
+  public Mutation withAfter(List<Dependency> replacement) {
+    return new Mutation(
+        key,
+        patient,
+        operations,
+        baseVersion,
+        team,
+        holdOnConflict,
+        createPatient,
+        history,
+        replacement,
+        restoreCutoffMillis);
+  }
+
   public Mutation withRestoreCutoff(long cutoffMillis) {
     return new Mutation(
         key,

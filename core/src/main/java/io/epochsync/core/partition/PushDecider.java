@@ -11,12 +11,15 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.team.Team;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -112,12 +115,17 @@ final class PushDecider {
   private record Candidate(
       int index, Mutation mutation, PatientCopy copy, HashedEntry hashed, boolean isChained) {}
 
+  private record PatientKey(String patient, String key) {}
+
   /** The decisions for one push. */
   private final class Batch {
     final Decision[] decisions;
     private final Authority authority;
     private final @Nullable HomeWriter writer;
     private final List<Candidate> candidates;
+
+    /** The versions of the duplicates so far, whose keys a later write of the push can expire. */
+    private final Map<PatientKey, Long> duplicateVersions = new HashMap<>();
 
     /**
      * Alone, a write misses the CPU cache about ten times in sequence. In short loops, the misses
@@ -202,6 +210,11 @@ final class PushDecider {
           skippedCopies.add(copy);
           continue;
         }
+        if (decision instanceof Decision.Respond respond && respond.result().version() > 0) {
+          duplicateVersions.put(
+              new PatientKey(candidate.mutation.patient(), candidate.mutation.key()),
+              respond.result().version());
+        }
         WriteView view = copy.getView();
         JournalEntry entry =
             Objects.requireNonNull(writer)
@@ -210,6 +223,21 @@ final class PushDecider {
           reservation.addPendingEntry(view, entry, candidate.hashed);
         }
       }
+    }
+
+    /** Returns {@code mutation} as its client would send it after the results so far. */
+    private Mutation addDuplicateVersions(Mutation mutation) {
+      List<Dependency> after = mutation.after();
+      if (after == null || duplicateVersions.isEmpty()) {
+        return mutation;
+      }
+      List<Dependency> entries = new ArrayList<>(after);
+      entries.replaceAll(
+          entry ->
+              entry.withVersion(
+                  duplicateVersions.getOrDefault(
+                      new PatientKey(mutation.patient(), entry.key()), entry.version())));
+      return mutation.withAfter(entries);
     }
 
     private Decision attemptDecision(Candidate candidate, boolean isTrial, Prefetch prefetch) {
@@ -221,7 +249,7 @@ final class PushDecider {
                       Objects.requireNonNull(writer),
                       authority,
                       candidate.copy.getView(),
-                      candidate.mutation,
+                      addDuplicateVersions(candidate.mutation),
                       candidate.hashed,
                       isTrial));
       return decision == null ? SKIP : decision;

@@ -139,6 +139,34 @@ final class DependencyTest extends PatientFixture {
   }
 
   @Test
+  void duplicateStaysAppliedForItsPushAlthoughItsKeyExpires() {
+    Mutation first = createDependent(createTimestampedKey(0), 1, NONE, updateChart("dose", 1));
+    writeMutation(NURSE, first);
+    cluster.advanceTime(2 * IdempotencyKeys.RETENTION_MILLIS);
+    List<Mutation> mutations =
+        List.of(
+            first,
+            createDependent(createTimestampedKey(1), 1, NONE, updateChart("bed", 1)),
+            createDependent(
+                createTimestampedKey(0),
+                1,
+                List.of(dependOn(first.key(), "dose")),
+                updateChart("dose", 2)));
+
+    assertThat(
+            commitDecision(
+                team ->
+                    cluster
+                        .getLeader(home)
+                        .prepareCommand(
+                            new Command.Push(
+                                team, NURSE, new Authority.AsAdministrator(), mutations),
+                            cluster.getTimeMillis())))
+        .last()
+        .isEqualTo(new WriteOutcome.Decided(createApplied(4)));
+  }
+
+  @Test
   void afterARestoreOnlyABaseThatWasCommittedBeforeTheCursorCounts() {
     cluster.purgePatient("p1", "visit");
     long cursorMillis = cluster.getTimeMillis();
