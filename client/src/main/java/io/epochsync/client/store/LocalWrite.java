@@ -108,27 +108,31 @@ public record LocalWrite(
   }
 
   public LocalWrite withHistory(Mutation.History history) {
-    return withMutation(replaceParts(mutation.operations(), history, mutation.after()));
+    return withMutation(
+        new Mutation(
+            mutation.key(),
+            mutation.patient(),
+            mutation.operations(),
+            mutation.baseVersion(),
+            mutation.team(),
+            mutation.holdOnConflict(),
+            mutation.createPatient(),
+            history,
+            mutation.after()));
   }
 
   public LocalWrite withAfter(List<Dependency> after) {
-    return withMutation(replaceParts(mutation.operations(), mutation.history(), after));
+    return withMutation(mutation.withAfter(after));
   }
 
   /** Returns this write with the version that {@code versionGetter} gives each dependency. */
   public LocalWrite withDependencyVersions(ToLongFunction<Dependency> versionGetter) {
-    return mapDependencies(
-        entry ->
-            new Dependency(
-                entry.key(), versionGetter.applyAsLong(entry), entry.fields(), entry.deletions()));
+    return mapDependencies(entry -> entry.withVersion(versionGetter.applyAsLong(entry)));
   }
 
   public LocalWrite withoutOperations() {
-    return withMutation(
-        replaceParts(
-            Operations.EMPTY,
-            mutation.history(),
-            mutation.after() == null ? null : Collections.emptyList()));
+    LocalWrite write = withMutation(mutation.withOperations(Operations.EMPTY));
+    return mutation.after() == null ? write : write.withAfter(Collections.emptyList());
   }
 
   /**
@@ -147,7 +151,7 @@ public record LocalWrite(
     LocalWrite write =
         new LocalWrite(
             sequence,
-            replaceOperations(remainder),
+            mutation.withOperations(remainder),
             result,
             Collections.unmodifiableList(allExcluded),
             isCreationObsolete);
@@ -173,7 +177,7 @@ public record LocalWrite(
     }
     List<Operation> operations = mutation.operations().decode();
     purgedRecords.forEach(record -> operations.add(Operation.update(record)));
-    return replaceOperations(Operations.encode(operations));
+    return mutation.withOperations(Operations.encode(operations));
   }
 
   /** Returns the bytes that a {@link Storage} adapter stores. */
@@ -195,24 +199,6 @@ public record LocalWrite(
     return after == null
         ? this
         : withAfter(after.stream().map(mapper).collect(Collectors.toList()));
-  }
-
-  private Mutation replaceOperations(Operations operations) {
-    return replaceParts(operations, mutation.history(), mutation.after());
-  }
-
-  private Mutation replaceParts(
-      Operations operations, Mutation.@Nullable History history, @Nullable List<Dependency> after) {
-    return new Mutation(
-        mutation.key(),
-        mutation.patient(),
-        operations,
-        mutation.baseVersion(),
-        mutation.team(),
-        mutation.holdOnConflict(),
-        mutation.createPatient(),
-        history,
-        after);
   }
 
   private static Dependency excludeRecords(Dependency entry, Set<String> records) {
