@@ -21,7 +21,7 @@ bytes cost more than filtering does.
 ## Choice
 
 Shared blocks of up to 2,048 changes. A block covers a range of offsets, so a cursor is one number. Inside, the changes
-are stored [in columns](#columns-instead-of-runs).
+were stored [in columns](#columns-instead-of-runs), and are now [words](word-blocks.md).
 
 The first layout, which the next three sections measure, had one run of adjacent changes per patient, so that the filter
 could copy byte ranges. It compressed structure and values separately.
@@ -98,7 +98,7 @@ author and a time for each write (the benchmark's argument `live`), a block has 
 
 ## Columns instead of runs
 
-A block now has [15 columns](../docs/binary-format.md#blocks) in offset order. Patients, users, records and fields are
+In 0.1.0 and 0.2.0, a block has 15 columns in offset order. Patients, users, records and fields are
 references into tables in order of first use. Nothing is grouped or sorted: a patient reference costs 0.9 bytes, where
 the offset inside a run cost 1.6. The filter copies the remaining changes and renumbers the references, so its output
 equals their encoding byte for byte, which a property test checks. The filter of runs had kept the users and commit times
