@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.client.Edit;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.SyncService.PageEncoding;
+import io.epochsync.core.directory.Purge;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
@@ -39,7 +40,7 @@ final class PullProgressTest {
     List<DirectReader.Pull> pulls = new ArrayList<>();
     for (DirectReader reader : readers) {
       pulls.add(startPull(reader, encoding));
-      pulls.getLast().socket().setSpeed(new SimulatedSocket.Speed(NOTE_BYTES / 10, 50));
+      pulls.getLast().socket().setSpeed(new SimulatedSocket.Speed(NOTE_BYTES / 30, 50));
     }
     pulls.forEach(pull -> scenario.awaitResult(pull.end()));
     assertThat(readers).allMatch(PullProgressTest::hasReceivedState);
@@ -59,27 +60,41 @@ final class PullProgressTest {
 
   @Test
   void largePatientIsPulledAfterItsMirrorHasBecomeItsHome() {
-    Scenario unlimited = new Scenario(1);
+    Scenario unlimited = new Scenario(8);
     unlimited.awaitResult(
-        unlimited.administrator.importPatient("p1", List.of("south"), createRecords(8)));
-    for (List<String> teams : List.of(List.of("south", "north"), List.of("north"))) {
+        unlimited.administrator.importPatient("p1", List.of("north"), createRecords(20)));
+    unlimited.awaitResult(
+        unlimited.administrator.setMembership("south", Scenario.NURSE.user(), true));
+    // The rows for a mirror are folded into pages only if the patient has had a write.
+    unlimited.awaitResult(unlimited.pushRecord(unlimited.leader, "p1", "visit"));
+    forceCheckpoint(unlimited, "purged0");
+    for (List<String> teams : List.of(List.of("north", "south"), List.of("south"))) {
       unlimited.awaitResult(unlimited.administrator.assignPatient("p1", teams));
       forceCheckpoint(unlimited, "purged" + teams.size());
-      DirectReader reader = new DirectReader(unlimited.cluster, Scenario.NURSE, "north");
+      DirectReader reader = new DirectReader(unlimited.cluster, Scenario.NURSE, "south");
       unlimited.awaitResult(
           reader.startPull(unlimited.leader, NOTE_BYTES, PageEncoding.BINARY, false).end());
       assertThat(hasReceivedState(reader)).isTrue();
     }
   }
 
+  /** A sweep checkpoints every partition, and clears the caches only of those with purged data. */
   private static void forceCheckpoint(Scenario target, String patient) {
-    target.importPatient(patient, "south");
-    target.awaitResult(target.administrator.purgePatient(patient, List.of()));
+    target.importPatient(patient, "north");
+    String purge = target.awaitResult(target.administrator.purgePatient(patient, List.of()));
     target.awaitResult(
         target.cluster.callNode(
             target.leader,
             process -> process.getAdminService().startErasureSweep(AdminCall.of("admin"))));
     target.scheduler.runFor(60_000);
+    assertThat(
+            target
+                .awaitResult(
+                    target.cluster.callNode(
+                        target.leader, process -> process.getAdminService().getPurge(purge)))
+                .purge()
+                .stage())
+        .isEqualTo(Purge.Stage.ERASED);
   }
 
   private List<DirectReader> createTeams() {
