@@ -78,7 +78,13 @@ public final class ByteWriter {
 
   /** Writes four bytes in big-endian order. */
   public ByteWriter writeInt(int value) {
-    return writeByte(value >>> 24).writeByte(value >>> 16).writeByte(value >>> 8).writeByte(value);
+    reserve(Integer.BYTES);
+    buffer[size] = (byte) (value >>> 24);
+    buffer[size + 1] = (byte) (value >>> 16);
+    buffer[size + 2] = (byte) (value >>> 8);
+    buffer[size + 3] = (byte) value;
+    size += Integer.BYTES;
+    return this;
   }
 
   /** Writes eight bytes in big-endian order. */

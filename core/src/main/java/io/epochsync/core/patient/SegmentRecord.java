@@ -11,8 +11,9 @@ import io.epochsync.protocol.Operations;
  * change that shares its operations.
  *
  * <p>The stored form has the distance to the content's previous record, the content ID, and the
- * feed offset plus one. A change continues with its row of {@link ChangeRows} and the entry without
- * its operations. Any other record continues with the patient and the whole entry.
+ * feed offset plus one. A change continues with its row of {@link ChangeRows} and the rest of the
+ * entry: in a short form if it is a typical one, or else all but its operations. Any other record
+ * continues with the patient and the whole entry.
  *
  * @param offset the feed offset, or {@link #NO_OFFSET}
  * @param rowBytes the size of the change's row
@@ -25,6 +26,11 @@ public record SegmentRecord(
     int rowBytes,
     long committedAtMillis) {
   static final long NO_OFFSET = -1;
+
+  /** The first bytes of the short forms, with which no encoded entry starts. */
+  private static final int MIRRORED_FORM = 0x80;
+
+  private static final int APPLIED_FORM = 0x81;
 
   /** Moves {@code record}, which must be a change, to the start of its row. */
   public static ByteReader seekChangeRow(ByteReader record) {
@@ -41,7 +47,11 @@ public record SegmentRecord(
         record.writeVarint(link).writeVarint(contentId).writeVarint(change.offset() + 1).size();
     ChangeRows.writeChange(change, record);
     int rowBytes = record.size() - rowStart;
-    entry.withOperations(Operations.EMPTY).write(record);
+    if (entry.kind() == JournalEntry.Kind.MIRRORED) {
+      record.writeByte(MIRRORED_FORM);
+    } else if (!tryWriteApplied(entry, change, record)) {
+      entry.withOperations(Operations.EMPTY).write(record);
+    }
     return rowBytes;
   }
 
@@ -65,17 +75,58 @@ public record SegmentRecord(
     if (offset == NO_OFFSET) {
       return new SegmentRecord(contentId, patient, JournalEntry.read(record), offset, 0, 0);
     }
-    record.readVarint();
-    record.skip(record.readCount());
+    long version = record.readVarint();
+    String user = record.readString();
     long committedAtMillis = record.readVarint();
     Operations operations = Operations.read(record);
     int rowBytes = record.getPosition() - rowStart;
-    return new SegmentRecord(
-        contentId,
-        patient,
-        JournalEntry.read(record).withOperations(operations),
-        offset,
-        rowBytes,
-        committedAtMillis);
+    JournalEntry entry =
+        switch (Byte.toUnsignedInt(record.getArray()[record.getPosition()])) {
+          case MIRRORED_FORM -> createMirrored(version, operations);
+          case APPLIED_FORM -> readApplied(record, version, user, committedAtMillis, operations);
+          default -> JournalEntry.read(record).withOperations(operations);
+        };
+    return new SegmentRecord(contentId, patient, entry, offset, rowBytes, committedAtMillis);
+  }
+
+  private static JournalEntry createMirrored(long version, Operations operations) {
+    return JournalEntry.of(JournalEntry.Kind.MIRRORED, "", version, operations);
+  }
+
+  /** Writes the short form of an applied write, if {@code entry} is one and has a UUID key. */
+  private static boolean tryWriteApplied(
+      JournalEntry entry, Event.Change change, ByteWriter record) {
+    PackedKey key = PackedKey.of(entry.key());
+    if (entry.kind() != JournalEntry.Kind.APPLIED
+        || key.text() != null
+        || entry.basis() != null
+        || !entry.user().equals(change.user())) {
+      return false;
+    }
+    record
+        .writeByte(APPLIED_FORM)
+        .writeLong(key.high())
+        .writeLong(key.low())
+        .writeLong(entry.authorHash())
+        .writeBytes(entry.conflicts())
+        .writeSignedVarint(change.committedAtMillis() - entry.timeMillis());
+    return true;
+  }
+
+  private static JournalEntry readApplied(
+      ByteReader record, long version, String user, long committedAtMillis, Operations operations) {
+    record.readByte();
+    return new JournalEntry(
+        JournalEntry.Kind.APPLIED,
+        new PackedKey(record.readLong(), record.readLong(), null).toString(),
+        version,
+        record.readLong(),
+        record.readBytes(),
+        operations,
+        null,
+        committedAtMillis - record.readSignedVarint(),
+        0,
+        user,
+        null);
   }
 }
