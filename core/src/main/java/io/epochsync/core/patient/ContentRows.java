@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The rows of one content ID, which any thread can read.
@@ -28,8 +29,13 @@ import java.util.function.Consumer;
  *
  * @param unstoredPieces the received pieces that the store may lack, in key order
  * @param hasStoredPieces whether earlier pieces are only in the store
+ * @param remainingPieces returns those of {@code unstoredPieces} that the store may still lack
  */
-public record ContentRows(long id, List<Piece> unstoredPieces, boolean hasStoredPieces) {
+public record ContentRows(
+    long id,
+    List<Piece> unstoredPieces,
+    boolean hasStoredPieces,
+    Supplier<List<Piece>> remainingPieces) {
   private static final int PREFIX_BYTES = Table.PATIENT_CONTENT.createKey(0).length;
 
   /** A row or a part of one. {@code keySuffix} follows the content's prefix. */
@@ -41,6 +47,11 @@ public record ContentRows(long id, List<Piece> unstoredPieces, boolean hasStored
           .writeRaw(keySuffix)
           .toByteArray();
     }
+  }
+
+  /** Returns the rows of a content that the store has in full. */
+  static ContentRows ofStored(long id) {
+    return new ContentRows(id, List.of(), true, List::of);
   }
 
   byte[] createPrefix() {
@@ -87,8 +98,12 @@ public record ContentRows(long id, List<Piece> unstoredPieces, boolean hasStored
     joiner.finishRow();
   }
 
+  /** The result outlives this object in cached images, so it retains no piece that is stored. */
   ContentPage.RowReader createPageReader(Store store) {
-    return pageId -> readPage(store, pageId, _ -> {});
+    long contentId = id;
+    Supplier<List<Piece>> pieces = remainingPieces;
+    return pageId ->
+        new ContentRows(contentId, pieces.get(), true, pieces).readPage(store, pageId, _ -> {});
   }
 
   /** See {@link ContentPage.RowReader}. Passes the key of each piece to {@code keyConsumer}. */

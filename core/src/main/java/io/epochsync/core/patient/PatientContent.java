@@ -21,7 +21,7 @@ public final class PatientContent {
   private static final int ENTRY_OVERHEAD_BYTES = 24;
 
   static final long NO_ID = 0;
-  private static final ContentRows NO_ROWS = new ContentRows(NO_ID, List.of(), true);
+  private static final ContentRows NO_ROWS = ContentRows.ofStored(NO_ID);
 
   private final long id;
   private byte @Nullable [] unstoredImage;
@@ -206,7 +206,7 @@ public final class PatientContent {
   }
 
   private ContentRows createRows() {
-    return stagedRows == null ? new ContentRows(id, List.of(), true) : stagedRows.createSnapshot();
+    return stagedRows == null ? ContentRows.ofStored(id) : stagedRows.createSnapshot();
   }
 
   private void captureChanges(

@@ -2,8 +2,8 @@ package io.epochsync.core.patient;
 
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Checkpoint;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The pieces that a handoff has delivered for one content ID, until checkpoints have stored them.
@@ -11,7 +11,10 @@ import java.util.List;
  */
 public final class StagedRows {
   private final long id;
-  private final List<ContentRows.Piece> unstoredPieces = new ArrayList<>();
+
+  /** Each value is immutable. Cached images read it on any thread. */
+  private volatile List<ContentRows.Piece> unstoredPieces = List.of();
+
   private boolean hasStoredPieces;
 
   public StagedRows(long id, boolean hasStoredPieces) {
@@ -26,7 +29,7 @@ public final class StagedRows {
   /** Adds the pieces of {@code chunk} to the next checkpoint. */
   public void addChunk(ContentChunk chunk, ChangeTracker changes) {
     byte[] markerKey = createSnapshot().createPrefix();
-    unstoredPieces.addAll(chunk.pieces());
+    unstoredPieces = Stream.concat(unstoredPieces.stream(), chunk.pieces().stream()).toList();
     changes.addBufferedBytes(chunk.countBytes());
     Checkpoint checkpoint = changes.getNextCheckpoint();
     checkpoint.addStep(
@@ -40,7 +43,8 @@ public final class StagedRows {
         });
     checkpoint.addCompletion(
         () -> {
-          unstoredPieces.subList(0, chunk.pieces().size()).clear();
+          unstoredPieces =
+              List.copyOf(unstoredPieces.subList(chunk.pieces().size(), unstoredPieces.size()));
           hasStoredPieces = true;
         });
   }
@@ -51,6 +55,6 @@ public final class StagedRows {
   }
 
   ContentRows createSnapshot() {
-    return new ContentRows(id, List.copyOf(unstoredPieces), hasStoredPieces);
+    return new ContentRows(id, unstoredPieces, hasStoredPieces, () -> unstoredPieces);
   }
 }
