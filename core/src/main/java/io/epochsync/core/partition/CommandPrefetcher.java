@@ -10,12 +10,19 @@ import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Team;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up what applying a command will read, so that a worker can load what is missing. */
-record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLevel) {
+record CommandPrefetcher(
+    Partition partition, Prefetch prefetch, int featureLevel, Set<String> newlyHeldPatients) {
+  CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLevel) {
+    this(partition, prefetch, featureLevel, new HashSet<>());
+  }
+
   void prefetchCommand(Command command) {
     switch (command) {
       case Command.Push push -> prefetchCopies(push);
@@ -73,6 +80,9 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
       case Message.Evict evict -> prefetchPatient(evict.team(), evict.patient());
       case Message.Reassign reassign when featureLevel == FeatureLevel.INITIAL ->
           prefetchHome(reassign.team(), reassign.patient(), PatientImage::loadAllPages);
+      // A handoff lists the held writes, and an earlier command of the entry can add the first.
+      case Message.Reassign reassign when newlyHeldPatients.contains(reassign.patient()) ->
+          prefetchHome(reassign.team(), reassign.patient(), _ -> {});
       case Message.Reassign reassign -> {
         PatientCopy home = prefetchPatient(reassign.team(), reassign.patient());
         if (home != null) {
@@ -91,9 +101,9 @@ record CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLeve
     prefetchCopies(decided.push());
     for (int index = 0; index < decided.decisions().size(); index++) {
       if (decided.decisions().get(index).isHold()) {
-        partition
-            .getHeldListing()
-            .prefetchPatient(decided.push().mutations().get(index).patient(), prefetch);
+        String patient = decided.push().mutations().get(index).patient();
+        newlyHeldPatients.add(patient);
+        partition.getHeldListing().prefetchPatient(patient, prefetch);
       }
     }
   }
