@@ -246,6 +246,7 @@ export class WriteTracker {
     const answeredRecords = new Set(answer?.purgedRecords);
     const isPurged = ({ record }: Operation): boolean =>
       answer?.reason === 'purged' ||
+      answer?.reason === 'write_purged' ||
       answeredRecords.has(record) ||
       this.replica.isRecordPurged(mutation.patient, record);
     const records = mutation.operations.filter(isPurged).map(({ record }) => record);

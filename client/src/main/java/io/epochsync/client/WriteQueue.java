@@ -434,7 +434,8 @@ final class WriteQueue {
   /** The reason {@code PURGED} without any record stands for the whole patient. */
   private static LocalWrite excludeReportedPurges(
       LocalWrite write, @Nullable MutationResult result, List<String> purgedRecords) {
-    return result != null && result.reason() == Reason.PURGED && purgedRecords.isEmpty()
+    Reason reason = result == null ? null : result.reason();
+    return reason == Reason.WRITE_PURGED || (reason == Reason.PURGED && purgedRecords.isEmpty())
         ? write.purgeAllOperations()
         : write.excludePurgedRecords(purgedRecords::contains);
   }

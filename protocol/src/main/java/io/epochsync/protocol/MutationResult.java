@@ -48,7 +48,8 @@ public record MutationResult(
     HELD_WRITE_QUOTA(Status.RETRY),
     DEPENDS_ON_HELD(Status.HELD),
     BASE_LOST(Status.HELD),
-    DEPENDENCY_LOST(Status.RETRY);
+    DEPENDENCY_LOST(Status.RETRY),
+    WRITE_PURGED(Status.REJECTED);
 
     private final Status status;
 

@@ -757,7 +757,7 @@ components:
         conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
         reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict,
           forbidden, purged, key_reused, invalid, too_large, discarded, unavailable, record_purged,
-          created_patient_quota, held_write_quota, depends_on_held, base_lost, dependency_lost]}
+          created_patient_quota, held_write_quota, depends_on_held, base_lost, dependency_lost, write_purged]}
         detail: {type: string}
         purgedRecords: {type: array, items: {$ref: "#/components/schemas/Id"}}
     Conflict:

@@ -149,7 +149,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
       case RECORD_DELETED, RECORD_NOT_FOUND ->
           trace.write.edits().stream()
               .anyMatch(edit -> !edit.isDelete() && !edit.record().equals(KeyedWrite.CHART));
-      case KEY_EXPIRED, CONFLICT, KEY_REUSED, INVALID, TOO_LARGE -> false;
+      case KEY_EXPIRED, CONFLICT, KEY_REUSED, INVALID, TOO_LARGE, WRITE_PURGED -> false;
       // No write states a base version or a dependency.
       case DEPENDS_ON_HELD, BASE_LOST, DEPENDENCY_LOST -> false;
     };

@@ -148,6 +148,8 @@ class HeldWriteApiTest {
     assertThat(patient.sendAsAdmin("GET", "/held/k", "").statusCode()).isEqualTo(404);
     assertThat(node.callAsAdmin(listing + "&status=discarded", "").get("held")).isEmpty();
     assertThat(patient.callAsAdmin("GET", "", "").get("version").asInt()).isOne();
+    assertThat(patient.readStatuses("nurse", "['chart']", "k").get(0))
+        .hasToString("{\"key\":\"k\",\"status\":\"rejected\",\"reason\":\"write_purged\"}");
   }
 
   @Test

@@ -14,8 +14,10 @@ import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.core.patient.ContentSnapshot;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.protocol.Identifiers;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,8 @@ public final class StatusJob {
   private static final WriteStatus UNKNOWN = new WriteStatus(null, List.of());
   private static final WriteStatus PATIENT_PURGED =
       new WriteStatus(MutationResult.refused(MutationResult.Reason.PURGED), List.of());
+  private static final WriteStatus WRITE_PURGED =
+      new WriteStatus(MutationResult.refused(MutationResult.Reason.WRITE_PURGED), List.of());
   private static final WriteStatus RETRY =
       new WriteStatus(MutationResult.refused(MutationResult.Reason.UNAVAILABLE), List.of());
   private static final Answer MOVING = new Answer(List.of());
@@ -178,9 +183,13 @@ public final class StatusJob {
   private static Function<PatientImage, Answer> createReader(
       PatientCopy copy, List<WriteQuery> writes) {
     long keyHorizonMillis = copy.getKeyHorizonMillis();
+    Set<String> purgedIds = Set.copyOf(copy.getPurgedRecords());
     // A held write that record purges have emptied must not read as a purge of the patient.
     WriteStatus emptied =
-        new WriteStatus(PATIENT_PURGED.result(), List.copyOf(copy.getPurgedRecords()));
+        new WriteStatus(
+            PATIENT_PURGED.result(),
+            copy.getPurgedRecords().stream().filter(Identifiers::isValid).toList());
+
     long version = copy.getVersion();
     // A checkpoint can add later purges, or later writes that the mirrors still lack.
     return image ->
@@ -190,7 +199,10 @@ public final class StatusJob {
                 writes.stream()
                     .map(
                         write ->
-                            WriteStatus.read(image, keyHorizonMillis, write.key(), write.records()))
+                            purgedIds.contains(HeldWrite.createPurgeId(write.key()))
+                                ? WRITE_PURGED
+                                : WriteStatus.read(
+                                    image, keyHorizonMillis, write.key(), write.records()))
                     .map(status -> status.equals(PATIENT_PURGED) ? emptied : status)
                     .toList());
   }
