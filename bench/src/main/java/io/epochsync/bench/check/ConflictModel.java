@@ -17,10 +17,15 @@ import org.jspecify.annotations.Nullable;
 /** Every value of every field of one patient, with its author. Not thread-safe. */
 final class ConflictModel {
   /** {@code field} is null while the field does not exist. */
-  private record Value(int author, @Nullable Field field) {
-    /** All administrators have one author index, so none of their writes counts as an own write. */
-    boolean isWrittenBy(int writer) {
-      return author == writer && writer != Names.ADMINISTRATOR;
+  private record Value(int author, boolean isQueued, @Nullable Field field) {
+    /**
+     * All administrators have one author index, so none of their writes counts as an own write. A
+     * queued write states that it has seen only its own queue.
+     */
+    boolean isOwnWrite(WriteOutcome outcome) {
+      return author == outcome.author()
+          && author != Names.ADMINISTRATOR
+          && (isQueued || !outcome.write().isQueued());
     }
   }
 
@@ -35,11 +40,12 @@ final class ConflictModel {
     this.factory = factory;
     factory
         .createInitialRecords(patient)
-        .forEach(operation -> applyOperation(operation, Names.ADMINISTRATOR));
+        .forEach(operation -> applyOperation(operation, Names.ADMINISTRATOR, false));
     model.visitWrites(
         (write, author) -> {
           version++;
-          applyOperation(factory.createOperations(write).decode().getFirst(), author);
+          applyOperation(
+              factory.createOperations(write).decode().getFirst(), author, write.isQueued());
         });
   }
 
@@ -53,8 +59,7 @@ final class ConflictModel {
               && !replaced.equals(newField)
               && !replaced.equals(getField(values, applied.baseVersion()))
               && values.headMap(applied.version()).values().stream()
-                  .noneMatch(
-                      value -> value.isWrittenBy(applied.author()) && replaced.equals(value.field));
+                  .noneMatch(value -> value.isOwnWrite(applied) && replaced.equals(value.field));
         });
   }
 
@@ -67,7 +72,7 @@ final class ConflictModel {
         held,
         (values, newField) -> {
           Collection<Value> later = values.tailMap(held.baseVersion(), false).values();
-          return later.stream().anyMatch(value -> !value.isWrittenBy(held.author()))
+          return later.stream().anyMatch(value -> !value.isOwnWrite(held))
               && later.stream().anyMatch(value -> !Objects.equals(value.field, newField));
         });
   }
@@ -82,12 +87,14 @@ final class ConflictModel {
             .anyMatch(field -> predicate.test(getValues(operation, field), field));
   }
 
-  private void applyOperation(Operation operation, int author) {
+  private void applyOperation(Operation operation, int author, boolean isQueued) {
     if (operation.kind() == Operation.Kind.DELETE) {
-      getFields(operation).values().forEach(values -> values.put(version, new Value(author, null)));
+      getFields(operation)
+          .values()
+          .forEach(values -> values.put(version, new Value(author, isQueued, null)));
     }
     for (Field field : operation.set()) {
-      getValues(operation, field).put(version, new Value(author, field));
+      getValues(operation, field).put(version, new Value(author, isQueued, field));
     }
   }
 

@@ -187,7 +187,8 @@ final class WriteChecker {
       case CONFLICT ->
           conflicts != null
               && (conflicts.mayConflict(outcome) || model.isUnknown(Integer.MAX_VALUE));
-      case DEPENDS_ON_HELD -> conflicts != null && followsHeldWrite(outcome);
+      case DEPENDS_ON_HELD ->
+          (conflicts != null || outcome.write().isQueued()) && followsHeldWrite(outcome);
       default -> false;
     };
   }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochsync.bench.evidence.SyncClaim;
 import io.epochsync.bench.net.ConnectionPool;
-import io.epochsync.bench.plan.PlannedWrite;
+import io.epochsync.bench.plan.Names;
 import io.epochsync.bench.plan.TabletPlan;
 import io.epochsync.bench.report.Metrics;
+import io.epochsync.protocol.Mutation;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,13 +42,29 @@ final class Tablet {
     return plan.category() == TabletPlan.Category.LIVE;
   }
 
-  /** Returns the pushes of the queued writes, with one sequence for each team. */
+  /**
+   * Returns the pushes of the queued writes, with one sequence for each team. All writes of a
+   * patient are in one sequence, because later ones depend on earlier ones.
+   */
   List<List<Push>> encodeQueue() {
+    Map<Integer, Integer> teamsByPatient = new HashMap<>();
+    plan.queuedWrites()
+        .forEach(planned -> teamsByPatient.putIfAbsent(planned.write().patient(), planned.team()));
+    OfflineQueue queue = new OfflineQueue();
     return plan.queuedWrites().stream()
-        .collect(Collectors.groupingBy(PlannedWrite::team))
+        .collect(Collectors.groupingBy(planned -> teamsByPatient.get(planned.write().patient())))
         .values()
         .stream()
-        .map(writes -> Push.encodeWrites(context, writes))
+        .map(
+            writes ->
+                Push.encodeWrites(
+                    context,
+                    writes,
+                    (planned, mutation) ->
+                        queue.addMutation(
+                            mutation,
+                            new Mutation.History(
+                                Names.formatTeam(planned.team()), getCursor(planned.team())))))
         .toList();
   }
 

@@ -9,4 +9,9 @@ package io.epochsync.bench.plan;
  * @param record the argument of {@link Names#formatRecord}
  * @param field the field that an update sets
  */
-public record Write(long id, int patient, int kindIndex, int record, int field) {}
+public record Write(long id, int patient, int kindIndex, int record, int field) {
+  /** Returns whether a tablet made the write offline. Live writes count up from the lowest ID. */
+  public boolean isQueued() {
+    return id < 0 && id > Integer.MIN_VALUE;
+  }
+}
