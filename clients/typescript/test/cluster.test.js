@@ -7,6 +7,7 @@ import { after, before, it } from 'node:test';
 import { promisify } from 'node:util';
 import { JsonText, SyncClient } from '@epochsync/client';
 import { openSqliteStore } from '@epochsync/client/sqlite';
+import Database from 'better-sqlite3';
 import { createEdit, TestCluster, waitUntil } from './support/cluster.js';
 import { createTemporaryDirectory, ROOT_DIRECTORY } from './support/files.js';
 import { formatRecords } from './support/fixture-runner.js';
@@ -43,7 +44,7 @@ async function createScenario(context) {
   };
   const isOnDisk = (text) =>
     readdirSync(directory).some((name) => readFileSync(join(directory, name)).includes(text));
-  return { team, user, patient, openDevice, isOnDisk };
+  return { team, user, patient, openDevice, isOnDisk, directory };
 }
 
 function collectEvents(client, name, selectValue = (event) => event) {
@@ -362,6 +363,48 @@ it('resyncs changed patients after the tombstone horizon has passed', async (con
   assert.deepEqual(notices, ['resync changed_patients tombstone_horizon_passed']);
   assert.deepEqual(await readRecords(client, patient), {});
 });
+
+it('removes a revoked team after a restart without a token', async (context) => {
+  const { user, openDevice } = await createScenario(context);
+  const firstClient = await openDevice();
+  await firstClient.sync();
+  await firstClient.close();
+  await cluster.sendRequest('DELETE', `/v1/admin/users/${user}/devices/tablet`);
+  const client = await openDevice('tablet', { getToken: () => Promise.reject(new Error('401')) });
+
+  await assert.rejects(client.sync(), { name: 'TokenError' });
+
+  assert.deepEqual(await client.listTeams(), []);
+});
+
+for (const isOwnerRevoked of [false, true]) {
+  it(`lets only its ${isOwnerRevoked ? 'revoked ' : ''}owner push the queue of a store that does not record one`, async (context) => {
+    const { team, user, patient, openDevice, directory } = await createScenario(context);
+    const firstClient = await openDevice();
+    await firstClient.sync();
+    await firstClient.write(createEdit(patient, 'visit', {}));
+    await firstClient.close();
+    new Database(join(directory, 'tablet.db'))
+      .exec("DELETE FROM metadata WHERE key = 'owner'")
+      .close();
+    await cluster.addMember(team, 'colleague');
+    if (isOwnerRevoked) {
+      await cluster.sendRequest('DELETE', `/v1/admin/teams/${team}/members/${user}`);
+    }
+    const claims = { device: 'tablet' };
+    const client = await openDevice('tablet', { getToken: () => cluster.createToken(claims) });
+    const statuses = collectEvents(client, 'result', ({ result }) => result.status);
+
+    for (claims.sub of ['colleague', 'non-member']) {
+      await assert.rejects(client.sync(), { name: 'IdentityError' });
+    }
+    assert.deepEqual(statuses, []);
+    claims.sub = user;
+    await client.sync();
+
+    assert.deepEqual(statuses, [isOwnerRevoked ? 'held' : 'applied']);
+  });
+}
 
 it('removes a revoked team even with an expired token', async (context) => {
   const { team, user, openDevice } = await createScenario(context);
