@@ -52,6 +52,9 @@ result depends only on the remaining changes, which property tests check byte fo
 Every replica encodes each change once, so 5 million writes in a storm cost about 5 more CPU-seconds (derived). A second,
 cheaper format for the tail would save part of that, and needs a second decoder in each client.
 
+In blocks of 2,048, `visit-bursts` has 22.7 instead of 33.3 bytes. `large-payloads`, whose bytes are mostly random, has 309
+instead of 346, and takes about twice as long to encode and to decode.
+
 Of the backlog's 16 bytes, word references take 7.0, the word table 2.1, digits 2.8 and patients 1.9. The references are
 at the entropy of the generator's words.
 
@@ -88,7 +91,8 @@ part, at about 5 µs and 100 bytes for each column.
 
 A poll used to encode the rest of its first chunk again unless 128 changes remained, which was nearly always. It now gets
 the cached chunk unless it would skip eight times what it reads. Pages are planned with the size of cached blocks instead
-of half their raw size. Neither was measured by itself.
+of half their raw size. Neither was measured by itself, nor is a later change: after a removal, a cached chunk of the
+tail is filtered instead of encoded again, and most chunks lack the patient.
 
 | `shift-change` at scale 0.01 with TLS, one run each | Wire bytes | Pages | Violations |
 | --- | --- | --- | --- |

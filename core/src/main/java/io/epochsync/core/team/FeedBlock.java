@@ -181,26 +181,7 @@ final class FeedBlock implements SharedBuild<byte[]> {
 
   @Override
   public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
-    if (isDeleted) {
-      return new Job<>(accessLog.getLastEpoch(), store -> null);
-    }
-    if (outdated != null) {
-      Supplier<VisibilityFilter> filter =
-          accessLog.feedRemovals.captureFilter(outdated.stamp(), startOffset, getEndOffset());
-      return new Job<>(
-          accessLog.getLastEpoch(), store -> ChangeBlock.filter(outdated.value(), filter.get()));
-    }
-    if (rows != null) {
-      return createSlice(startOffset, getEndOffset()).createJob(null);
-    }
-    Supplier<VisibilityFilter> filter =
-        accessLog.feedRemovals.captureFilter(cleanEpoch, startOffset, getEndOffset());
-    return new Job<>(
-        accessLog.getLastEpoch(),
-        store -> {
-          byte[] payload = store.get(createPayloadKey());
-          return payload == null ? null : ChangeBlock.filter(payload, filter.get());
-        });
+    return createSlice(startOffset, getEndOffset()).createJob(outdated);
   }
 
   /** Adds this sealed block, without the data that has been removed, to {@code checkpoint}. */
@@ -260,17 +241,25 @@ final class FeedBlock implements SharedBuild<byte[]> {
         return new Job<>(lastEpoch, store -> null);
       }
       Supplier<VisibilityFilter> filter =
-          block.accessLog.feedRemovals.captureFilter(block.cleanEpoch, fromOffset, toOffset);
+          block.accessLog.feedRemovals.captureFilter(
+              outdated == null ? block.cleanEpoch : outdated.stamp(), fromOffset, toOffset);
+      if (outdated != null) {
+        return new Job<>(lastEpoch, store -> ChangeBlock.filter(outdated.value(), filter.get()));
+      }
       if (block.rows != null) {
         Supplier<ChangeRows> range = block.rows.captureRows(fromOffset, toOffset);
         return new Job<>(lastEpoch, store -> range.get().encodeBlock(filter.get()));
       }
+      boolean isWholeBlock = toOffset - fromOffset == block.changeCount;
       return new Job<>(
           lastEpoch,
           store -> {
             byte[] payload = store.get(block.createPayloadKey());
-            return payload == null
-                ? null
+            if (payload == null) {
+              return null;
+            }
+            return isWholeBlock
+                ? ChangeBlock.filter(payload, filter.get())
                 : ChangeBlock.merge(List.of(payload), fromOffset, toOffset, filter.get());
           });
     }
