@@ -41,6 +41,33 @@ final class BulkPushTest {
         .noneMatch(MutationResult::duplicate);
   }
 
+  @Test
+  void pushesWhoseCallersHaveGoneAreCanceled() {
+    Scenario scenario = new Scenario(1);
+    IntStream.range(0, PUSH_COUNT).forEach(index -> scenario.importPatient("p" + index, "north"));
+    scenario
+        .cluster
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(200_000, 0, 0, 0, 0));
+    long closeMillis = scenario.scheduler.getTimeMillis() + 500;
+    for (int index = 0; index < PUSH_COUNT; index++) {
+      var _ =
+          scenario.cluster.pushMutations(
+              scenario.otherNode,
+              Scenario.NURSE,
+              createMutations("p" + index),
+              () -> scenario.scheduler.getTimeMillis() > closeMillis);
+    }
+    scenario.scheduler.runFor(18_000);
+
+    assertThat(
+            scenario.awaitResult(
+                scenario.cluster.pushMutations(
+                    scenario.otherNode, Scenario.NURSE, createMutations("p" + (PUSH_COUNT - 1)))))
+        .allMatch(result -> result.status() == MutationResult.Status.APPLIED)
+        .noneMatch(MutationResult::duplicate);
+  }
+
   private static List<Mutation> createMutations(String patient) {
     return IntStream.range(0, MUTATIONS_PER_PUSH)
         .mapToObj(

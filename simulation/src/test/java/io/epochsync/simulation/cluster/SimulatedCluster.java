@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -143,9 +144,15 @@ public final class SimulatedCluster {
 
   public CompletableFuture<List<MutationResult>> pushMutations(
       SimulatedNode node, Author author, List<Mutation> mutations) {
+    return pushMutations(node, author, mutations, () -> false);
+  }
+
+  /** {@code isAbandoned} returns whether the tablet has closed its connection. */
+  public CompletableFuture<List<MutationResult>> pushMutations(
+      SimulatedNode node, Author author, List<Mutation> mutations, BooleanSupplier isAbandoned) {
     mutations.forEach(mutation -> checkers.writes().recordPush(author, mutation));
     return checkStatuses(
-        callNode(node, _ -> submitPush(node, createCaller(author), mutations)),
+        callNode(node, _ -> submitPush(node, createCaller(author), mutations, isAbandoned)),
         mutations.stream().map(SimulatedCluster::createQuery).toList(),
         result -> new WriteStatus(result, result.purgedRecords()));
   }
@@ -241,9 +248,9 @@ public final class SimulatedCluster {
 
   /** Like the HTTP server, submits a bulk push after its admission and a job that parses it. */
   private CompletableFuture<List<MutationResult>> submitPush(
-      SimulatedNode node, Caller caller, List<Mutation> mutations) {
+      SimulatedNode node, Caller caller, List<Mutation> mutations, BooleanSupplier isAbandoned) {
     SyncService service = node.getProcess().getSyncService();
-    RequestDeadline deadline = service.createPushDeadline(() -> false);
+    RequestDeadline deadline = service.createPushDeadline(isAbandoned);
     if (!WriteCost.of(mutations).isBulk()) {
       return service.push(caller, mutations, deadline);
     }

@@ -49,6 +49,18 @@ public final class LeaseHolder {
     return isRequesting;
   }
 
+  /**
+   * Returns whether the replica has applied every removal that has been acknowledged. Renews a
+   * lease that is missing or half used, so that later calls succeed.
+   */
+  public boolean checkAndRenew() {
+    long remainingMillis = lease.getRemainingMillis(context.loop);
+    if (remainingMillis < context.config.leaseMillis() / 2) {
+      renew();
+    }
+    return remainingMillis > 0;
+  }
+
   /** Requests a new lease unless a request is in flight. */
   void renew() {
     if (!isRequesting) {

@@ -32,7 +32,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommandQueue {
   private static final int MAX_ENTRY_WEIGHT = 256 << 10;
-  private static final int MAX_UNCOMMITTED_ENTRIES = 2;
+
+  /** Commands wait to share an entry while this many are uncommitted. */
+  private static final int BATCHING_ENTRY_COUNT = 2;
+
+  /** If commits are slow, they wait only this long after the previous entry. */
+  private static final long MAX_BATCHING_MILLIS = 20;
+
+  private static final int MAX_UNCOMMITTED_ENTRIES = 8;
 
   /** The typical size of the IDs and the key that accompany record data. */
   private static final int IDENTIFIER_BYTES = 50;
@@ -48,7 +55,9 @@ public final class CommandQueue {
   private final IdentityHashMap<byte[], LogEntry> proposals =
       new IdentityHashMap<>(MAX_UNCOMMITTED_ENTRIES);
 
+  private long lastProposalMillis;
   private boolean isFlushScheduled;
+  private boolean isTimerScheduled;
   private @Nullable UnavailableException closure;
 
   private record Pending(
@@ -194,20 +203,41 @@ public final class CommandQueue {
   }
 
   private void scheduleFlush() {
-    if (!isFlushScheduled && canPropose()) {
+    if (isFlushScheduled || !canPropose()) {
+      return;
+    }
+    long delayMillis = getBatchingMillis();
+    if (delayMillis <= 0) {
       isFlushScheduled = true;
-      context.loop.executeAfterBatch(
+      context.loop.executeAfterBatch(this::flushCommands);
+    } else if (!isTimerScheduled) {
+      isTimerScheduled = true;
+      context.loop.schedule(
+          delayMillis,
           () -> {
-            isFlushScheduled = false;
-            while (canPropose()) {
-              proposeEntry();
-            }
+            isTimerScheduled = false;
+            scheduleFlush();
           });
     }
   }
 
+  private void flushCommands() {
+    while (canPropose() && getBatchingMillis() <= 0) {
+      proposeEntry();
+    }
+    isFlushScheduled = false;
+    scheduleFlush();
+  }
+
   private boolean canPropose() {
     return !queue.isEmpty() && proposals.size() < MAX_UNCOMMITTED_ENTRIES;
+  }
+
+  /** Returns how much longer the queued commands wait for others to share their entry. */
+  private long getBatchingMillis() {
+    return proposals.size() < BATCHING_ENTRY_COUNT
+        ? 0
+        : lastProposalMillis + MAX_BATCHING_MILLIS - context.loop.getMonotonicMillis();
   }
 
   private void proposeEntry() {
@@ -229,6 +259,7 @@ public final class CommandQueue {
     if (commands.isEmpty()) {
       return;
     }
+    lastProposalMillis = context.loop.getMonotonicMillis();
     int featureLevel = replica.getWriteLevel();
     byte[] payload = LogEntry.encode(featureLevel, timeMillis, commands);
     proposals.put(

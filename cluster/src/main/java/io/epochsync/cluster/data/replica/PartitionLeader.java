@@ -76,12 +76,16 @@ public final class PartitionLeader {
 
   /**
    * Commits {@code push}, unless this team only mirrors its patients. A mirror checks the author's
-   * membership, for which a current state is enough.
+   * membership, for which a lease or else a current state is enough.
    */
   public CompletableFuture<CommandResult> executePush(
       Command.Push push, long bulkWeight, RequestDeadline deadline) {
-    if (replica.getState().previewForwards(push) == null) {
+    CommandResult forwards = replica.getState().previewForwards(push);
+    if (forwards == null) {
       return awaitMirrors(commands.commitPush(push, bulkWeight, deadline));
+    }
+    if (replica.leases.checkAndRenew()) {
+      return completedFuture(forwards);
     }
     return replica
         .getGroup()
