@@ -168,12 +168,14 @@ final class JavaClientIT {
             trustStore)) {
       syncClients(client);
       client.write(updateChart(Field.of("pulse", "70")));
-      for (String refusedToken :
-          List.of(ownToken + "x".repeat(8300), cluster.createDeviceToken("other", "third"))) {
-        token.set(refusedToken);
-        assertThatThrownBy(() -> syncClients(client)).hasMessageContaining("sync failed");
-        assertThat(client.listWrites()).singleElement().matches(LocalWrite::isQueued);
-      }
+      token.set(ownToken + "x".repeat(8300));
+      assertThatThrownBy(() -> syncClients(client)).hasMessageContaining("sync failed");
+      assertThat(client.listWrites()).singleElement().matches(LocalWrite::isQueued);
+      token.set(cluster.createDeviceToken("other", "third"));
+      assertThatThrownBy(() -> syncClients(client)).hasMessageContaining("sync failed");
+      assertThatThrownBy(client::listWrites).hasMessageContaining("access refused");
+      syncClients(first);
+      assertThat(readRecords(first).get("chart")).doesNotContainEntry("pulse", "70");
       token.set(ownToken);
       syncClients(client, first);
       assertThat(readRecords(first).get("chart")).containsEntry("pulse", "70");
@@ -192,8 +194,9 @@ final class JavaClientIT {
         .contains(releasedKey, discardedKey);
     assertThat(admin.runSuccessfully("held show", patient, releasedKey))
         .containsPattern("pulse.*70");
-    admin.runSuccessfully("held release", patient, releasedKey);
+    // The second write depends on the first, which can be released alone only after this.
     admin.runSuccessfully("held discard", patient, discardedKey);
+    admin.runSuccessfully("held release", patient, releasedKey);
     admin.runSuccessfully("patient assign", patient, team);
     first.recheckHeldWrites();
     syncClients(first);
