@@ -58,7 +58,8 @@ removals would wait for more bytes. A page with a removal ends its batch at once
 - 1,000 changes run at only 9,300/s in Chromium, because most of them are their patient's only change and cost a row.
   Segments shared by several patients would fix that, but every removal would then rewrite other patients' data. At
   0.1 s, it was not built.
-- The SQLite store rewrites its file after a page with removals: 0.3 s here. `secure_delete` would be cheaper, but in the
+- The SQLite store rewrites its file after a page with removals: 0.3 s here with `VACUUM`, and 0.5 s
+  [in place](#erasure-on-a-nearly-full-disk). `secure_delete` would be cheaper, but in the
   Java client's erasure test it left purged data in the file after 30 of 1,000 purges.
 
 ## Bugs found
