@@ -24,14 +24,6 @@ record ImageBuild(PatientCopy copy, long resumeOffset, Cursor.@Nullable PartialS
     return new Key(copy, copy.getContentId(), copy.getPageGeneration());
   }
 
-  /** The image reads its pages through the rows of a handoff that the store still lacks. */
-  @Override
-  public long estimateRetainedBytes() {
-    return copy.createSnapshot().rows().unstoredPieces().stream()
-        .mapToLong(piece -> piece.value().length)
-        .sum();
-  }
-
   @Override
   public long getRequiredStamp() {
     return previous == null || copy.getPurgeEndOffset() > resumeOffset

@@ -28,11 +28,6 @@ public interface SharedBuild<T> {
   /** Returns an object that is equal for exactly the builds of the same data. */
   Object getKey();
 
-  /** Returns the memory that a value built now keeps reachable besides its own. */
-  default long estimateRetainedBytes() {
-    return 0;
-  }
-
   long getRequiredStamp();
 
   Retention getRetention();

@@ -132,7 +132,6 @@ public final class SharedBuilds {
       return (CompletableFuture<Optional<SharedBuild.Stamped<T>>>) other.result;
     }
     SharedBuild.Job<T> job = build.createJob(findAny(build));
-    long retainedBytes = build.estimateRetainedBytes();
     CompletableFuture<Optional<SharedBuild.Stamped<T>>> result =
         jobs.runJob(
                 priority,
@@ -144,7 +143,7 @@ public final class SharedBuilds {
                   running.computeIfPresent(
                       build.getKey(), (_, latest) -> latest.stamp == job.stamp() ? null : latest);
                   if (failure == null) {
-                    value.ifPresent(stamped -> put(jobs.partition, build, stamped, retainedBytes));
+                    value.ifPresent(stamped -> put(jobs.partition, build, stamped));
                   }
                 });
     if (!result.isDone()) {
@@ -180,7 +179,7 @@ public final class SharedBuilds {
       @Override
       public void offerValue(SharedBuild<byte[]> build, SharedBuild.Stamped<byte[]> value) {
         if (findAny(build) != null || (replica.isLeader() && hasRoom())) {
-          put(replica.partition, build, value, 0);
+          put(replica.partition, build, value);
         }
       }
 
@@ -201,8 +200,7 @@ public final class SharedBuilds {
     return (SharedBuild.Stamped<T>) entry.value;
   }
 
-  private <T> void put(
-      int partition, SharedBuild<T> build, SharedBuild.Stamped<T> value, long retainedBytes) {
+  private <T> void put(int partition, SharedBuild<T> build, SharedBuild.Stamped<T> value) {
     SharedBuild.Stamped<T> cached = findAny(build);
     if (cached == null || cached.stamp() < value.stamp()) {
       long weight =
@@ -210,9 +208,7 @@ public final class SharedBuilds {
               ? image.estimateBytes()
               : ((byte[]) value.value()).length;
       getRegion(build)
-          .put(
-              build.getKey(),
-              new Entry(partition, value, weight + retainedBytes + ENTRY_OVERHEAD_BYTES));
+          .put(build.getKey(), new Entry(partition, value, weight + ENTRY_OVERHEAD_BYTES));
       divideSharedBudget();
     }
   }

@@ -32,7 +32,6 @@ final class SharedBuildsTest {
     private final String key;
     private final long stamp;
     private int partition;
-    private long retainedBytes;
     private boolean isDeleted;
 
     TestBuild(String key, long stamp) {
@@ -43,11 +42,6 @@ final class SharedBuildsTest {
     @Override
     public Object getKey() {
       return key;
-    }
-
-    @Override
-    public long estimateRetainedBytes() {
-      return retainedBytes;
     }
 
     @Override
@@ -108,15 +102,6 @@ final class SharedBuildsTest {
   void leastRecentlyUsedValueIsEvicted() {
     List.of("a", "b", "a", "c").forEach(key -> loadValue(new TestBuild(key, 1)));
     assertThat(selectCachedKeys("a", "b", "c")).containsExactly("a", "c");
-  }
-
-  @Test
-  void valueIsChargedForWhatItRetains() {
-    loadValue(new TestBuild("a", 1));
-    TestBuild retaining = new TestBuild("b", 1);
-    retaining.retainedBytes = VALUE_BYTES;
-    loadValue(retaining);
-    assertThat(selectCachedKeys("a", "b")).containsExactly("b");
   }
 
   @Test
