@@ -38,6 +38,21 @@ public record Purge(
     return missingRecords == null ? List.of() : missingRecords;
   }
 
+  Purge withoutRecords() {
+    return new Purge(
+        id,
+        sequence,
+        patient,
+        List.of(),
+        actor,
+        reference,
+        fencedAtMillis,
+        teams,
+        stage,
+        erasedAtMillis,
+        null);
+  }
+
   Purge advanceTo(Stage next, long timeMillis) {
     return new Purge(
         id,

@@ -34,13 +34,19 @@ public final class PurgeLedger {
   private static final RecordCodec<Key> KEY_CODEC = RecordCodec.of(Key.class);
   private static final RecordCodec<Head> HEAD_CODEC = RecordCodec.of(Head.class);
 
+  /** The memory of a record ID until a checkpoint has stored its purge. */
+  private static final int BUFFERED_BYTES_PER_RECORD = 100;
+
   private final CachedStore store;
   private final Map<String, PagedMap<Key, RowValue<Key>>> indexesByName = new HashMap<>();
   private final PagedMap<Key, RowValue<Key>> idIndex;
   private final PagedMap<Key, RowValue<Key>> timeIndex;
   private final PagedMap<Key, RowValue<Key>> missingRecordIndex;
   private final NavigableMap<Long, Purge> unerasedBySequence = new TreeMap<>();
-  private final Map<String, Purge> unstoredById = new HashMap<>();
+
+  /** For each purge whose row is missing or outdated, work that returns its current state. */
+  private final Map<String, Function<Store, Purge>> unstoredById = new HashMap<>();
+
   private long purgeCount;
 
   private record Key(String text) {
@@ -62,7 +68,7 @@ public final class PurgeLedger {
     return purgeCount;
   }
 
-  /** Returns the purges that are not erased yet, oldest first. */
+  /** Returns the purges that are not erased yet, oldest first, without their record IDs. */
   public Collection<Purge> getUnerasedPurges() {
     return Collections.unmodifiableCollection(unerasedBySequence.values());
   }
@@ -77,21 +83,29 @@ public final class PurgeLedger {
 
   /** Returns work for any thread that reads those of {@code ids} that exist, as it advances. */
   public Function<Store, Stream<Purge>> createReader(List<String> ids) {
-    Map<String, Purge> unstored = new HashMap<>();
+    Map<String, Function<Store, Purge>> unstored = new HashMap<>();
     ids.stream()
-        .map(unstoredById::get)
-        .filter(Objects::nonNull)
-        .forEach(purge -> unstored.put(purge.id(), purge));
+        .filter(unstoredById::containsKey)
+        .forEach(id -> unstored.put(id, unstoredById.get(id)));
     return source ->
         ids.stream()
-            .map(id -> unstored.containsKey(id) ? unstored.get(id) : readPurge(source, id))
+            .map(
+                id ->
+                    unstored.containsKey(id)
+                        ? unstored.get(id).apply(source)
+                        : readPurge(source, id))
             .filter(Objects::nonNull);
   }
 
   /** Moves those of the first {@code count} purges that are not erased to {@code stage}. */
   public void advancePurges(long count, Purge.Stage stage, long timeMillis) {
     for (Purge purge : List.copyOf(unerasedBySequence.headMap(count).values())) {
-      savePurge(purge.advanceTo(stage, timeMillis));
+      Function<Store, Purge> previous =
+          unstoredById.getOrDefault(
+              purge.id(), source -> requireNonNull(readPurge(source, purge.id())));
+      savePurge(
+          purge.advanceTo(stage, timeMillis),
+          previous.andThen(whole -> whole.advanceTo(stage, timeMillis)));
     }
   }
 
@@ -103,7 +117,7 @@ public final class PurgeLedger {
         KEY_CODEC,
         id -> {
           Purge purge = requireNonNull(readPurge(source, id.text));
-          unerasedBySequence.put(purge.sequence(), purge);
+          unerasedBySequence.put(purge.sequence(), purge.withoutRecords());
         });
     if (purgeCount == 0) {
       // Store format 1 has the purges without indexes.
@@ -152,7 +166,8 @@ public final class PurgeLedger {
   }
 
   private void indexPurge(Purge purge) {
-    savePurge(purge);
+    savePurge(purge.withoutRecords(), _ -> purge);
+    store.changes.addBufferedBytes((long) BUFFERED_BYTES_PER_RECORD * purge.records().size());
     idIndex.add(new Key(purge.id()).toValue());
     timeIndex.add(new Key(formatTimeKey(purge.fencedAtMillis(), purge.id())).toValue());
     for (String record : purge.listMissingRecords()) {
@@ -164,11 +179,14 @@ public final class PurgeLedger {
         .putRow(Table.PURGE_HEAD.getPrefix(), HEAD_CODEC, new Head(++purgeCount));
   }
 
-  private void savePurge(Purge purge) {
+  /** {@code reader} returns {@code purge} with its record IDs. */
+  private void savePurge(Purge purge, Function<Store, Purge> reader) {
     Checkpoint checkpoint = store.changes.getNextCheckpoint();
-    unstoredById.put(purge.id(), purge);
-    checkpoint.putRow(Table.PURGE.createKey(purge.id()), CODEC, purge);
-    checkpoint.addCompletion(() -> unstoredById.remove(purge.id(), purge));
+    unstoredById.put(purge.id(), reader);
+    checkpoint.addStep(
+        (source, batch) ->
+            batch.put(Table.PURGE.createKey(purge.id()), CODEC.encode(reader.apply(source))));
+    checkpoint.addCompletion(() -> unstoredById.remove(purge.id(), reader));
     byte[] unerasedKey = Table.UNERASED_PURGE.createKey(purge.sequence());
     if (purge.stage() == Purge.Stage.ERASED) {
       unerasedBySequence.remove(purge.sequence());

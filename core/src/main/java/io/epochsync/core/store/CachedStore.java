@@ -39,6 +39,11 @@ public final class CachedStore {
     this.changes = changes;
   }
 
+  /** Returns the store for work that runs on a worker. */
+  public Store getRows() {
+    return store;
+  }
+
   /** Starts to account for the partition's items in the node's caches. */
   public void attachCaches() {
     Map<Cache.Item, Long> charges = Objects.requireNonNull(deferredCharges);

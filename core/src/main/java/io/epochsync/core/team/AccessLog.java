@@ -35,8 +35,8 @@ public final class AccessLog {
   AccessLog(String team, CachedStore store) {
     this.store = store;
     changes = store.changes;
-    feedRemovals = new FeedRemovals(changes);
-    index = new RemovalIndex(team, changes);
+    index = new RemovalIndex(team, store);
+    feedRemovals = new FeedRemovals(changes, index);
     pages = new PagedMap<>(store, Table.REMOVAL, team, CODEC, AccessLog::createValue, _ -> {});
   }
 
@@ -70,7 +70,7 @@ public final class AccessLog {
       return List.of();
     }
     if (epoch >= tail.getFirst().epoch() || !pages.hasPages()) {
-      List<Removal> removals = Removal.selectAfter(tail, epoch);
+      List<Removal> removals = Removal.selectAfter(tail, Removal::epoch, epoch);
       return removals.subList(0, Math.min(limit, removals.size()));
     }
     return Stream.concat(

@@ -1,26 +1,42 @@
 package io.epochsync.core.team;
 
 import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.RowBatch;
 import io.epochsync.core.store.Table;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * The removals that cover changes which a team's feed still stores, in epoch order. They are in
- * memory, so filtering a block never misses, and they are dropped together with the blocks. Owned
- * by the state thread.
+ * memory, so planning a page never misses, and they are dropped together with the blocks. A purge
+ * of several records is one {@link Run}, whose IDs a filter reads from the {@link RemovalIndex}.
+ * Owned by the state thread.
  */
 final class FeedRemovals {
   private final ChangeTracker changes;
+  private final RemovalIndex index;
 
-  /** An element below {@link #removalCount} is never overwritten, so workers can read it. */
-  private Removal[] removals = new Removal[0];
+  /** Workers read the elements below {@link #runCount}. Only a longer run replaces one of them. */
+  private Run[] runs = new Run[0];
 
-  private int removalCount;
+  private int runCount;
 
-  FeedRemovals(ChangeTracker changes) {
+  /** The removals of {@code count} consecutive epochs, whose offsets {@code last} covers. */
+  record Run(Removal last, int count) {
+    private boolean isContinuedBy(Removal next) {
+      return last.record() != null
+          && next.record() != null
+          && next.epoch() == last.epoch() + 1
+          && next.patient().equals(last.patient());
+    }
+  }
+
+  FeedRemovals(ChangeTracker changes, RemovalIndex index) {
     this.changes = changes;
+    this.index = index;
   }
 
   void addRemoval(Removal removal) {
@@ -31,31 +47,32 @@ final class FeedRemovals {
   }
 
   void loadRemoval(Removal removal) {
-    if (removalCount == removals.length) {
-      removals = Arrays.copyOf(removals, Math.max(16, 2 * removalCount));
+    if (runCount > 0 && runs[runCount - 1].isContinuedBy(removal)) {
+      runs[runCount - 1] = new Run(removal, runs[runCount - 1].count + 1);
+    } else {
+      addRun(new Run(removal, 1));
     }
-    removals[removalCount++] = removal;
   }
 
   /** Drops the removals that cover only changes below {@code offset}. */
   void dropRemovalsBelow(long offset) {
-    List<Removal> previous = listRemovalsAfter(0);
-    removals = new Removal[0];
-    removalCount = 0;
-    for (Removal removal : previous) {
-      if (removal.toOffset() > offset) {
-        loadRemoval(removal);
+    List<Run> previous = listRunsAfter(0);
+    runs = new Run[0];
+    runCount = 0;
+    for (Run run : previous) {
+      if (run.last.toOffset() > offset) {
+        addRun(run);
       } else {
-        changes.getNextCheckpoint().deleteRow(removal.createKey(Table.FEED_REMOVAL));
+        changes.getNextCheckpoint().addStep((_, batch) -> deleteRows(run, batch));
       }
     }
   }
 
   /** Returns the epoch of the last removal after {@code epoch} in the offset range, or 0. */
   long findLastOverlap(long epoch, long startOffset, long endOffset) {
-    for (int index = removalCount - 1; index >= 0 && removals[index].epoch() > epoch; index--) {
-      if (removals[index].overlaps(startOffset, endOffset)) {
-        return removals[index].epoch();
+    for (int number = runCount - 1; number >= 0 && runs[number].last.epoch() > epoch; number--) {
+      if (runs[number].last.overlaps(startOffset, endOffset)) {
+        return runs[number].last.epoch();
       }
     }
     return 0;
@@ -66,13 +83,30 @@ final class FeedRemovals {
    * already filtered up to {@code epoch}.
    */
   Supplier<VisibilityFilter> captureFilter(long epoch, long startOffset, long endOffset) {
-    List<Removal> later = listRemovalsAfter(epoch);
+    List<Run> later = listRunsAfter(epoch);
+    Function<String, Set<String>> purgedRecords =
+        later.isEmpty() ? _ -> Set.of() : index.capturePurgedRecords();
     return () ->
         new VisibilityFilter(
-            later.stream().filter(removal -> removal.overlaps(startOffset, endOffset)).toList());
+            later.stream().filter(run -> run.last.overlaps(startOffset, endOffset)).toList(),
+            purgedRecords);
   }
 
-  private List<Removal> listRemovalsAfter(long epoch) {
-    return Removal.selectAfter(Arrays.asList(removals).subList(0, removalCount), epoch);
+  private void addRun(Run run) {
+    if (runCount == runs.length) {
+      runs = Arrays.copyOf(runs, Math.max(16, 2 * runCount));
+    }
+    runs[runCount++] = run;
+  }
+
+  private List<Run> listRunsAfter(long epoch) {
+    return Removal.selectAfter(
+        Arrays.asList(runs).subList(0, runCount), run -> run.last.epoch(), epoch);
+  }
+
+  private static void deleteRows(Run run, RowBatch batch) {
+    for (int number = 0; number < run.count; number++) {
+      batch.delete(Table.FEED_REMOVAL.createKey(run.last.team(), run.last.epoch() - number));
+    }
   }
 }

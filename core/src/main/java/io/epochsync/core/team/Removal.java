@@ -3,6 +3,7 @@ package io.epochsync.core.team;
 import io.epochsync.core.store.Table;
 import io.epochsync.protocol.Event;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +25,12 @@ public record Removal(
   }
 
   /** Returns a view of those of {@code removals}, which are in epoch order, after {@code epoch}. */
-  static List<Removal> selectAfter(List<Removal> removals, long epoch) {
+  static <T> List<T> selectAfter(List<T> removals, ToLongFunction<T> getEpoch, long epoch) {
     int low = 0;
     int high = removals.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (removals.get(middle).epoch <= epoch) {
+      if (getEpoch.applyAsLong(removals.get(middle)) <= epoch) {
         low = middle + 1;
       } else {
         high = middle;

@@ -1,5 +1,6 @@
 package io.epochsync.core.team;
 
+import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Store;
@@ -9,9 +10,11 @@ import io.epochsync.protocol.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -27,11 +30,13 @@ public final class RemovalIndex {
 
   private final String team;
   private final ChangeTracker changes;
+  private final Store rows;
   private final Deque<Removal> unstoredRemovals = new ArrayDeque<>(0);
 
-  RemovalIndex(String team, ChangeTracker changes) {
+  RemovalIndex(String team, CachedStore store) {
     this.team = team;
-    this.changes = changes;
+    changes = store.changes;
+    rows = store.getRows();
   }
 
   /**
@@ -59,6 +64,25 @@ public final class RemovalIndex {
     };
   }
 
+  /** Returns work for any thread that reads a patient's purged records, and maybe later ones. */
+  Function<String, Set<String>> capturePurgedRecords() {
+    List<Removal> unstored = List.copyOf(unstoredRemovals);
+    return patient -> {
+      Set<String> records = new HashSet<>();
+      unstored.stream()
+          .filter(removal -> removal.patient().equals(patient))
+          .forEach(removal -> records.add(getRecordKey(removal)));
+      byte[] prefix = startKey(patient).toByteArray();
+      rows.scanPrefix(
+          prefix,
+          (key, _) ->
+              records.add(
+                  new ByteReader(key, prefix.length, key.length - prefix.length).readString()));
+      records.remove(WHOLE_PATIENT);
+      return records;
+    };
+  }
+
   void addRemoval(Removal removal) {
     unstoredRemovals.add(removal);
     changes.addBufferedBytes(BUFFERED_BYTES_PER_REMOVAL);
@@ -77,12 +101,11 @@ public final class RemovalIndex {
   }
 
   private byte[] createKey(String patient, String record) {
-    return Table.REMOVAL_INDEX
-        .startKey()
-        .writeString(team)
-        .writeString(patient)
-        .writeString(record)
-        .toByteArray();
+    return startKey(patient).writeString(record).toByteArray();
+  }
+
+  private ByteWriter startKey(String patient) {
+    return Table.REMOVAL_INDEX.startKey().writeString(team).writeString(patient);
   }
 
   private static String getRecordKey(Removal removal) {

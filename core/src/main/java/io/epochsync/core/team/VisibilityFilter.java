@@ -7,15 +7,26 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Drops the changes of evicted patients and the operations on purged records. Immutable. */
+/** Drops the changes of evicted patients and the operations on purged records. Not thread-safe. */
 final class VisibilityFilter implements ChangeBlock.Filter {
   private final Map<String, Long> firstVisibleOffsets = new HashMap<>();
   private final Map<String, Set<String>> purgedRecords = new HashMap<>();
 
-  VisibilityFilter(List<Removal> removals) {
-    for (Removal removal : removals) {
+  /** The patients whose purged records are read when one of their changes is filtered. */
+  private final Set<String> unreadPatients = new HashSet<>();
+
+  private final Function<String, Set<String>> recordReader;
+
+  VisibilityFilter(List<FeedRemovals.Run> runs, Function<String, Set<String>> recordReader) {
+    this.recordReader = recordReader;
+    for (FeedRemovals.Run run : runs) {
+      Removal removal = run.last();
+      if (run.count() > 1) {
+        unreadPatients.add(removal.patient());
+      }
       firstVisibleOffsets.merge(
           removal.patient(), removal.record() == null ? removal.toOffset() : 0, Math::max);
       if (removal.record() != null) {
@@ -40,6 +51,9 @@ final class VisibilityFilter implements ChangeBlock.Filter {
   public Event.@Nullable Change filterChange(Event.Change change) {
     if (change.offset() < firstVisibleOffsets.getOrDefault(change.patient(), 0L)) {
       return null;
+    }
+    if (unreadPatients.remove(change.patient())) {
+      purgedRecords.put(change.patient(), recordReader.apply(change.patient()));
     }
     return change.withOperations(
         change.operations().excludeRecords(purgedRecords.getOrDefault(change.patient(), Set.of())));

@@ -21,6 +21,8 @@ final class PurgeLedgerTest {
       cluster.runOperation(
           Target.ofPatient("p1"), new AccessOperation.PurgePatient(id, List.of(id), null));
     }
+    replica.writeCheckpoint();
+    cluster.commitCommand(partition, new Command.AdvancePurges(2, Purge.Stage.SWEEPING));
     cluster.commitCommand(partition, new Command.AdvancePurges(2, Purge.Stage.ERASED));
     replica.writeCheckpoint();
     replica.reloadPartition();
@@ -33,5 +35,7 @@ final class PurgeLedgerTest {
     assertThat(ledger.createReader(ids).apply(replica.getStore()))
         .extracting(Purge::stage)
         .containsExactly(Purge.Stage.FENCED, Purge.Stage.ERASED, Purge.Stage.ERASED);
+    assertThat(ledger.createReader(ids).apply(replica.getStore()).map(Purge::records))
+        .containsExactly(List.of("a"), List.of("c"), List.of("b"));
   }
 }

@@ -10,6 +10,7 @@ import io.epochsync.core.store.Table;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
 import io.epochsync.core.testing.TestReplica;
+import io.epochsync.protocol.ChangeBlock;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Operation;
 import java.util.ArrayList;
@@ -85,6 +86,30 @@ final class AccessLogTest {
     assertThat(planned.getRequiredStamp()).isEqualTo(2);
     assertThat(planned.createJob(null).work().apply(replica.getStore())).isNull();
     assertThat(readFeedRemovals()).isEmpty();
+  }
+
+  @Test
+  void filterDropsEveryRecordOfARunOfPurges() {
+    List<String> records = listRecords(4);
+    records.forEach(record -> cluster.writeRecords(NORTH, "p1", Operation.create(record)));
+    cluster.purgePatient("p1", records.get(0));
+    SharedBuild.Job<byte[]> earlyJob = selectFirstSegment().createJob(null);
+    cluster.purgePatient("p1", records.get(1));
+    assertThat(listVisibleRecords(earlyJob)).doesNotContain(records.get(0));
+
+    restartReplica();
+    cluster.purgePatient("p1", records.get(2));
+
+    assertThat(listVisibleRecords(selectFirstSegment().createJob(null)))
+        .containsExactly("chart", records.get(3));
+    cluster.truncateFeed(NORTH);
+    assertThat(readFeedRemovals()).isEmpty();
+  }
+
+  private List<String> listVisibleRecords(SharedBuild.Job<byte[]> job) {
+    return ChangeBlock.decode(job.work().apply(replica.getStore()), 0).stream()
+        .flatMap(change -> change.operations().listRecords().stream())
+        .toList();
   }
 
   private SharedBuild<byte[]> selectFirstSegment() {
