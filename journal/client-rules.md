@@ -50,6 +50,9 @@ to `MemoryStorage`, three alternating runs on 3 cores:
 | 5,000 | 2.1 to 4.1 s | 0.23 to 0.37 s |
 | 20,000 | 25 to 32 s | 0.8 to 1.4 s |
 
+The first edit of a patient now reads that patient, to know which records its operations find. On SQLite it took 0.8 to 2.1 ms on a
+busy machine; 0.2.0 had been measured at 0.6 ms.
+
 After a restore, three things show that an acknowledged write is lost: `dependency_lost`, `history_changed`, and a pull that
 lacks it. A cursor from before the backup stays valid, so a colleague's change can also arrive under the lost write's version.
 A change has no key; the client compares its user and records. It misses a change by the same user to the same records from
