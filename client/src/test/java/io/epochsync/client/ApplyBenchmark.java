@@ -50,6 +50,7 @@ public final class ApplyBenchmark {
         new ApplyBenchmark(client, results).runRound();
       } finally {
         Files.delete(file);
+        Files.deleteIfExists(Path.of(file + "-unsaved-removals"));
       }
     }
     results.printRows();
