@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { execFile } from 'node:child_process';
 import { randomBytes } from 'node:crypto';
-import { readdirSync, readFileSync, symlinkSync, writeFileSync } from 'node:fs';
+import { readFileSync, symlinkSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, it } from 'node:test';
 import { promisify } from 'node:util';
@@ -9,7 +9,7 @@ import { JsonText, SyncClient } from '@epochsync/client';
 import { openSqliteStore } from '@epochsync/client/sqlite';
 import Database from 'better-sqlite3';
 import { createEdit, TestCluster, waitUntil } from './support/cluster.js';
-import { createTemporaryDirectory, ROOT_DIRECTORY } from './support/files.js';
+import { createTemporaryDirectory, findTextInFiles, ROOT_DIRECTORY } from './support/files.js';
 import { formatRecords } from './support/fixture-runner.js';
 
 let cluster;
@@ -42,8 +42,7 @@ async function createScenario(context) {
     context.after(() => client.close());
     return client;
   };
-  const isOnDisk = (text) =>
-    readdirSync(directory).some((name) => readFileSync(join(directory, name)).includes(text));
+  const isOnDisk = (text) => findTextInFiles(directory, [text]) !== undefined;
   return { team, user, patient, openDevice, isOnDisk, directory };
 }
 

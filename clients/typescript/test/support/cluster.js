@@ -48,16 +48,31 @@ export async function startCommand(commandArguments) {
 
 /** A three-node `epochsync dev` cluster in a temporary directory. */
 export class TestCluster {
-  static async start() {
-    const directory = createTemporaryDirectory();
+  static async start(jvmOptions = []) {
+    const cluster = Object.assign(new TestCluster(), {
+      directory: createTemporaryDirectory(),
+      jvmOptions,
+    });
+    await cluster.#startNodes();
+    return cluster;
+  }
+
+  /** Stops all nodes, calls `changeDisks`, and starts them on other ports. */
+  async restart(changeDisks) {
+    await this.stop();
+    changeDisks();
+    await this.#startNodes();
+  }
+
+  async #startNodes() {
     const command = await startCommand([
       'dev',
       '--partitions=4',
-      '--jvm-option=-Xmx1g',
-      `--data-dir=${directory}`,
+      ...['-Xmx1g', ...this.jvmOptions].map((option) => `--jvm-option=${option}`),
+      `--data-dir=${this.directory}`,
       '--base-port=0',
     ]);
-    return Object.assign(new TestCluster(), command, { directory, adminUrl: command.urls[0] });
+    Object.assign(this, command, { adminUrl: command.urls[0] });
   }
 
   createToken(claims) {

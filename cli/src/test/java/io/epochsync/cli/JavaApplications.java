@@ -1,0 +1,155 @@
+package io.epochsync.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.epochsync.client.ClientConfig;
+import io.epochsync.client.Edit;
+import io.epochsync.client.PatientView;
+import io.epochsync.client.SyncClient;
+import io.epochsync.client.routing.Backoff;
+import io.epochsync.client.sqlite.SqliteStorage;
+import io.epochsync.client.store.LocalWrite;
+import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Operation;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Runs applications of the Java client for clients/typescript/test/write-rules.test.js. Each line
+ * of the standard input is a JSON command for one application, and gets a line with the same {@code
+ * id}. typescript-application.js describes the commands.
+ */
+final class JavaApplications {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private JavaApplications() {}
+
+  public static void main(String[] arguments) throws IOException {
+    Map<Integer, Application> applications = new HashMap<>();
+    var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      JsonNode request = MAPPER.readTree(line);
+      Application application =
+          applications.computeIfAbsent(request.get("application").asInt(), _ -> new Application());
+      Thread.ofPlatform().start(() -> System.out.println(application.handleRequest(request)));
+    }
+    System.exit(0);
+  }
+
+  private static final class Application {
+    private final Map<String, PatientView> viewsByForm = new ConcurrentHashMap<>();
+    private volatile String token;
+    private volatile SyncClient client;
+
+    JsonNode handleRequest(JsonNode request) {
+      ObjectNode response = MAPPER.createObjectNode().set("id", request.get("id"));
+      try {
+        switch (request.get("command").asText()) {
+          case "setToken" -> token = request.path("token").textValue();
+          case "open" -> client = openClient(request);
+          case "close" -> client.close();
+          case "sync" ->
+              client.sync(Duration.ofMillis(request.get("timeoutMillis").asLong())).join();
+          case "startFollowing" -> client.startFollowing();
+          case "stopFollowing" -> client.stopFollowing();
+          case "readPatient" -> response.set("result", readPatient(request));
+          case "write" -> response.put("result", client.write(createEdit(request)));
+          case "listWrites" -> response.set("result", listWrites());
+          case "dismissWrite" -> client.dismissWrite(request.get("key").asText());
+          case "wipe" -> client.wipe(request.get("force").asBoolean());
+          default -> throw new IllegalArgumentException("unknown command in " + request);
+        }
+      } catch (RuntimeException error) {
+        response.put("error", error.toString());
+      }
+      return response;
+    }
+
+    private SyncClient openClient(JsonNode request) {
+      return SyncClient.open(
+          ClientConfig.of(
+                  List.of(request.get("url").asText()),
+                  () -> Objects.requireNonNull(token, "no user is signed in"))
+              .withBackoff(new Backoff.Policy(1, 20)),
+          SqliteStorage.open(Path.of(request.get("path").asText())));
+    }
+
+    private JsonNode readPatient(JsonNode request) {
+      PatientView view = client.getPatient(request.get("patient").asText()).orElse(null);
+      if (view == null) {
+        return MAPPER.nullNode();
+      }
+      viewsByForm.put(request.path("form").asText(), view);
+      ObjectNode records = MAPPER.createObjectNode();
+      view.records()
+          .forEach(
+              (record, fields) -> {
+                ObjectNode values = records.putObject(record);
+                fields.forEach((field, json) -> values.putRawValue(field, new RawValue(json)));
+              });
+      return records;
+    }
+
+    private Edit createEdit(JsonNode request) {
+      Edit edit =
+          Edit.of(
+              request.get("patient").asText(),
+              request
+                  .get("operations")
+                  .valueStream()
+                  .map(Application::parseOperation)
+                  .toArray(Operation[]::new));
+      if (request.has("form")) {
+        edit = edit.withBaseVersion(viewsByForm.get(request.get("form").asText()).version());
+      }
+      if (request.has("newPatientTeam")) {
+        edit = edit.createPatientIn(request.get("newPatientTeam").asText());
+      }
+      return request.path("overwrites").asBoolean() ? edit.overwriteOnConflict() : edit;
+    }
+
+    private static Operation parseOperation(JsonNode operation) {
+      return new Operation(
+          Operation.Kind.valueOf(operation.get("op").asText().toUpperCase(Locale.ROOT)),
+          operation.get("record").asText(),
+          operation
+              .path("set")
+              .propertyStream()
+              .map(field -> Edit.createTextField(field.getKey(), field.getValue().asText()))
+              .toList(),
+          operation.path("unset").valueStream().map(JsonNode::asText).toList());
+    }
+
+    private JsonNode listWrites() {
+      ArrayNode writes = MAPPER.createArrayNode();
+      for (LocalWrite write : client.listWrites()) {
+        String status = write.isQueued() ? "queued" : write.result().status().name();
+        ArrayNode values =
+            writes
+                .addObject()
+                .put("key", write.mutation().key())
+                .put("status", status.toLowerCase(Locale.ROOT))
+                .putArray("values");
+        for (Operation operation : write.mutation().operations().decode()) {
+          for (Field field : operation.set()) {
+            values.addRawValue(new RawValue(field.getJsonText()));
+          }
+        }
+      }
+      return writes;
+    }
+  }
+}

@@ -1,0 +1,85 @@
+import { SyncClient } from '@epochsync/client';
+import { openSqliteStore } from '@epochsync/client/sqlite';
+
+/** An application of the TypeScript client. `JavaApplications.java` has the same commands. */
+export class TypeScriptApplication {
+  #client;
+  #token;
+  #versionsByForm = new Map();
+
+  runCommand(name, parameters = {}) {
+    return this[name](parameters);
+  }
+
+  /** Without `token`, the token supplier throws. */
+  async setToken({ token }) {
+    this.#token = token;
+  }
+
+  async open({ url, path }) {
+    this.#client = await SyncClient.open({
+      baseUrls: [url],
+      getToken: () => this.#token ?? Promise.reject(new Error('no user is signed in')),
+      store: await openSqliteStore(path),
+      initialDelayMillis: 1,
+      maxDelayMillis: 20,
+    });
+  }
+
+  close() {
+    return this.#client.close();
+  }
+
+  sync({ timeoutMillis }) {
+    return this.#client.sync({ signal: AbortSignal.timeout(timeoutMillis) });
+  }
+
+  startFollowing() {
+    return this.#client.startFollowing();
+  }
+
+  stopFollowing() {
+    return this.#client.stopFollowing();
+  }
+
+  /** Returns the visible records or `null`, and remembers the view's version for `form`. */
+  async readPatient({ patient, form }) {
+    const view = await this.#client.getPatient(patient);
+    if (!view) {
+      return null;
+    }
+    this.#versionsByForm.set(form, view.version);
+    return Object.fromEntries(
+      [...view.records].map(([record, fields]) => [
+        record,
+        Object.fromEntries([...fields].map(([field, value]) => [field, value.toValue()])),
+      ]),
+    );
+  }
+
+  write({ patient, operations, form, overwrites, newPatientTeam }) {
+    return this.#client.write({
+      patient,
+      operations,
+      baseVersion: form && this.#versionsByForm.get(form),
+      holdOnConflict: !overwrites,
+      newPatientTeam,
+    });
+  }
+
+  async listWrites() {
+    return (await this.#client.listWrites()).map(({ key, result, operations }) => ({
+      key,
+      status: result?.status ?? 'queued',
+      values: operations.flatMap(({ set }) => [...set.values()].map((value) => value.toValue())),
+    }));
+  }
+
+  dismissWrite({ key }) {
+    return this.#client.dismissWrite(key);
+  }
+
+  wipe({ force }) {
+    return this.#client.wipe({ force });
+  }
+}
