@@ -12,7 +12,7 @@ held every write whose key was 14 days old.
 | --- | --- | --- |
 | How is an equal value recognized? | A stamp keeps 12 bits of the value's hash, inside the author's word. A mismatch is a certain conflict, and a match is decided against the record. | A full hash adds a third to each stamp. Always reading the record costs a load for each conflict. |
 | What does a delete conflict with? | In 0.2.0, a stamp of the whole record, which only the ledger has. Now the stamps of its fields. | In the index it would cost every write a lookup, for 0.1% of the writes. |
-| Does a delete of a missing record count? | In 0.2.0 it did, so that the release of a held `create` could not undo it. Now the delete depends on that `create`. | |
+| Does a delete of a missing record count? | Yes. Otherwise the release of a held `create` would undo the author's later delete. | |
 | What is the order of arrival? | `heldAt`, which strictly increases per patient. | A sequence number would change a released record, and replicas would number the writes of 0.1.0 differently. |
 | What does a write that 0.1.0 held conflict with? | Every differing value that was ever written, because its base version was not stored. | "Since it was held" would miss the conflict for which it is held. |
 | When do the keys of 0.1.0 expire? | Never. They have no author or commit time, and there are at most 14 days of them. | Expiring them would raise the mark of every device. |

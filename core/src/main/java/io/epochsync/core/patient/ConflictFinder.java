@@ -102,6 +102,11 @@ public final class ConflictFinder {
       RecordState record, long recordHash, RecordHistory history, int operationIndex) {
     long seenVersion = seen.getDeletionVersion(recordHash);
     long version = history.getDeletionVersion();
+    long lastVersion = record.content == null ? history.getRecordVersion(seen.getOwnHash()) : 0;
+    // A delete of an absent record holds no push, but a release must not undo it unreviewed.
+    if (lastVersion > Math.max(0, seenVersion)) {
+      versionsByConflict.put(new MutationResult.Conflict(record.id, null), lastVersion);
+    }
     if (record.status == RecordStatus.DELETED) {
       version = version == 0 ? unstampedVersionBound : version;
       if (version <= seenVersion || history.isLastWriter(seen.getOwnHash())) {
@@ -115,7 +120,7 @@ public final class ConflictFinder {
       }
       operationBits.set(operationIndex);
     }
-    versionsByConflict.put(new MutationResult.Conflict(record.id, null), version);
+    versionsByConflict.merge(new MutationResult.Conflict(record.id, null), version, Math::max);
   }
 
   /** Returns whether the field at {@code scanner} has an unseen change, and notes that. */

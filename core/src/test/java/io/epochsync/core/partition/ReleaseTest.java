@@ -43,6 +43,15 @@ final class ReleaseTest extends PatientFixture {
   }
 
   @Test
+  void laterDeleteOfTheAbsentRecordPreventsTheReleaseOfItsCreate() {
+    holdOperations("a", Operation.create("order"));
+    writeOperations("b", Operation.delete("order"));
+
+    assertThat(releaseWrites(null, "a"))
+        .containsExactly(new WriteOutcome.Conflicting(2, List.of(new Conflict("order", null))));
+  }
+
+  @Test
   void refusedCallStaysRefusedAfterItsConflictDisappears() {
     holdOperations("a", updateChart("dose", 100));
     writeOperations("b", updateChart("dose", 10));

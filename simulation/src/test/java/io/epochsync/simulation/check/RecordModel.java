@@ -70,6 +70,18 @@ record RecordModel(List<Revision> revisions) {
           .ifPresent(
               delete -> conflicts.put(new Conflict(operation.record(), null), delete.version));
     }
+    if (isRelease && !isDelete && !isLive()) {
+      revisions.stream()
+          .filter(
+              revision ->
+                  revision.version > Math.max(0, view.getDeletionVersion(operation.record()))
+                      && !view.isOwn().test(revision))
+          .findFirst()
+          .ifPresent(
+              revision ->
+                  conflicts.merge(
+                      new Conflict(operation.record(), null), revision.version, Math::max));
+    }
     written.forEach(
         (name, field) -> {
           if (!Objects.equals(field, getField(name))) {
