@@ -39,8 +39,8 @@ final class WriteRules {
   }
 
   /**
-   * A {@code isTrial} decision only finds what must be loaded. It ignores unacknowledged
-   * dependencies, which normally precede the mutation in its push.
+   * A {@code isTrial} decision only finds what must be loaded. It assumes that unknown dependencies
+   * precede the mutation in its push.
    */
   Decision decideMutation(
       HomeWriter writer,
@@ -123,10 +123,7 @@ final class WriteRules {
     }
     List<Basis.Source> sources = new ArrayList<>(after.size());
     for (Dependency dependency : after) {
-      if (isTrial && dependency.version() == Dependency.UNACKNOWLEDGED) {
-        continue;
-      }
-      long version = findVersion(writer, view, dependency);
+      long version = findVersion(writer, view, dependency, isTrial);
       if (version == LOST_VERSION) {
         return null;
       }
@@ -136,7 +133,8 @@ final class WriteRules {
   }
 
   /** The key decides while it is known, because a restore gives version numbers out again. */
-  private long findVersion(HomeWriter writer, WriteView view, Dependency dependency) {
+  private long findVersion(
+      HomeWriter writer, WriteView view, Dependency dependency, boolean isTrial) {
     String key = dependency.key();
     JournalEntry pending = view.findPendingEntry(key);
     if (pending != null) {
@@ -148,7 +146,7 @@ final class WriteRules {
       return outcome.refusal() == null ? outcome.version() : Basis.Source.NOT_APPLIED;
     }
     if (dependency.version() == Dependency.UNACKNOWLEDGED) {
-      return Basis.Source.NOT_APPLIED;
+      return isTrial ? view.getVersion() + 1 : Basis.Source.NOT_APPLIED;
     }
     return dependency.version() <= view.getVersion()
             && view.mayHaveExpired(keyMillis, writer.authorHash())
