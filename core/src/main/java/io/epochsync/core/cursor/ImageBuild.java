@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 record ImageBuild(PatientCopy copy, long resumeOffset, Cursor.@Nullable PartialState previous)
     implements SharedBuild<PatientImage> {
   /** Identifies the stored pages that the image reads. A takeover replaces the copy's content. */
-  private record Key(PatientCopy copy, long contentId, int pageGeneration) {}
+  private record Key(Object copyIdentity, long contentId, int pageGeneration) {}
 
   @Override
   public Object getKey() {
-    return new Key(copy, copy.getContentId(), copy.getPageGeneration());
+    return new Key(copy.getIdentity(), copy.getContentId(), copy.getPageGeneration());
   }
 
   @Override

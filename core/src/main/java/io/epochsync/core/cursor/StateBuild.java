@@ -20,7 +20,7 @@ record StateBuild(Team team, PatientCopy copy, long resumeOffset, boolean isForR
     implements SharedBuild<byte[]> {
   @Override
   public Object getKey() {
-    return copy;
+    return copy.getIdentity();
   }
 
   @Override

@@ -50,6 +50,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   private HeldTotals held = HeldTotals.NONE;
   private @Nullable Set<String> purgedRecords;
   private @Nullable CachedImage image;
+  private @Nullable Object identity;
 
   /** Decisions that were made before this log index are void. */
   private long cancellationIndex;
@@ -124,6 +125,12 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   public String getPatient() {
     return patient;
+  }
+
+  /** Returns what stands for this object in a cache key, which must not keep it in memory. */
+  public Object getIdentity() {
+    identity = identity == null ? new Object() : identity;
+    return identity;
   }
 
   public Admission getAdmission() {
