@@ -22,7 +22,7 @@ public final class CachedStore {
   private @Nullable Prefetch prefetch;
   private long blockingLoadCount;
   int unloadedPageCount;
-  int changedPageCount;
+  long changedPageBytes;
 
   /** Unwinds an attempt. */
   private static final class MissException extends RuntimeException {
@@ -62,9 +62,9 @@ public final class CachedStore {
     return blockingLoadCount;
   }
 
-  /** Returns the number of pages that only a checkpoint with a flush can release. */
-  public int getChangedPageCount() {
-    return changedPageCount;
+  /** Returns the memory of the pages that only a checkpoint with a flush can release. */
+  public long getChangedPageBytes() {
+    return changedPageBytes;
   }
 
   public boolean hasUnloadedPages() {

@@ -34,6 +34,9 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
   /** Whether the page is dirty, or a value has deferred changes. */
   private boolean isChanged;
 
+  /** The page's part of {@link CachedStore#getChangedPageBytes}. */
+  private long changedBytes;
+
   private boolean isCheckpointing;
   private boolean isDeleted;
 
@@ -124,8 +127,8 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
   }
 
   void setChanged(boolean value) {
-    store.changedPageCount += Boolean.compare(value, isChanged);
     isChanged = value;
+    updateChangedBytes();
   }
 
   void deletePage() {
@@ -171,6 +174,13 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
       valueBytes += value.estimateBytes();
     }
     chargeBytes(OVERHEAD_BYTES + valueBytes);
+    updateChangedBytes();
+  }
+
+  private void updateChangedBytes() {
+    long byteCount = isChanged ? OVERHEAD_BYTES + valueBytes : 0;
+    store.changedPageBytes += byteCount - changedBytes;
+    changedBytes = byteCount;
   }
 
   private void capturePage(Checkpoint checkpoint) {

@@ -83,13 +83,13 @@ final class TeamSegmentTest {
   void releaseLeavesNoMemoryAndNoRow() {
     writeRecords("p1", "a", "b", "c");
     replica.writeCheckpointWithoutFlush();
-    assertThat(replica.getPartition().store.getChangedPageCount()).isEqualTo(1);
+    assertThat(replica.getPartition().store.getChangedPageBytes()).isPositive();
 
     replica.getPartition().getSegments().releaseMemory(Long.MAX_VALUE);
     replica.writeCheckpointWithoutFlush();
 
     assertThat(replica.getPartition().getSegments().getMemoryBytes()).isZero();
-    assertThat(replica.getPartition().store.getChangedPageCount()).isZero();
+    assertThat(replica.getPartition().store.getChangedPageBytes()).isZero();
     assertThat(readRows(Table.SEGMENT)).isEmpty();
     replica.reloadPartition();
     assertThat(reader.pullAll()).filteredOn(Event.Change.class::isInstance).hasSize(3);

@@ -59,8 +59,8 @@ public final class CheckpointScheduler {
     Cache pages = context.caches.pages();
     boolean lacksPages =
         pages.getUsedBytes() > pages.getBudgetBytes() * 15 / 16
-            && sumValues(machines, CheckpointScheduler::countChangedPages)
-                > pages.getItemCount() * 2L / 3;
+            && sumValues(machines, CheckpointScheduler::getChangedPageBytes)
+                > pages.getBudgetBytes() * 2 / 3;
     context.bulkWrites.setPaused(
         usedBytes + sumValues(machines, PartitionStateMachine::getCheckpointingBytes)
                 > budgetBytes * 3 / 2
@@ -77,7 +77,7 @@ public final class CheckpointScheduler {
       return;
     }
     if (lacksPages && usedBytes <= budgetBytes) {
-      findLargest(machines, CheckpointScheduler::countChangedPages).ifPresent(this::releasePages);
+      findLargest(machines, CheckpointScheduler::getChangedPageBytes).ifPresent(this::releasePages);
     } else if (sumValues(machines, CheckpointScheduler::getBufferedBytes) > usedBytes / 4) {
       findLargest(machines, CheckpointScheduler::getBufferedBytes).ifPresent(this::runCheckpoint);
     } else {
@@ -158,8 +158,8 @@ public final class CheckpointScheduler {
     return machines.stream().mapToLong(measure).sum();
   }
 
-  private static long countChangedPages(PartitionStateMachine machine) {
-    return machine.getState().store.getChangedPageCount();
+  private static long getChangedPageBytes(PartitionStateMachine machine) {
+    return machine.getState().store.getChangedPageBytes();
   }
 
   private static long getBufferedBytes(PartitionStateMachine machine) {
