@@ -139,5 +139,5 @@ export class Tablet {
 }
 
 function isDiscarded({ result }: QueuedMutation): boolean {
-  return result?.reason === 'discarded';
+  return result?.reason === 'discarded' || result?.reason === 'write_purged';
 }

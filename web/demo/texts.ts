@@ -6,7 +6,8 @@ const RESULT_EXPLANATIONS: Record<string, string> = {
   depends_on_held: 'builds on a write that is not in the chart. The server keeps it for review.',
   base_lost: 'builds on a change that a restore has lost. The server keeps it for review.',
   purged: 'is erased, because its patient or record was purged.',
-  discarded: 'was discarded by the administrator, and is erased from this tablet.',
+  discarded: 'was discarded, and is erased from this tablet. Reviewers can still read it.',
+  write_purged: 'was discarded and purged by the administrator, and is erased.',
 };
 
 export const STATUS_SEVERITIES = {

@@ -3,96 +3,41 @@ import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { after, before, it } from 'node:test';
 import { saveScreenshot, waitForTexts } from '../../clients/typescript/test/support/browser.js';
+import { createEdit, waitUntil } from '../../clients/typescript/test/support/cluster.js';
 import {
-  createEdit,
-  TestCluster,
-  waitUntil,
-} from '../../clients/typescript/test/support/cluster.js';
+  browser,
+  changes,
+  closeConsole,
+  cluster,
+  deviceToken,
+  dialog,
+  discardWrites,
+  errors,
+  getPanel,
+  getReviewButton,
+  MARKUP,
+  openConsole,
+  openReview,
+  page,
+  pullPage,
+  pushHeldNotes,
+  readFields,
+  searchPanel,
+  signIn,
+  VIEWPORT,
+} from './support/console.js';
 import {
   assertIdempotencyHeaders,
   assertWithinViewport,
   confirmDecision,
+  createSignal,
   getButton,
-  openPage,
   PHONE_VIEWPORT,
 } from './support/page.js';
 
-const VIEWPORT = { width: 1440, height: 1140 };
-const MARKUP = '<b>dose</b> & more';
-let cluster, browser, page, errors, changes, dialog, deviceToken;
+before(openConsole);
 
-before(async () => {
-  cluster = await TestCluster.start();
-  deviceToken = cluster.createToken({ sub: 'nurse-1', device: 'tablet-1' });
-  await cluster.addMember('north', 'nurse-1');
-  for (const patient of ['p1', 'p2', 'p3']) {
-    await cluster.assignPatient(patient, ['north']);
-  }
-  await cluster.assignPatient('p2', []);
-  ({ browser, page, errors, changes } = await openPage(`${cluster.urls[0]}/console/`, VIEWPORT));
-  assert.deepEqual(errors, []);
-  dialog = page.getByRole('dialog');
-});
-
-after(() => Promise.all([browser?.close(), cluster?.stop()]));
-
-function getPanel(name) {
-  return page.getByRole('region', { name });
-}
-
-async function signIn(token) {
-  await page.getByLabel('Administrator token').fill(token);
-  await page.getByRole('button', { name: 'Sign in' }).click();
-}
-
-async function pullPage(cursor, waitSeconds = 0) {
-  return (
-    await cluster.sendRequest('POST', '/v1/teams/north/pull', { cursor, waitSeconds }, deviceToken)
-  ).cursor;
-}
-
-/** Pushes an edit of p2, which the tablet has lost, for each key of `editsByKey`. */
-function pushHeldEdits(editsByKey) {
-  return cluster.pushEdits(
-    Object.entries(editsByKey).map(([key, [record, set]]) => ({
-      key,
-      ...createEdit('p2', record, set),
-    })),
-    { token: deviceToken, expectedStatus: 'held' },
-  );
-}
-
-/** Each note has its key as its record ID. */
-function pushHeldNotes(...keys) {
-  return pushHeldEdits(Object.fromEntries(keys.map((key) => [key, [key, { note: MARKUP }]])));
-}
-
-async function readFields(record) {
-  const { records } = await cluster.sendRequest('GET', '/v1/admin/patients/p2');
-  return records.find((entry) => entry.record === record)?.fields;
-}
-
-function discardWrites(...keys) {
-  return Promise.all(
-    keys.map((key) => cluster.sendRequest('POST', `/v1/admin/patients/p2/held/${key}/discard`)),
-  );
-}
-
-function getReviewButton(key) {
-  return getButton(getPanel('Held writes').locator('li', { hasText: key }), 'Review');
-}
-
-/** A search refreshes the list without waiting for the next poll. */
-async function openReview(key) {
-  await searchPanel('Held writes', '');
-  await getReviewButton(key).click();
-  await waitForTexts(dialog.locator('.key'), [key]);
-}
-
-async function searchPanel(name, text) {
-  await getPanel(name).getByRole('searchbox').fill(text);
-  await page.keyboard.press('Enter');
-}
+after(closeConsole);
 
 it('serves the version of lit-html against which the pages are checked', async () => {
   const response = await fetch(`${cluster.urls[0]}/console/lit-html/lit-html.js`);
@@ -156,183 +101,97 @@ it('keeps the focus while the partitions change, and passes them with one Tab', 
   assert.equal(await getPanel('Purges').locator(':focus').count(), 1);
 });
 
-it('releases only the reviewed write, at the reviewed version, after double clicks and a refresh', async () => {
-  await pushHeldNotes('first', 'second', 'third');
-  await getReviewButton('second').dblclick();
-  await dialog.getByText(MARKUP).waitFor();
-  const { version } = await cluster.sendRequest('GET', '/v1/admin/patients/p2');
-  await cluster.pushEdits([createEdit('p2', 'chart', { pulse: 60 })]);
-  await discardWrites('first');
-  await getPanel('Held writes').getByText('first').waitFor({ state: 'detached' });
+for (const [moment, urlPattern, isLoaded] of [
+  ['a review loads', '**/held/pending', false],
+  ['a release reads its review again', '**/held/pending', true],
+  ['a release waits for its response', '**/held/release', true],
+]) {
+  it(`neither opens the dialog nor releases after a sign-out while ${moment}`, async () => {
+    await pushHeldNotes('pending');
+    await searchPanel('Held writes', '');
+    if (isLoaded) {
+      await openReview('pending');
+      await getButton(dialog, 'Release to the chart').click({ trial: true });
+    }
+    const signedOut = createSignal();
+    // The first attempt fails only after the sign-out, so a retry would be sent after it.
+    await page.route(urlPattern, (route) => signedOut.promise.then(() => route.abort()));
+    const request = page.waitForRequest(urlPattern);
+    await (
+      isLoaded ? getButton(dialog, 'Release to the chart') : getReviewButton('pending')
+    ).click();
+    await request;
+    await dialog.evaluate((element) => element.close());
 
-  await getButton(dialog, 'Release to the chart').click({ clickCount: 3, delay: 150 });
+    await getButton(page, 'Sign out').click();
 
-  await dialog.getByText('Applied as').waitFor();
-  assert.deepEqual(
-    changes.map((request) => request.postDataJSON()),
-    [{ keys: ['second'], version }],
-  );
-  await getButton(dialog, 'Close').click();
-  await waitForTexts(getPanel('Held writes').locator('.key'), ['third']);
-  assert.deepEqual(await readFields('second'), { note: MARKUP });
-});
-
-it('does not confirm a discard by a key repeat, or by a click as the step appears', async () => {
-  await openReview('third');
-  await getButton(dialog, 'Discard').click({ trial: true });
-  await getButton(dialog, 'Discard').evaluate(async (button) => {
-    button.click();
-    await new Promise((resolve) => setTimeout(resolve));
-    document.querySelector('dialog .danger').click();
+    const tokens = new Set();
+    const recordToken = (request) => tokens.add(request.headers().authorization);
+    page.on('request', recordToken);
+    signedOut.resolve();
+    await page.unrouteAll({ behavior: 'wait' });
+    assert.equal(
+      await page.getByText('It may have taken effect.').count(),
+      urlPattern.endsWith('release') ? 1 : 0,
+    );
+    const token = cluster.createToken({ sub: 'administrator', scope: 'admin', jti: moment });
+    await signIn(token);
+    // Two polls take longer than the delay of a retry.
+    await page.waitForResponse('**/v1/admin/held?*');
+    await page.waitForResponse('**/v1/admin/held?*');
+    page.off('request', recordToken);
+    assert.deepEqual([...tokens].filter(Boolean), [`Bearer ${token}`]);
+    assert.equal(await page.locator('dialog').innerText(), '');
+    assert.equal(await readFields('pending'), undefined);
   });
-  await getButton(dialog, 'Discard permanently').click({ trial: true });
-  await page.keyboard.down('Enter');
-  await getButton(dialog, 'Discard permanently').focus();
-  await page.keyboard.down('Enter');
-  await page.keyboard.up('Enter');
-  assert.ok(await getButton(dialog, 'Discard permanently').isEnabled());
+}
 
-  await confirmDecision(page, 'Discard permanently', 'Discarded. The chart is unchanged.');
+it('signs out if another page of the tab has signed out', async () => {
+  await openReview('pending');
 
-  assert.equal(changes.length, 2);
-  assert.equal(await readFields('third'), undefined);
-  assert.equal(await page.getByText(MARKUP).count(), 0);
+  await page.evaluate(() => sessionStorage.clear());
+
+  await page.getByText(MARKUP).first().waitFor({ state: 'detached' });
+  await signIn(cluster.createAdminToken());
+  await discardWrites('pending');
 });
 
-it('shows a held value beside a newer one, and keeps the newer one', async () => {
-  await pushHeldEdits({ outdated: ['order', { dose: '100 mg', route: 'oral' }] });
-  await cluster.pushEdits([createEdit('p2', 'order', { dose: '10 mg' })]);
-
-  await openReview('outdated');
-
-  await dialog
-    .getByText(/Written by nurse-1 on device tablet-1, and held since\s+\w+ \d+, 20/)
-    .waitFor();
-  await dialog.getByText('Its author had lost access to the patient').waitFor();
-  await waitForTexts(dialog.locator('td'), ['100 mg', '10 mg', 'oral', 'not set']);
-  assert.equal(await getButton(dialog, 'Release to the chart').count(), 0);
-  await getButton(dialog, 'Discard').click({ trial: true });
-  await saveScreenshot(dialog, 'review.png');
-  await confirmDecision(page, 'Release and keep current values', ', except where');
-  assert.deepEqual(await readFields('order'), { dose: '10 mg', route: 'oral' });
-});
-
-it('overwrites only the values that the review has shown', async () => {
-  await pushHeldEdits({ racing: ['order', { dose: '20 mg' }] });
-  await openReview('racing');
-  for (const [name, dose] of [
-    ['Release to the chart', '30 mg'],
-    ['Release and overwrite', '40 mg'],
-  ]) {
-    const writeBeforeRelease = async (route) => {
-      await cluster.pushEdits([createEdit('p2', 'order', { dose })]);
-      await route.continue();
-    };
-    await page.route('**/release', writeBeforeRelease, { times: 1 });
-    await getButton(dialog, name).click();
-    await waitForTexts(dialog.locator('td'), ['20 mg', dose]);
-    await dialog.getByText('Nothing changed: the chart was edited').waitFor();
-    assert.equal((await readFields('order')).dose, dose);
-  }
-
-  await confirmDecision(page, 'Release and overwrite', 'Applied as');
-
-  assert.equal((await readFields('order')).dose, '20 mg');
-});
-
-it("releases a patient's writes together, in the order of their arrival", async () => {
-  await pushHeldEdits({
-    typo: ['order', { dose: '500 mg' }],
-    correction: ['order', { dose: '50 mg' }],
-  });
-  await openReview('correction');
-
-  await getButton(dialog, 'Review all 2 of this patient').click();
-  await waitForTexts(dialog.locator('.key'), ['typo', 'correction']);
-  await confirmDecision(page, 'Release all 2 in this order', 'Applied as');
-
-  assert.equal((await readFields('order')).dose, '50 mg');
-});
-
-it('says that a release admits a new patient', async () => {
-  await cluster.addMember('south', 'nurse-1');
-  await cluster.sendRequest('DELETE', '/v1/admin/teams/south/members/nurse-1');
-  const edit = {
-    key: 'admission',
-    team: 'south',
-    createPatient: true,
-    ...createEdit('p5', 'chart', { pulse: 60 }),
-  };
-  await cluster.pushEdits([edit], { token: deviceToken, expectedStatus: 'held' });
-
-  await openReview('admission');
-
-  await dialog.getByText('admits this new patient to team south').waitFor();
-  await confirmDecision(page, 'Release to the chart', 'Applied as');
-});
-
-it('repeats a call whose response was lost on another node, with the same key', async () => {
-  await pushHeldNotes('unanswered');
-  await openReview('unanswered');
-  await page.route('**/release', (route) => route.fetch().then(() => route.abort()), { times: 1 });
-
-  await confirmDecision(page, 'Release to the chart', /applied/i);
-
-  const [first, second] = changes.slice(-2);
-  assert.notEqual(first.url(), second.url());
-  assert.equal(first.headers()['idempotency-key'], second.headers()['idempotency-key']);
-});
-
-it('corrects the expiry time if the clock is an hour behind', async () => {
-  await pushHeldNotes('late');
-  await page.evaluate(() => (Date.now = () => new Date().getTime() - 3_600_000));
-  await openReview('late');
-
-  await confirmDecision(page, 'Release to the chart', 'Applied as');
-
-  assert.equal((await changes.at(-2).response()).status(), 409);
-});
-
-it('says why a release changed nothing', async () => {
-  await pushHeldNotes('decided');
-  await openReview('decided');
-  await page.route('**/release', (route) => discardWrites('decided').then(() => route.continue()), {
-    times: 1,
-  });
-
-  await confirmDecision(page, 'Release to the chart', /^Nothing changed: .*discarded/);
-});
-
-// A key expires only after 14 days, so the responses are replaced.
-it('copies a write whose key has expired, and shows the digits of its numbers', async () => {
-  await pushHeldEdits({ expired: ['vitals', { weight: 7777 }] });
-  const { version } = await cluster.sendRequest('GET', '/v1/admin/patients/p2');
-  await page.route('**/held/expired', async (route) => {
-    const response = await route.fetch();
-    const body = (await response.text()).replace('access_revoked', 'key_expired');
-    await route.fulfill({ response, body: body.replace('7777', '70.50') });
-  });
-  await page.route('**/held/expired/copy', (route) =>
-    route.fulfill({ json: { status: 'applied', version: version + 1 } }),
-  );
-  await openReview('expired');
-  await waitForTexts(dialog.locator('td'), ['70.50', 'not set']);
-
-  await confirmDecision(page, 'Copy to the chart', 'Applied as');
-
-  assert.deepEqual(changes.at(-1).postDataJSON(), { version });
-  await page.unrouteAll({ behavior: 'wait' });
-  await discardWrites('expired');
-});
-
-it('erases an open review when its record is purged', async () => {
+it('shows a new purge in an open search, and does not show unknown records as erased', async () => {
+  const panel = getPanel('Purges');
   await pushHeldNotes('misfiled');
-  await openReview('misfiled');
+  await searchPanel('Purges', 'p2');
+  await panel.getByText('Nothing matches "p2".').waitFor();
 
-  await cluster.purgeData('p2', ['misfiled']);
+  await cluster.purgeData('p2', ['mistyped-1', 'mistyped-2']);
+  await cluster.purgeData('p2', ['misfiled', 'mistyped-3']);
 
-  await page.getByText(MARKUP).waitFor({ state: 'detached' });
-  await getButton(dialog, 'Close').click();
+  const [unmatched, partial] = ['mistyped-1', 'mistyped-3'].map((hasText) =>
+    panel.locator('details', { hasText }),
+  );
+  await unmatched.getByText('2 unknown record IDs were blocked.').waitFor();
+  await partial.getByText('1 unknown record ID was blocked.').waitFor();
+  const pendingNodes = partial.locator('dt:text("Erasure pending on") + dd');
+  await waitForTexts(pendingNodes, ['node 0, node 1, node 2']);
+  await cluster.sendRequest('POST', '/v1/admin/erasure-sweeps');
+  await waitForTexts(pendingNodes, ['no node']);
+  await partial.getByText('1 of 2 erased').waitFor();
+  await unmatched.getByText('nothing matched').waitFor();
+  assert.equal(await panel.locator('.success').count(), 0);
+});
+
+it('shows no earlier result while a search is pending or has failed', async () => {
+  const panel = getPanel('Purges');
+  const checked = createSignal();
+  await page.route('**/v1/admin/purges?*', (route) => checked.promise.then(() => route.abort()));
+
+  await searchPanel('Purges', 'p3');
+
+  assert.equal(await panel.getByText(/p2|Updated/).count(), 0);
+  checked.resolve();
+  await panel.getByText('No node is available').waitFor();
+  assert.equal(await panel.getByText(/p2|Updated/).count(), 0);
+  await page.unrouteAll({ behavior: 'wait' });
+  await searchPanel('Purges', '');
 });
 
 it('shows a purge, and lists a device until it has confirmed it', async () => {
@@ -366,14 +225,14 @@ it('finds a purge beyond the first page, and shows its status beside a long ID',
     await assertWithinViewport(page, getPanel('Purges').locator('summary .badge').last());
   }
 
-  for (const [text, patient] of [
-    ['request 47', 'p3'],
-    ['p2', 'p2'],
+  for (const [text, expectedPatients] of [
+    ['request 47', ['p3']],
+    ['p2', ['p2', 'p2']],
   ]) {
     await searchPanel('Purges', text);
-    await waitForTexts(targets, [patient]);
+    await waitForTexts(targets, expectedPatients);
   }
-  assert.equal(await getPanel('Purges').locator('dd').nth(2).textContent(), 'misfiled');
+  assert.equal(await getPanel('Purges').locator('dd').nth(2).textContent(), 'misfiled, mistyped-3');
 });
 
 it("finds a patient's held writes, and leaves a page that has become empty", async () => {
@@ -412,7 +271,7 @@ it('fails over from the node that served it, and shows that node as down', async
   await getPanel('Cluster').getByText(': 2 of 3 replicas serving').waitFor();
   await getPanel('Catch-up').getByText('sum of 2 of 3 nodes').waitFor();
   await openReview('visit-17');
-  await confirmDecision(page, 'Release to the chart', /applied/i);
+  await confirmDecision(page, 'Release to the chart', /Applied as|already released/);
 });
 
 it("shows the data's age, and no node as up, while no node answers", async () => {

@@ -9,6 +9,7 @@ import {
   assertIdempotencyHeaders,
   assertWithinViewport,
   confirmDecision,
+  confirmRiskyDecision,
   getButton,
   openPage,
   PHONE_VIEWPORT,
@@ -61,6 +62,16 @@ async function assignPatient(patient, team) {
 async function purgePatient(patient) {
   await getPatientButton(patient, 'Purge').click();
   await confirmDecision(page, 'Purge permanently', `${patient} is purged.`);
+}
+
+/** Returns the fields that the server stores for the note that contains `text`. */
+async function readNoteFields(patient, text) {
+  const { baseUrls, adminToken } = await (await fetch(`${demo.urls[0]}config.json`)).json();
+  const response = await fetch(`${baseUrls[0]}/v1/admin/patients/${patient}`, {
+    headers: { Authorization: `Bearer ${adminToken}` },
+  });
+  const { records } = await response.json();
+  return records.find(({ fields }) => fields.note?.includes(text)).fields;
 }
 
 function waitForErasure(pattern) {
@@ -166,8 +177,31 @@ it('keeps a note with a patient that is reassigned during the typing', async () 
   await getButton(north, 'Save').click();
 
   await getButton(administrator, 'Review').click();
-  await page.getByRole('dialog', { name: 'p-104' }).getByText('Walked 60 m unaided').waitFor();
+  await page
+    .getByRole('dialog', { name: 'p-104' })
+    .getByLabel('Result')
+    .getByText('Walked 60 m unaided')
+    .waitFor();
   await confirmDecision(page, 'Release to the chart', 'Applied as');
+});
+
+it("releases a note's offline saves together, and ends with the final text", async () => {
+  await setOnline(south, false);
+  await writeNote(south, 'p-104', 'Draft.');
+  await getButton(south.getByLabel('Notes').locator('li', { hasText: 'Draft.' }), 'Edit').click();
+  await saveNote(south, 'The final text.');
+  await assignPatient('p-104', 'North');
+  await setOnline(south, true);
+  await waitUntil(async () => assert.equal(await getButton(administrator, 'Review').count(), 2));
+
+  await getButton(administrator, 'Review').first().click();
+  await confirmDecision(page, 'Release all 2 to the chart', 'Applied as versions');
+
+  await selectPatient(north, 'p-104');
+  await waitForTexts(north.getByLabel('Notes').getByText(/Draft\.|final text/), [
+    'The final text.',
+  ]);
+  await waitForTexts(administrator.locator('.key'), []);
 });
 
 it('holds an edit of a note that changed after its form opened, beside the chart', async () => {
@@ -188,23 +222,34 @@ it("keeps a note's author and time when it is edited", async () => {
   const getHint = (tablet, hasText) =>
     tablet.getByLabel('Notes').locator('li', { hasText }).locator('.hint');
   const original = (await getHint(north, 'Dose').innerText()).trim();
+  const { author, writtenAt } = await readNoteFields('p-103', 'Dose');
+  assert.ok(author && writtenAt);
   await getButton(north.locator('li', { hasText: 'Dose' }), 'Edit').click();
 
   await saveNote(north, 'Dose corrected');
 
   await getHint(south, 'Dose corrected').getByText(`${original} · edited by`).waitFor();
+  const edited = await readNoteFields('p-103', 'Dose corrected');
+  assert.deepEqual([edited.author, edited.writtenAt], [author, writtenAt]);
+  assert.notEqual(edited.editor, author);
 });
 
-it('erases a discarded note from the page and from storage', async () => {
+it('erases a discarded note from the tablet, and keeps it for reviewers until it is purged', async () => {
   const copyCount = (await readAllText(page)).match(/Glucose 281/g).length;
   assert.ok(copyCount >= 2, 'readAllText must find the note on the page and in IndexedDB');
   await getButton(administrator, 'Review').click();
-  await getButton(page, 'Discard').click();
 
-  await confirmDecision(page, 'Discard permanently', 'Discarded.');
+  await confirmRiskyDecision(page, 'Discard', 'Discarded.');
 
   await waitForLogEntry(south, /Rejected .* p-103 .* discarded/);
   await waitForErasure('Glucose 281');
+  await getButton(administrator, 'Discarded').click();
+  await getButton(administrator, 'Read').click();
+  await page.getByRole('dialog').getByText('Glucose 281').waitFor();
+  await getButton(page.getByRole('dialog'), 'Purge').click();
+  await confirmDecision(page, 'Purge permanently', 'Purged.');
+  await administrator.getByText('No write is discarded.').waitFor();
+  await getButton(administrator, 'Held').click();
 });
 
 it('saves a long paste whole, and keeps one that is too long as a draft', async () => {

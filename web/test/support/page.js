@@ -28,6 +28,13 @@ export async function openPage(url, viewport) {
   return { browser, page, errors, changes };
 }
 
+/** Returns a promise and the function that resolves it. Node.js 20 lacks `Promise.withResolvers`. */
+export function createSignal() {
+  let resolve;
+  const promise = new Promise((resolvePromise) => (resolve = resolvePromise));
+  return { promise, resolve };
+}
+
 export function getButton(parent, name) {
   return parent.getByRole('button', { name, exact: true });
 }
@@ -38,6 +45,12 @@ export async function confirmDecision(page, name, outcome) {
   await getButton(dialog, name).click();
   await dialog.getByText(outcome).first().waitFor();
   await getButton(dialog, 'Close').click();
+}
+
+/** Clicks the dialog's button `name` and then its confirmation, and waits like `confirmDecision`. */
+export async function confirmRiskyDecision(page, name, outcome) {
+  await getButton(page.getByRole('dialog'), name).click();
+  await confirmDecision(page, `Yes, ${name.toLowerCase()}`, outcome);
 }
 
 export function assertIdempotencyHeaders(changes) {

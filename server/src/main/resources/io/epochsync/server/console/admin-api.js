@@ -4,9 +4,7 @@ const CHANGE_EXPIRY_MILLIS = 30_000;
 const RETRY_DELAY_MILLIS = 1000;
 
 /**
- * @typedef {{key?: string, record: string, field?: string}} Conflict
- * @typedef {{code?: string, detail?: string, replicas?: string[], conflicts?: Conflict[],
- *   serverTime?: string}} Problem
+ * @typedef {{code?: string, detail?: string, replicas?: string[], serverTime?: string}} Problem
  * @typedef {{method: string, headers?: Record<string, string>, body?: string}} RequestOptions
  */
 
@@ -31,12 +29,14 @@ export function hasStatus(error, status) {
   return error instanceof ProblemError && error.status === status;
 }
 
-/** Calls the administrator API on whichever node answers. */
+/** Calls the administrator API on whichever node answers, for the duration of one sign-in. */
 export class AdminApi {
   /** In the order in which they are tried. A node that did not answer moves to the end. */
   #baseUrls;
   /** The server's time minus this computer's, as of the last `request_expired`. */
   #clockOffsetMillis = 0;
+  #closeController = new AbortController();
+  #pendingChangeCount = 0;
   #token;
 
   /**
@@ -46,6 +46,22 @@ export class AdminApi {
   constructor(baseUrls, token) {
     this.#baseUrls = new Set(baseUrls);
     this.#token = token;
+  }
+
+  /** Aborts all calls with their retries, and makes later ones fail without a request. */
+  close() {
+    this.#closeController.abort(new Error('The sign-in has ended.'));
+  }
+
+  hasPendingChange() {
+    return this.#pendingChangeCount > 0;
+  }
+
+  /** Returns the `sub` of the token, which the server records as the actor of each change. */
+  getUser() {
+    const base64 = (this.#token.split('.')[1] ?? '').replaceAll('-', '+').replaceAll('_', '/');
+    const bytes = Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
+    return /** @type {{sub: string}} */ (parseJson(new TextDecoder().decode(bytes))).sub;
   }
 
   /** @param {readonly string[]} baseUrls further nodes to fail over to */
@@ -71,7 +87,17 @@ export class AdminApi {
    * @param {string} path the part after `/v1/admin/`
    * @param {object} body
    */
-  async sendChange(method, path, body = {}) {
+  sendChange(method, path, body = {}) {
+    this.#pendingChangeCount++;
+    return this.#sendWithRetries(method, path, body).finally(() => this.#pendingChangeCount--);
+  }
+
+  /**
+   * @param {string} method
+   * @param {string} path
+   * @param {object} body
+   */
+  async #sendWithRetries(method, path, body) {
     const key = crypto.randomUUID();
     const deadlineMillis = Date.now() + CHANGE_EXPIRY_MILLIS;
     while (Date.now() < deadlineMillis) {
@@ -84,6 +110,7 @@ export class AdminApi {
       try {
         return parseJson(await this.#sendToAnyNode(path, options, CHANGE_TIMEOUT_MILLIS));
       } catch (error) {
+        this.#closeController.signal.throwIfAborted();
         if (error instanceof ProblemError) {
           if (!error.problem.serverTime) {
             throw error;
@@ -119,6 +146,7 @@ export class AdminApi {
       try {
         return await this.#sendToNode(`${baseUrl}/v1/admin/${path}`, options, timeoutMillis);
       } catch (error) {
+        this.#closeController.signal.throwIfAborted();
         if (!(error instanceof ProblemError)) {
           failures.set(baseUrl, `${baseUrl} did not answer`);
         } else if (error.status === 421 || error.status >= 500) {
@@ -144,7 +172,7 @@ export class AdminApi {
       ...options,
       headers: { ...options.headers, Authorization: `Bearer ${this.#token}` },
       cache: 'no-store',
-      signal: AbortSignal.timeout(timeoutMillis),
+      signal: AbortSignal.any([this.#closeController.signal, AbortSignal.timeout(timeoutMillis)]),
     });
     const text = await response.text();
     if (response.ok) {

@@ -18,7 +18,9 @@ const CHECK_INTERVAL_MILLIS = 2000;
  *
  * @typedef {object} Step
  * @property {string} title
+ * @property {string} [notice] a warning that stays visible while `content` scrolls
  * @property {unknown} content
+ * @property {string} [closeLabel]
  * @property {Action[]} [actions]
  * @property {() => Promise<Step | undefined>} [findReplacement] is polled while the step is shown,
  *   and returns a step if `content` is outdated
@@ -28,6 +30,8 @@ const CHECK_INTERVAL_MILLIS = 2000;
 
 /** @type {State | undefined} */
 let currentState;
+/** The outcome of an action is shown only if this has not changed since the action started. */
+let resetCount = 0;
 
 const element = document.body.appendChild(document.createElement('dialog'));
 element.setAttribute('aria-labelledby', 'dialog-title');
@@ -43,8 +47,14 @@ element.addEventListener('close', () => {
   }
 });
 
+/** Closes the dialog, and keeps every action that is still running from opening it again. */
+export function resetDialog() {
+  resetCount++;
+  closeDialog();
+}
+
 /** Closes the dialog, and removes its content from the page. */
-export function closeDialog() {
+function closeDialog() {
   currentState = undefined;
   element.close();
   render(undefined, element);
@@ -94,24 +104,32 @@ async function watchStep(state) {
 }
 
 /**
+ * A browser closes the dialog at the second Escape also while an action runs. The outcome then opens
+ * it again.
+ *
  * @param {State} state
  * @param {Action} action
  */
 async function runAction(state, action) {
+  if (state !== currentState) {
+    return;
+  }
+  const initialResetCount = resetCount;
   setPhase(state, 'running');
-  try {
-    const nextStep = await action.run();
-    if (nextStep) {
-      showStep(nextStep);
-    } else {
-      closeDialog();
-    }
-  } catch (error) {
+  const [result] = await Promise.allSettled([(async () => action.run())()]);
+  if (resetCount !== initialResetCount) {
+    return;
+  }
+  if (result.status === 'rejected') {
     const { step } = state;
     showStep(
       state === currentState ? step : { title: step.title, content: '' },
-      formatError(error),
+      formatError(result.reason),
     );
+  } else if (result.value) {
+    showStep(result.value);
+  } else if (state === currentState) {
+    closeDialog();
   }
 }
 
@@ -136,10 +154,11 @@ function renderState(state) {
     }),
   );
   return html`<h2 id="dialog-title" tabindex="-1">${step.title}</h2>
+    ${renderAlert('warning', step.notice)}
     <div class="content" aria-busy=${phase === 'running'}>${step.content}</div>
     ${renderAlert('error', errorText)}
     <footer class="actions">
-      ${renderActionButton(buttons ? 'Cancel' : 'Close', closeDialog, {
+      ${renderActionButton(step.closeLabel ?? (buttons ? 'Cancel' : 'Close'), closeDialog, {
         isDisabled: phase === 'running',
       })}
       ${buttons}

@@ -12,11 +12,12 @@ export const PAGE_SIZE = 10;
  * Reads `limit` items of a listing, or those up to its end. One response can have fewer.
  *
  * @param {import('./admin-api.js').AdminApi} api
- * @param {string} name the listing's path, and the member that has its items
- * @param {{limit: number, after?: string | undefined, patient?: string}} query
+ * @param {string} name the listing's path
+ * @param {{limit: number, after?: string | undefined, patient?: string, status?: string}} query
+ * @param {string} member the member of a response that has its items
  * @returns {Promise<Page<unknown>>}
  */
-export async function readListing(api, name, { limit, after, patient }) {
+export async function readListing(api, name, { limit, after, patient, status }, member = name) {
   /** @type {unknown[]} */
   const items = [];
   do {
@@ -24,11 +25,12 @@ export async function readListing(api, name, { limit, after, patient }) {
       limit: String(limit - items.length),
       ...(after && { after }),
       ...(patient && { patient }),
+      ...(status && { status }),
     });
     const response = /** @type {Record<string, unknown>} */ (
       await api.getJson(`${name}?${query.toString()}`)
     );
-    items.push(.../** @type {unknown[]} */ (response[name]));
+    items.push(.../** @type {unknown[]} */ (response[member]));
     after = /** @type {string | null} */ (response.next) ?? undefined;
   } while (after && items.length < limit);
   return { items, next: after };
@@ -46,11 +48,16 @@ export class Listing {
   #loadPage;
 
   /**
-   * @param {(search: {searchText: string}, after: string | undefined) => Promise<Page<Item>>} loadPage
-   *   gets the same `search` object until the operator submits a search
+   * @param {(searchText: string, after: string | undefined) => Promise<Page<Item>>} loadPage
    */
   constructor(loadPage) {
     this.#loadPage = loadPage;
+  }
+
+  /** Removes the shown items at once, and loads the first page for `searchText`. */
+  startSearch(searchText = this.#request.searchText) {
+    this.#request = { searchText: searchText.trim(), positions: [] };
+    void this.poller.reload();
   }
 
   /** Goes back from a page that has become empty. */
@@ -58,7 +65,7 @@ export class Listing {
     const request = this.#request;
     const requestedPositions = request.positions;
     for (let positions = requestedPositions; ; positions = positions.slice(0, -1)) {
-      const page = await this.#loadPage(request, positions.at(-1));
+      const page = await this.#loadPage(request.searchText, positions.at(-1));
       if (page.items.length > 0 || positions.length === 0) {
         if (request.positions === requestedPositions) {
           request.positions = positions;
@@ -71,31 +78,34 @@ export class Listing {
   /**
    * @param {{title: string, searchLabel: string, emptyText: string}} texts
    * @param {(items: Item[]) => unknown} renderItems
+   * @param {unknown} filters further controls of the search
    */
-  render({ title, searchLabel, emptyText }, renderItems) {
-    return renderPanel(title, this.poller, ({ items, next, positions, searchText }) => {
-      const hint = searchText ? `Nothing matches "${searchText}".` : emptyText;
-      return [
-        this.#renderSearchForm(searchLabel),
-        items.length > 0 ? renderItems(items) : html`<p class="hint">${hint}</p>`,
-        positions.length > 0 || next ? this.#renderPageControls(positions, next) : nothing,
-      ];
-    });
+  render({ title, searchLabel, emptyText }, renderItems, filters = nothing) {
+    return renderPanel(
+      title,
+      this.poller,
+      ({ items, next, positions, searchText }) => {
+        const searchHint = `${items.length > 0 ? 'Matches for' : 'Nothing matches'} "${searchText}".`;
+        const hint = searchText ? searchHint : items.length === 0 && emptyText;
+        return [
+          hint ? html`<p class="hint">${hint}</p>` : nothing,
+          items.length > 0 ? renderItems(items) : nothing,
+          positions.length > 0 || next ? this.#renderPageControls(positions, next) : nothing,
+        ];
+      },
+      [filters, this.#renderSearchForm(searchLabel)],
+    );
   }
 
   /** @param {string} label */
   #renderSearchForm(label) {
-    const startSearch = (/** @type {string} */ text) => {
-      this.#request = { searchText: text.trim(), positions: [] };
-      void this.poller.refresh();
-    };
     const onSubmit = (/** @type {Event & {target: HTMLFormElement}} */ event) => {
       event.preventDefault();
-      startSearch(event.target.querySelector('input')?.value ?? '');
+      this.startSearch(event.target.querySelector('input')?.value ?? '');
     };
     const onInput = (/** @type {{target: HTMLInputElement}} */ { target }) => {
       if (target.value === '') {
-        startSearch('');
+        this.startSearch('');
       }
     };
     return html`<form class="actions" role="search" @submit=${onSubmit}>

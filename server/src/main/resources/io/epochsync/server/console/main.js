@@ -1,7 +1,7 @@
 import { html, nothing } from 'lit-html';
 import { AdminApi, hasStatus } from './admin-api.js';
 import { ClusterPanel } from './cluster-panel.js';
-import { closeDialog } from './dialog.js';
+import { resetDialog } from './dialog.js';
 import { formatError } from './format.js';
 import { HeldPanel } from './held-panel.js';
 import { PurgePanel } from './purge-panel.js';
@@ -18,12 +18,15 @@ const SESSION_CHECK_INTERVAL_MILLIS = 250;
  * @type {(StormPanel | ClusterPanel | PurgePanel | HeldPanel)[]}
  */
 let panels = [];
+/** @type {{api: AdminApi, token: string} | undefined} */
+let session;
 let signOutReason = '';
 
 /** @param {string} token */
 function signIn(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
   const api = new AdminApi([location.origin], token);
+  session = { api, token };
   const cluster = new ClusterPanel(api);
   const storm = new StormPanel(() => cluster.getNodes());
   panels = [storm, cluster, new PurgePanel(api), new HeldPanel(api)];
@@ -35,12 +38,20 @@ function signOut(reason = '') {
   sessionStorage.removeItem(TOKEN_KEY);
   panels.forEach(({ poller }) => poller.stop());
   panels = [];
-  signOutReason = reason;
-  closeDialog();
+  const warning = session?.api.hasPendingChange()
+    ? 'A decision was sent before the sign-out and was not confirmed. It may have taken effect.'
+    : '';
+  signOutReason = `${reason} ${warning}`.trim();
+  session?.api.close();
+  session = undefined;
+  resetDialog();
   updatePage();
 }
 
-/** Signs out if the token is invalid or permits no panel. Otherwise updates the panels' ages. */
+/**
+ * Signs out if the token is invalid or permits no panel, or if a later page of this tab has signed
+ * out while this one was in the back/forward cache. Otherwise updates the panels' ages.
+ */
 function checkSession() {
   const errors = panels.map(({ poller }) => poller.error);
   const refusal = errors.every((error) => hasStatus(error, 403))
@@ -48,6 +59,8 @@ function checkSession() {
     : errors.find((error) => hasStatus(error, 401));
   if (refusal) {
     signOut(`The token was refused. ${formatError(refusal)}`);
+  } else if (session && session.token !== sessionStorage.getItem(TOKEN_KEY)) {
+    signOut();
   } else {
     updatePage();
   }
@@ -93,4 +106,5 @@ if (token) {
   signIn(token);
 }
 mountPage(renderConsole);
+addEventListener('pageshow', checkSession);
 setInterval(checkSession, SESSION_CHECK_INTERVAL_MILLIS);

@@ -14,7 +14,8 @@ export class Poller {
   value;
   /** @type {unknown} */
   error;
-  #loadTimeMillis = 0;
+  /** When the request for `value` started, by the wall clock and by the monotonic clock. */
+  #requestTime = { wallMillis: 0, monotonicMillis: 0 };
   #requestCount = 0;
   /** @type {number | undefined} undefined while stopped */
   #intervalMillis;
@@ -35,13 +36,23 @@ export class Poller {
 
   stop() {
     this.#intervalMillis = undefined;
+    this.#requestCount++;
     clearTimeout(this.#timer);
+  }
+
+  /** Drops the value, which does not answer the request that is made now, and loads it again. */
+  reload() {
+    this.value = undefined;
+    this.error = undefined;
+    updatePage();
+    return this.refresh();
   }
 
   /** Loads the value now. The responses to earlier requests are then ignored. */
   async refresh() {
     clearTimeout(this.#timer);
     const requestNumber = ++this.#requestCount;
+    const requestTime = { wallMillis: Date.now(), monotonicMillis: performance.now() };
     const [result] = await Promise.allSettled([this.#loadValue()]);
     if (requestNumber !== this.#requestCount) {
       return;
@@ -49,7 +60,7 @@ export class Poller {
     if (result.status === 'fulfilled') {
       this.value = result.value;
       this.error = undefined;
-      this.#loadTimeMillis = Date.now();
+      this.#requestTime = requestTime;
     } else {
       this.error = result.reason;
     }
@@ -59,8 +70,10 @@ export class Poller {
     updatePage();
   }
 
+  /** The wall clock can be set back, and the monotonic clock can stop while the computer sleeps. */
   getAgeMillis() {
-    return Date.now() - this.#loadTimeMillis;
+    const { wallMillis, monotonicMillis } = this.#requestTime;
+    return Math.max(Date.now() - wallMillis, performance.now() - monotonicMillis);
   }
 
   isStale() {
@@ -75,8 +88,9 @@ export class Poller {
  * @param {string} title
  * @param {Poller<Value>} poller
  * @param {(value: Value) => unknown} renderValue
+ * @param {unknown} controls shown also without a value
  */
-export function renderPanel(title, poller, renderValue) {
+export function renderPanel(title, poller, renderValue, controls = nothing) {
   const { value, error } = poller;
   const age = `Updated ${Math.floor(poller.getAgeMillis() / 1000)} s ago`;
   return html`<section class="card" aria-label=${title}>
@@ -84,6 +98,7 @@ export function renderPanel(title, poller, renderValue) {
       <h2>${title}</h2>
       <span class="hint">${value === undefined ? 'No data yet' : age}</span>
     </header>
+    ${controls}
     <div class="content ${poller.isStale() ? 'stale' : ''}">
       ${value === undefined ? nothing : renderValue(value)}
     </div>

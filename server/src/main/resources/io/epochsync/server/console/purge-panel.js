@@ -6,8 +6,10 @@ import { Listing, PAGE_SIZE, readListing } from './listing.js';
 import { renderBadge, renderTable } from './view.js';
 
 /**
- * @typedef {{team: string, user: string, device: string, lastSyncAt?: string | null}} PendingDevice
- * @typedef {{purge: string, patient: string, records: string[], status: string, actor: string,
+ * @typedef {{team: string, user: string, device: string, store?: string | null,
+ *   client?: string | null, lastSyncAt?: string | null}} PendingDevice
+ * @typedef {{purge: string, patient: string, records: string[], missingRecords: string[],
+ *   key?: string, status: string, actor: string,
  *   reference: string | null, fencedAt: string | null, erasedAt: string | null}} Purge
  * @typedef {Purge & {pendingReplicas: number[], pendingDevices: PendingDevice[]}} PurgeDetail
  * @typedef {import('./listing.js').Page<Purge>} PurgePage
@@ -22,9 +24,7 @@ const TEXTS = {
 
 /** The purges, with the nodes and the devices that may still hold their data. */
 export class PurgePanel {
-  /** @type {WeakMap<object, Purge[]>} by search, so that polling does not repeat the scan */
-  #matches = new WeakMap();
-  #listing = new Listing((search, after) => this.#loadPage(search, after));
+  #listing = new Listing((searchText, after) => this.#loadPage(searchText, after));
   poller = this.#listing.poller;
   #api;
 
@@ -41,12 +41,12 @@ export class PurgePanel {
   }
 
   /**
-   * @param {{searchText: string}} search
+   * @param {string} searchText
    * @param {string | undefined} after
    */
-  async #loadPage(search, after) {
-    const { items, next } = await (search.searchText
-      ? this.#readMatches(search, Number(after ?? 0))
+  async #loadPage(searchText, after) {
+    const { items, next } = await (searchText
+      ? this.#readMatches(searchText, Number(after ?? 0))
       : this.#readPurges(PAGE_SIZE, after));
     const details = items.map(({ purge }) => this.#api.getJson(joinPath('purges', purge)));
     return { items: /** @type {PurgeDetail[]} */ (await Promise.all(details)), next };
@@ -61,12 +61,11 @@ export class PurgePanel {
   }
 
   /**
-   * @param {{searchText: string}} search
+   * @param {string} searchText
    * @param {number} startIndex
    */
-  async #readMatches(search, startIndex) {
-    const matches = this.#matches.get(search) ?? (await this.#findPurges(search.searchText));
-    this.#matches.set(search, matches);
+  async #readMatches(searchText, startIndex) {
+    const matches = await this.#findPurges(searchText);
     const endIndex = startIndex + PAGE_SIZE;
     return {
       items: matches.slice(startIndex, endIndex),
@@ -92,15 +91,17 @@ export class PurgePanel {
 
 /** @param {PurgeDetail} purge */
 function renderPurge(purge) {
-  const { patient, records, reference, status, pendingDevices } = purge;
-  const target = records.length === 0 ? '' : `${formatCount(records.length, 'record')} of `;
+  const { patient, records, missingRecords, key, reference, pendingDevices } = purge;
+  const recordTarget = records.length === 0 ? '' : `${formatCount(records.length, 'record')} of `;
+  const target = key ? 'A discarded write of ' : recordTarget;
   const properties = {
     'Purge ID': purge.purge,
     'Requested by': purge.actor,
-    Records: records.join(', ') || 'the whole patient',
+    ...(key ? { 'Write key': key } : { Records: records.join(', ') || 'the whole patient' }),
+    ...(missingRecords.length > 0 && { 'Unknown records': missingRecords.join(', ') }),
     'Fenced at': formatTime(purge.fencedAt),
     'Erased at': purge.erasedAt ? formatTime(purge.erasedAt) : 'not yet',
-    'Pending nodes': purge.pendingReplicas.join(', ') || 'none',
+    'Erasure pending on': purge.pendingReplicas.map((id) => `node ${id}`).join(', ') || 'no node',
   };
   const hasDevices = pendingDevices.length > 0;
   const deviceCount = `${formatCount(pendingDevices.length, 'device')} pending`;
@@ -109,10 +110,10 @@ function renderPurge(purge) {
       <div>
         ${target}<strong>${patient}</strong>
         <p class="hint">${reference}</p>
+        ${renderMissingRecords(purge)}
       </div>
       <span class="badges">
-        ${hasDevices ? renderBadge('neutral', deviceCount) : nothing}
-        ${renderBadge(status === 'erased' ? 'success' : 'warning', status)}
+        ${hasDevices ? renderBadge('neutral', deviceCount) : nothing} ${renderStatusBadge(purge)}
       </span>
     </summary>
     <dl>
@@ -126,13 +127,41 @@ function renderPurge(purge) {
   </details>`;
 }
 
+/**
+ * An unknown ID can be a mistyped one, so the data that was meant may still exist.
+ *
+ * @param {Purge} purge
+ */
+function renderStatusBadge({ records, missingRecords, status }) {
+  if (missingRecords.length === 0) {
+    return renderBadge(status === 'erased' ? 'success' : 'warning', status);
+  }
+  return missingRecords.length === records.length
+    ? renderBadge('error', 'nothing matched')
+    : renderBadge(
+        'warning',
+        `${records.length - missingRecords.length} of ${records.length} ${status}`,
+      );
+}
+
+/** @param {Purge} purge */
+function renderMissingRecords({ missingRecords: { length } }) {
+  const text = `${formatCount(length, 'unknown record ID')} ${length === 1 ? 'was' : 'were'} blocked.`;
+  return length > 0 ? html`<p class="hint">${text} Check for a typing error.</p>` : nothing;
+}
+
 /** @param {PendingDevice[]} devices */
 function renderDevices(devices) {
   return html`<p class="hint">These devices may still hold the purged data:</p>
-    ${renderTable(devices, ({ team, user, device }) => joinPath(team, user, device), {
-      Team: ({ team }) => team,
-      User: ({ user }) => user,
-      Device: ({ device }) => device,
-      'Last sync': ({ lastSyncAt }) => formatTime(lastSyncAt),
-    })}`;
+    ${renderTable(
+      devices,
+      ({ team, user, device, store }) => joinPath(team, user, device, store ?? ''),
+      {
+        Team: ({ team }) => team,
+        User: ({ user }) => user,
+        Device: ({ device }) => device,
+        Client: ({ client }) => client || 'unknown',
+        'Last sync': ({ lastSyncAt }) => formatTime(lastSyncAt),
+      },
+    )}`;
 }

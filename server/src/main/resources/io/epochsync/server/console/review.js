@@ -1,234 +1,348 @@
 import { html } from 'lit-html';
-import { hasStatus, joinPath, ProblemError } from './admin-api.js';
+import { joinPath, ProblemError } from './admin-api.js';
 import { showLoadedStep } from './dialog.js';
-import { parseHeldWrite, renderHeldWrite } from './held-write.js';
+import { formatCount, formatTime } from './format.js';
+import { findLastDecision, hasSameContent, listKeys, readReview } from './held-write.js';
 import { readListing } from './listing.js';
+import { renderReview } from './review-view.js';
 import { renderAlert } from './view.js';
-
-const MAX_WRITE_COUNT = 50;
 
 /**
  * @typedef {import('./dialog.js').Step} Step
  * @typedef {import('./dialog.js').Action} Action
  * @typedef {import('./held-write.js').HeldWrite} HeldWrite
- * @typedef {import('./held-write.js').HeldWriteDetail} HeldWriteDetail
+ * @typedef {import('./held-write.js').HeldReview} HeldReview
  * @typedef {{version: number, duplicate?: boolean}} Result
- * @typedef {'release' | 'copy' | 'discard'} Decision
  */
 
+/** @type {Record<string, string>} */
+const DECISION_VERBS = {
+  held_write_released: 'released',
+  discarded_write_purged: 'purged',
+};
+
 /**
- * The dialog steps in which an operator decides on held writes of one patient. A decision names
- * exactly the keys that its step shows, and the patient version at which they were read.
+ * The dialog steps in which an operator decides on the group of one held write, or reads and purges
+ * a discarded one. A decision names all keys that its step shows, and the version that it shows.
  */
 export class Review {
-  /** @type {string[]} the keys that can be released together, in the order of their arrival */
-  #releasableKeys = [];
-  #hasMoreWrites = false;
   #api;
-  #patient;
+  #write;
   #title;
   #onDecision;
 
   /**
    * @param {import('./admin-api.js').AdminApi} api
-   * @param {string} patient
+   * @param {HeldWrite} write
    * @param {() => unknown} onDecision
    */
-  constructor(api, patient, onDecision) {
+  constructor(api, write, onDecision) {
     this.#api = api;
-    this.#patient = patient;
-    this.#title = `Review for patient ${patient}`;
+    this.#write = write;
+    this.#title = `Review for patient ${write.patient}`;
     this.#onDecision = onDecision;
   }
 
-  /** @param {string} key */
-  open(key) {
-    return showLoadedStep(this.#title, async () => {
-      const query = { patient: this.#patient, limit: MAX_WRITE_COUNT + 1 };
-      const { items } = await readListing(this.#api, 'held', query);
-      this.#hasMoreWrites = items.length > MAX_WRITE_COUNT;
-      this.#releasableKeys = getKeys(
-        /** @type {HeldWrite[]} */ (items)
-          .slice(0, MAX_WRITE_COUNT)
-          .filter((write) => !isExpired(write)),
-      );
-      return this.#loadStep([key]);
-    });
+  open() {
+    return showLoadedStep(this.#title, () => this.#loadFirstStep());
+  }
+
+  #readReview() {
+    return readReview(this.#api, this.#write);
+  }
+
+  async #loadFirstStep() {
+    const review = await this.#readReview();
+    if (!review) {
+      return this.#createDecidedStep();
+    }
+    const isNewlyDiscarded = review.status !== this.#write.status;
+    return this.#createDecisionStep(review, isNewlyDiscarded ? this.#describeDiscard(review) : '');
   }
 
   /**
-   * Returns those of `keys` that are still held.
-   *
-   * @param {string[]} keys
-   */
-  async #readWrites(keys) {
-    const readWrite = async (/** @type {string} */ key) => {
-      try {
-        return [parseHeldWrite(await this.#api.getText(this.#getPath(key)))];
-      } catch (error) {
-        if (hasStatus(error, 404)) {
-          return [];
-        }
-        throw error;
-      }
-    };
-    return (await Promise.all(keys.map(readWrite))).flat();
-  }
-
-  /** @param {string[]} segments */
-  #getPath(...segments) {
-    return joinPath('patients', this.#patient, 'held', ...segments);
-  }
-
-  /**
-   * @param {string[]} keys
-   * @returns {Promise<Step>}
-   */
-  async #loadStep(keys, warning = '') {
-    return this.#createDecisionStep(await this.#readWrites(keys), warning);
-  }
-
-  /**
-   * Returns a step that shows `writes` until the server has other values, so that purged text does
+   * Returns a step that shows `review` until the server has other values, so that purged text does
    * not stay on the page.
    *
-   * @param {HeldWriteDetail[]} writes
-   * @param {string} warning
+   * @param {HeldReview} review
+   * @param {string} notice
    * @param {Action[]} actions
    * @returns {Step}
    */
-  #createStep(writes, warning, actions) {
-    if (writes.length === 0) {
-      const text = 'This is no longer held: it was released, discarded or purged.';
-      return {
-        title: this.#title,
-        content: [renderAlert('warning', warning), html`<p>${text}</p>`],
-      };
-    }
-    const findReplacement = async () => {
-      const latest = await this.#readWrites(getKeys(writes));
-      return encodeContent(latest) === encodeContent(writes)
-        ? undefined
-        : this.#createStep(latest, 'This changed while the review was open.', [
-            { label: 'Continue', run: () => this.#createDecisionStep(latest) },
-          ]);
-    };
-    const content = html`${renderAlert('warning', warning)} ${writes.map(renderHeldWrite)}`;
-    return { title: this.#title, content, actions, findReplacement };
+  #createStep(review, notice, actions) {
+    const findReplacement = async () => this.#findChangeStep(review, await this.#readReview());
+    return { title: this.#title, notice, content: renderReview(review), actions, findReplacement };
   }
 
   /**
-   * @param {HeldWriteDetail[]} writes
-   * @returns {Step}
+   * Returns a step that says what has changed since `shown` was read, if anything has. The decision
+   * buttons return only after the operator has acknowledged that.
+   *
+   * @param {HeldReview} shown
+   * @param {HeldReview | undefined} latest
+   * @returns {Promise<Step | undefined>}
    */
-  #createDecisionStep(writes, warning = '') {
-    const decision = writes.some(isExpired) ? 'copy' : 'release';
-    const releaseLabel = writes.length === 1 ? 'Release' : `Release all ${writes.length}`;
-    const prefix = decision === 'copy' ? 'Copy' : releaseLabel;
-    /** @type {(label: string, className: string, onConflict?: string) => Action} */
-    const createAction = (label, className, onConflict) => ({
-      label,
-      className,
-      run: () => this.#sendDecision(writes, decision, onConflict),
-    });
-    const actions = writes.length === 1 ? this.#createSingleWriteActions(writes) : [];
-    if (writes.some(({ conflicts }) => conflicts.length > 0)) {
-      warning += ' In a conflict, the current value is newer than the one that the author saw.';
-      actions.push(
-        createAction(`${prefix} and overwrite`, 'danger', 'overwrite'),
-        createAction(`${prefix} and keep current values`, 'primary', 'keep'),
-      );
-    } else {
-      const suffix = writes.length === 1 ? 'to the chart' : 'in this order';
-      actions.push(createAction(`${prefix} ${suffix}`, 'primary'));
+  async #findChangeStep(shown, latest, prefix = '') {
+    if (!latest) {
+      return this.#createDecidedStep();
     }
-    return this.#createStep(writes, warning.trim(), actions);
+    return hasSameContent(shown, latest)
+      ? undefined
+      : this.#createStep(latest, prefix + this.#describeChange(shown, latest), [
+          { label: 'Continue', run: () => this.#createDecisionStep(latest) },
+        ]);
   }
 
   /**
-   * @param {HeldWriteDetail[]} writes one write
-   * @returns {Action[]}
+   * @param {HeldReview} shown
+   * @param {HeldReview} latest
    */
-  #createSingleWriteActions(writes) {
-    const confirmDiscard = () =>
-      this.#createStep(writes, 'Discard this write? That cannot be undone.', [
-        {
-          label: 'Discard permanently',
-          className: 'danger',
-          run: () => this.#sendDecision(writes, 'discard'),
-        },
-      ]);
-    const keys = this.#releasableKeys;
-    const reviewAll = {
-      label: `Review ${this.#hasMoreWrites ? 'the oldest' : 'all'} ${keys.length} of this patient`,
-      run: () => this.#loadStep(keys),
-    };
-    return [
-      ...(keys.length > 1 ? [reviewAll] : []),
-      { label: 'Discard', className: 'danger', run: confirmDiscard },
-    ];
+  #describeChange(shown, latest) {
+    if (latest.status !== shown.status) {
+      return this.#describeDiscard(latest);
+    }
+    const [shownKeys, latestKeys] = [new Set(listKeys(shown)), new Set(listKeys(latest))];
+    if ([...shownKeys].some((key) => !latestKeys.has(key))) {
+      return 'A colleague has discarded or purged a write of this group.';
+    }
+    return latestKeys.size > shownKeys.size
+      ? 'A further write of this group has arrived.'
+      : 'The records have changed during the review.';
+  }
+
+  /** @param {HeldReview} review a discarded write */
+  #describeDiscard({ discardedBy = '', discardedAt }) {
+    return this.#describeDecision(discardedBy, 'discarded', discardedAt);
   }
 
   /**
-   * @param {HeldWriteDetail[]} writes more than one only for a release
-   * @param {Decision} decision
-   * @param {string} [onConflict]
+   * @param {string} actor
+   * @param {string} verb
+   * @param {string | undefined} time
+   */
+  #describeDecision(actor, verb, time) {
+    const subject =
+      actor === this.#api.getUser() ? 'You have already' : `A colleague decided first: ${actor}`;
+    return `${subject} ${verb} this write, ${formatTime(time)}.`;
+  }
+
+  /**
+   * Returns the step for a write that the server no longer has as a held or discarded one.
+   *
    * @returns {Promise<Step>}
    */
-  async #sendDecision(writes, decision, onConflict) {
-    const keys = getKeys(writes);
-    const check = { onConflict, version: Math.min(...writes.map(({ version }) => version)) };
-    const path =
-      decision === 'release' ? this.#getPath(decision) : this.#getPath(...keys, decision);
-    const body = { release: { keys, ...check }, copy: check, discard: {} }[decision];
+  async #createDecidedStep() {
+    const event = await findLastDecision(this.#api, this.#write);
+    const verb = DECISION_VERBS[event?.action ?? ''];
+    const notice =
+      event && verb
+        ? this.#describeDecision(event.actor, verb, event.at)
+        : 'This write is no longer stored for review: it was released, or its data was purged.';
+    return { title: this.#title, notice, content: '' };
+  }
+
+  /**
+   * @param {HeldReview} review
+   * @returns {Step}
+   */
+  #createDecisionStep(review, notice = '') {
+    if (review.status === 'discarded') {
+      const run = () => this.#createPurgeStep(review);
+      return this.#createStep(review, notice, [{ label: 'Purge', className: 'danger', run }]);
+    }
+    const { group } = review;
+    const quantity = group.length === 1 ? '' : ` all ${group.length}`;
+    const discard = this.#createConfirmedAction(
+      review,
+      `Discard${quantity}`,
+      'A discard cannot be undone. The chart stays as it is, and the text stays readable under Discarded.',
+      () => this.#discardGroup(review),
+    );
+    const verb = needsCopy(review) ? 'Copy' : 'Release';
+    const label = `${verb}${quantity} ${hasConflicts(review) ? 'and overwrite' : 'to the chart'}`;
+    const sendRelease = () => this.#releaseGroup(review);
+    const risks = listRisks(review).join(' ');
+    const release = risks
+      ? this.#createConfirmedAction(review, label, risks, sendRelease)
+      : { label, className: 'primary', run: () => this.#runDecision(review, sendRelease) };
+    return this.#createStep(review, notice, [discard, release]);
+  }
+
+  /**
+   * Returns an action that shows `warning`, and calls `sendDecision` only after a confirmation.
+   *
+   * @param {HeldReview} review
+   * @param {string} label
+   * @param {string} warning
+   * @param {() => Promise<Step>} sendDecision
+   * @returns {Action}
+   */
+  #createConfirmedAction(review, label, warning, sendDecision) {
+    const actions = [
+      { label: 'Back', run: () => this.#createDecisionStep(review) },
+      {
+        label: `Yes, ${label.toLowerCase()}`,
+        className: 'danger',
+        run: () => this.#runDecision(review, sendDecision),
+      },
+    ];
+    return { label, className: 'danger', run: () => this.#createStep(review, warning, actions) };
+  }
+
+  /**
+   * @param {HeldReview} review a discarded write
+   * @returns {Step}
+   */
+  #createPurgeStep(review) {
+    // The element keeps its text if the step is shown again after an error.
+    const input = Object.assign(document.createElement('input'), { maxLength: 256 });
+    const run = () => this.#runDecision(review, () => this.#purgeWrite(input.value.trim()));
+    const step = this.#createStep(
+      review,
+      "A purge erases this text from the server and from its author's tablet. It cannot be undone.",
+      [{ label: 'Purge permanently', className: 'danger', run }],
+    );
+    const field = html`<label class="actions">Reference (optional) ${input}</label>`;
+    return { ...step, content: [field, step.content] };
+  }
+
+  /**
+   * Calls `sendDecision` unless `review` is outdated. The server refuses new conflicts and a release
+   * of a part of a group, but neither a discard of a part nor a changed field without a conflict.
+   *
+   * @param {HeldReview} review
+   * @param {() => Promise<Step>} sendDecision
+   * @returns {Promise<Step>}
+   */
+  async #runDecision(review, sendDecision) {
+    const prefix = 'Your decision was not applied. ';
     try {
-      const response = /** @type {Result & {results?: Result[]}} */ (
-        await this.#api.sendChange('POST', path, body)
-      );
-      const content =
-        decision === 'discard'
-          ? renderAlert('success', 'Discarded. The chart is unchanged.')
-          : (response.results ?? [response]).map((result) => renderResult(result, onConflict));
-      return { title: this.#title, content };
+      const changeStep = await this.#findChangeStep(review, await this.#readReview(), prefix);
+      return changeStep ?? (await sendDecision());
     } catch (error) {
       if (!(error instanceof ProblemError && [404, 409].includes(error.status))) {
         throw error;
       }
-      const { conflicts, detail = error.message } = error.problem;
-      const cause = conflicts ? 'the chart was edited during the review' : detail;
-      return await this.#loadStep(keys, `Nothing changed: ${cause}.`);
+      const latest = await this.#readReview();
+      return (
+        (await this.#findChangeStep(review, latest, prefix)) ??
+        this.#createDecisionStep(latest ?? review, `${prefix}The server answered ${error.message}.`)
+      );
     } finally {
       this.#onDecision();
     }
   }
+
+  /**
+   * @param {'release' | 'copy' | 'discard'} decision
+   * @param {HeldReview} review
+   */
+  async #sendGroupDecision(decision, review, options = {}) {
+    const path = joinPath('patients', review.patient, 'held', decision);
+    const body = { keys: listKeys(review), ...options };
+    return /** @type {{results: Result[]}} */ (await this.#api.sendChange('POST', path, body));
+  }
+
+  /** @param {HeldReview} review */
+  async #releaseGroup(review) {
+    const { results } = await this.#sendGroupDecision(
+      needsCopy(review) ? 'copy' : 'release',
+      review,
+      { version: review.version, onConflict: hasConflicts(review) ? 'overwrite' : undefined },
+    );
+    if (results.some(({ duplicate }) => duplicate)) {
+      return this.#createDecidedStep();
+    }
+    const [first, last] = [results[0]?.version, results.at(-1)?.version];
+    return this.#createOutcomeStep(
+      `Applied as ${first === last ? `version ${first}` : `versions ${first} to ${last}`}.`,
+    );
+  }
+
+  /** @param {HeldReview} review */
+  async #discardGroup(review) {
+    await this.#sendGroupDecision('discard', review);
+    // The response is the same if another request has discarded the writes first.
+    const latest = await this.#readReview().catch(() => undefined);
+    return latest && latest.discardedBy !== this.#api.getUser()
+      ? this.#createDecisionStep(latest, this.#describeDiscard(latest))
+      : this.#createOutcomeStep('Discarded. The chart is unchanged.');
+  }
+
+  /**
+   * @param {string} reference
+   * @returns {Promise<Step>}
+   */
+  async #purgeWrite(reference) {
+    const { patient, key } = this.#write;
+    const body = { scope: 'write', patient, key, reference: reference || undefined };
+    const { changed } = /** @type {{changed: boolean}} */ (
+      await this.#api.sendChange('POST', 'purges', body)
+    );
+    const text = 'Purged. No node serves the text, and the next sweep erases it from their disks.';
+    return changed
+      ? { title: this.#title, content: renderAlert('success', text) }
+      : this.#createDecidedStep();
+  }
+
+  /**
+   * Returns a step that reports a decision, and offers the patient's oldest remaining held write.
+   *
+   * @param {string} text
+   * @returns {Promise<Step>}
+   */
+  async #createOutcomeStep(text) {
+    const step = { title: this.#title, content: renderAlert('success', text) };
+    const query = { patient: this.#write.patient, limit: 1 };
+    const page = await readListing(this.#api, 'held', query).catch(() => undefined);
+    const next = /** @type {HeldWrite | undefined} */ (page?.items[0]);
+    if (!next) {
+      return step;
+    }
+    const run = () => new Review(this.#api, next, this.#onDecision).#loadFirstStep();
+    return {
+      ...step,
+      notice: 'This patient has a further held write.',
+      closeLabel: 'Close',
+      actions: [{ label: 'Review the next', className: 'primary', run }],
+    };
+  }
+}
+
+/** @param {HeldReview} review */
+function needsCopy({ group }) {
+  return group.some(({ action }) => action === 'copy');
+}
+
+/** @param {HeldReview} review */
+function hasConflicts({ group }) {
+  return group.some(({ conflicts }) => conflicts.length > 0);
 }
 
 /**
- * @param {Result} result
- * @param {string} [onConflict]
- */
-function renderResult({ version, duplicate }, onConflict) {
-  const scope = onConflict === 'keep' ? ', except where the chart had newer values' : '';
-  return duplicate
-    ? renderAlert('info', `Already applied by an earlier request, as version ${version}.`)
-    : renderAlert('success', `Applied as version ${version}${scope}.`);
-}
-
-/** @param {HeldWrite} write */
-function isExpired({ reason }) {
-  return reason === 'key_expired';
-}
-
-/** @param {HeldWrite[]} writes */
-function getKeys(writes) {
-  return writes.map(({ key }) => key);
-}
-
-/**
- * Omits the patient's version, which also changes with writes to other fields.
+ * Returns a sentence for each effect of a release that needs a confirmation.
  *
- * @param {HeldWriteDetail[]} writes
+ * @param {HeldReview} review
  */
-function encodeContent(writes) {
-  return JSON.stringify(writes.map((write) => ({ ...write, version: undefined })));
+function listRisks(review) {
+  const risks = review.records.flatMap(({ record, current, result }) => {
+    if (current && !result) {
+      return `This deletes record ${record}.`;
+    }
+    const removed = Object.keys(current ?? {}).filter((name) => !Object.hasOwn(result ?? {}, name));
+    return removed.length > 0
+      ? `This removes ${formatCount(removed.length, 'field')} from record ${record}.`
+      : [];
+  });
+  if (hasConflicts(review)) {
+    risks.unshift(
+      'This overwrites each change marked as a conflict, which the author had not seen.',
+    );
+  }
+  if (needsCopy(review)) {
+    risks.push(
+      'A copy is entered under your name. Check that the chart lacks it, and that the result is right without anything that it was built on.',
+    );
+  }
+  return risks;
 }

@@ -1,0 +1,190 @@
+import { html, nothing } from 'lit-html';
+import { formatCount, formatTime } from './format.js';
+import { renderAlert, renderBadge } from './view.js';
+
+/**
+ * @typedef {import('./held-write.js').Conflict} Conflict
+ * @typedef {import('./held-write.js').GroupWrite} GroupWrite
+ * @typedef {import('./held-write.js').HeldReview} HeldReview
+ * @typedef {import('./held-write.js').Operation} Operation
+ * @typedef {import('./held-write.js').Origin} Origin
+ * @typedef {import('./held-write.js').RecordPreview} RecordPreview
+ */
+
+/** @type {Record<string, [label: string, explanation: string]>} */
+const REASONS = {
+  access_revoked: ['Access lost', 'Its author had lost access to the patient when it arrived.'],
+  device_revoked: ['Device revoked', 'It came from a revoked device.'],
+  conflict: ['Conflict', 'It would have replaced a value that its author had not seen.'],
+  depends_on_held: ['Dependent write', 'It builds on a write that was not in the chart.'],
+  base_lost: [
+    'Base lost',
+    'Its author saw a change that the server has lost in a restore from a backup.',
+  ],
+  record_deleted: ['Record deleted', 'It writes to a record that had been deleted.'],
+  record_not_found: ['Record missing', 'It updates a record that did not exist.'],
+  record_purged: ['Record purged', 'It also wrote to a purged record. That part is erased.'],
+  key_expired: [
+    'Key expired',
+    'It is so old that the server cannot tell whether it was applied before.',
+  ],
+  discarded: ['Discarded', 'It is not in the chart, and stays readable until it is purged.'],
+};
+const OPERATION_VERBS = { create: 'Writes', update: 'Changes', delete: 'Deletes' };
+
+/** @param {Origin} write */
+export function renderReasonBadge({ reason }) {
+  const label = REASONS[reason]?.[0] ?? reason.replaceAll('_', ' ');
+  return renderBadge(reason === 'discarded' ? 'neutral' : 'warning', label);
+}
+
+/**
+ * Renders a discarded write, or the records and the writes of a group.
+ *
+ * @param {HeldReview} review
+ */
+export function renderReview(review) {
+  const { status, admissionTeam, group, records } = review;
+  if (status === 'discarded') {
+    return html`<p>
+        Discarded by <strong>${review.discardedBy}</strong>, ${formatTime(review.discardedAt)}.
+      </p>
+      <article class="held-write">${renderWrite(review)}</article>`;
+  }
+  const groupTitle = `${formatCount(group.length, 'held write')}, decided together in this order`;
+  return html`${admissionTeam && html`<p>A release also admits this new patient to team ${admissionTeam}.</p>`}
+    <h3>Result</h3>
+    <section class="held-write" aria-label="Result">
+      ${records.map((record) => renderRecord(record, review))}
+    </section>
+    <h3>${group.length === 1 ? 'Held write' : groupTitle}</h3>
+    <ol class="group" aria-label="Writes">
+      ${group.map(
+        (write, index) =>
+          html`<li class="held-write">
+            ${renderWrite(write, group.length === 1 ? '' : `${index + 1}. `)}
+            ${renderMissingDependencies(write)}
+          </li>`,
+      )}
+    </ol>`;
+}
+
+/**
+ * Renders every field of a record before and after the release.
+ *
+ * @param {RecordPreview} preview
+ * @param {HeldReview} review
+ */
+function renderRecord({ record, current, result }, { group, version }) {
+  const currentValues = new Map(Object.entries(current ?? {}));
+  const resultValues = new Map(Object.entries(result ?? {}));
+  const conflicts = group
+    .flatMap((write) => write.conflicts)
+    .filter((conflict) => conflict.record === record);
+  // A conflicting field that was removed, and that a later write removes again, has neither value.
+  const names = new Set([
+    ...currentValues.keys(),
+    ...resultValues.keys(),
+    ...conflicts.flatMap(({ field }) => field ?? []),
+  ]);
+  /** @param {string} [field] absent for the whole record */
+  const renderConflicts = (field) => {
+    const texts = conflicts
+      .filter((conflict) => conflict.field === field)
+      .map((conflict) => describeLastChange(conflict, version));
+    return [...new Set(texts)].map(
+      (text) => html`<p class="last-change">${renderBadge('error', 'conflict')} ${text}</p>`,
+    );
+  };
+  const renderRow = (/** @type {string} */ name) => {
+    const [currentValue, resultValue] = [currentValues.get(name), resultValues.get(name)];
+    const isChanged = JSON.stringify(currentValue) !== JSON.stringify(resultValue);
+    return html`<tr>
+      <th scope="row">${name}</th>
+      <td>${renderValue(currentValue, 'not set')}${renderConflicts(name)}</td>
+      <td class=${isChanged ? 'changed' : nothing}>${renderValue(resultValue, 'removed')}</td>
+    </tr>`;
+  };
+  const effect = current ? (result ? '' : 'is deleted') : result ? 'is created' : 'stays absent';
+  return html`<table>
+    <caption>
+      Record
+      <code>${record}</code>
+      ${effect} ${renderConflicts()}
+    </caption>
+    <thead>
+      <tr>
+        <th>Field</th>
+        <th>In the chart now</th>
+        <th>Afterwards</th>
+      </tr>
+    </thead>
+    <tbody>
+      ${[...names].map(renderRow)}
+    </tbody>
+  </table>`;
+}
+
+/**
+ * @param {Conflict} conflict
+ * @param {number} patientVersion a higher version is that of a write of the group
+ */
+function describeLastChange({ version, user, changedAt }, patientVersion) {
+  if (version > patientVersion) {
+    return 'Also changed by an earlier write of this group, which the later author had not seen';
+  }
+  return user
+    ? `Last changed by ${user}, ${formatTime(changedAt)}`
+    : `Last changed in version ${version}, whose author and time are not recorded`;
+}
+
+/** @param {Origin & {operations: Operation[]}} write */
+function renderWrite(write, numberText = '') {
+  const { key, user, device, reason, heldAt, operations } = write;
+  return html`<p>
+      ${numberText}Written by <strong>${user}</strong>${device ? ` on device ${device}` : ''}, and
+      received ${formatTime(heldAt)}.
+    </p>
+    <p>${renderReasonBadge(write)} ${REASONS[reason]?.[1]}</p>
+    ${operations.map(renderOperation)}
+    <code class="key">${key}</code>`;
+}
+
+/** @param {GroupWrite} write */
+function renderMissingDependencies({ missingDependencies: keys }) {
+  const text = `It builds on ${formatCount(keys.length, 'write')} that the chart lacks, as after a discard: ${keys.join(', ')}.`;
+  return keys.length > 0 ? renderAlert('warning', text) : nothing;
+}
+
+/** @param {Operation} operation */
+function renderOperation({ op, record, set = {}, unset = [] }) {
+  /** @type {(name: string, value?: unknown) => unknown} */
+  const renderRow = (name, value) =>
+    html`<tr>
+      <th scope="row">${name}</th>
+      <td>${renderValue(value, 'removed')}</td>
+    </tr>`;
+  return html`<table>
+    <caption>
+      ${OPERATION_VERBS[op]} record
+      <code>${record}</code>
+    </caption>
+    <tbody>
+      ${Object.entries(set).map(([name, value]) => renderRow(name, value))}
+      ${unset.map((name) => renderRow(name))}
+    </tbody>
+  </table>`;
+}
+
+/**
+ * @param {unknown} value
+ * @param {string} absenceText
+ */
+function renderValue(value, absenceText) {
+  if (value === undefined) {
+    return html`<em class="value hint">${absenceText}</em>`;
+  }
+  return typeof value === 'string' && value.trim()
+    ? html`<span class="value text">${value}</span>`
+    : html`<code class="value">${JSON.stringify(value)}</code>`;
+}
