@@ -66,7 +66,7 @@ runs in sequence differed by 70%. These are microseconds per write in three runs
 
 **The target of no added CPU is missed for writes with entries:** they cost about 0.5 µs more to parse and 0.3 µs more to decide, on one node.
 Followers get no `after`. The leader decides a chained write twice, first to find what it must load; ignoring unacknowledged dependencies
-in that pass, as these runs did, gained nothing measurable. It was reverted, because the second pass then lacked loads and rerouted writes.
+in that pass, as these runs did, gained nothing measurable. It was reverted, because the second pass could then lack a load and reroute the write.
 
 ## Left
 

@@ -38,7 +38,7 @@ final class ResultCheck {
           new Finding(
               response.path("missingRecords").size()
                   == Set.copyOf(listTexts(body.path("records"))).size(),
-              "the patient has never had these records, whose IDs are now blocked: "
+              "the purge blocks the IDs, but the patient has never had these records: "
                   + String.join(", ", listTexts(response.path("missingRecords")))));
     }
     return response.path("wasSeen").asBoolean(true)

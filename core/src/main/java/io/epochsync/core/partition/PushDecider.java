@@ -6,6 +6,7 @@ import io.epochsync.core.command.Decision;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.patient.HashedEntry;
+import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.WriteView;
@@ -171,14 +172,22 @@ final class PushDecider {
           partition.getHeldListing().prefetchPatient(candidate.mutation.patient(), prefetch);
         }
         followsHold &= candidate.isChained;
-        if (followsHold
-            && mayLoad
-            && WriteRules.hasImplicitDependencies(
-                Objects.requireNonNull(writer).author(), candidate.mutation)) {
+        if (mayLoad && needsImageLater(candidate, decision, followsHold)) {
           partition.store.attempt(prefetch, () -> candidate.copy.getView().getImage());
         }
         followsHold |= decision.isHold();
       }
+    }
+
+    /** Returns whether chaining the decisions can need the image, although this one did not. */
+    private boolean needsImageLater(Candidate candidate, Decision decision, boolean followsHold) {
+      HomeWriter home = Objects.requireNonNull(writer);
+      boolean isExpiringDuplicate =
+          decision instanceof Decision.Respond
+              && candidate.hashed.keyMillis()
+                  < home.timeMillis() - IdempotencyKeys.RETENTION_MILLIS;
+      return isExpiringDuplicate
+          || (followsHold && WriteRules.hasImplicitDependencies(home.author(), candidate.mutation));
     }
 
     /** Advances the views, and decides again what follows another write to the same patient. */
