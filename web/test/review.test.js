@@ -191,6 +191,23 @@ it("ends with a note's final text after the highlighted button", async () => {
   assert.deepEqual(await readFields('visit'), { note: 'Final text.', signed: true });
 });
 
+it('highlights no release of a save that a write outside its group may correct', async () => {
+  await pushHeldEdits({
+    'unlinked-1': ['letter', { note: 'Draft.' }],
+    'unlinked-2': ['letter', { note: 'Final text.' }],
+  });
+  await openReview('unlinked-1');
+  await dialog.getByText('may not be the final one: unlinked-2.').waitFor();
+  assert.equal(await dialog.locator('.primary').count(), 0);
+
+  for (const name of ['Release to the chart', 'Yes, release to the chart', 'Review the next']) {
+    await getButton(dialog, name).click();
+  }
+  await confirmRiskyDecision(page, 'Release and overwrite', 'Applied as');
+
+  assert.deepEqual(await readFields('letter'), { note: 'Final text.' });
+});
+
 it('overwrites only the values that the review has shown', async () => {
   await pushHeldEdits({ racing: ['order', { dose: '20 mg' }] });
   await openReview('racing');

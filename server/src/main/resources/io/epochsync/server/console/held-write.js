@@ -1,6 +1,6 @@
 // The held writes of one patient, as the API returns them.
 import { hasStatus, joinPath } from './admin-api.js';
-import { readListing } from './listing.js';
+import { MAX_LISTING_LIMIT, readListing } from './listing.js';
 
 /**
  * @typedef {Record<string, unknown>} Fields
@@ -17,7 +17,7 @@ import { readListing } from './listing.js';
  * @typedef {import('./admin-api.js').AdminApi} AdminApi
  */
 
-const AUDIT_LIMIT = 10_000;
+const OVERLAP_SEARCH_LIMIT = 50;
 
 /**
  * Returns undefined if the write was released or purged.
@@ -43,11 +43,39 @@ export async function readReview(api, { patient, key }) {
  * @param {HeldWrite} write
  */
 export async function findLastDecision(api, { patient, key }) {
-  const query = { patient, limit: AUDIT_LIMIT };
+  const query = { patient, limit: MAX_LISTING_LIMIT };
   const page = await readListing(api, 'audit', query, 'events').catch(() => undefined);
   return /** @type {AuditEvent[] | undefined} */ (page?.items)?.findLast(
     (event) => event.key === key,
   );
+}
+
+/**
+ * Returns a warning if a held write outside the group of `review` may write to its records. Saves
+ * that state neither a base nor a dependency are in separate groups, also if one corrects another.
+ *
+ * @param {AdminApi} api
+ * @param {HeldReview} review
+ */
+export async function findOverlapWarning(api, review) {
+  const groupKeys = new Set(listKeys(review));
+  const query = {
+    patient: review.patient,
+    limit: Math.min(groupKeys.size + OVERLAP_SEARCH_LIMIT + 1, MAX_LISTING_LIMIT),
+  };
+  const { items } = await readListing(api, 'held', query);
+  const others = /** @type {HeldWrite[]} */ (items).filter(({ key }) => !groupKeys.has(key));
+  if (others.length > OVERLAP_SEARCH_LIMIT || items.length === query.limit) {
+    return 'This patient has many other held writes, which may change the same records.';
+  }
+  const records = new Set(review.records.map(({ record }) => record));
+  const otherReviews = await Promise.all(others.map((write) => readReview(api, write)));
+  const keys = otherReviews.flatMap((other) =>
+    other?.operations.some(({ record }) => records.has(record)) ? other.key : [],
+  );
+  return keys.length > 0
+    ? `Other held writes change the same records, so this result may not be the final one: ${keys.join(', ')}. Decide on the oldest first.`
+    : '';
 }
 
 /** @param {HeldReview} review */

@@ -2,6 +2,7 @@ import { html, nothing } from 'lit-html';
 import { Poller, renderPanel } from './poller.js';
 
 export const PAGE_SIZE = 10;
+export const MAX_LISTING_LIMIT = 10_000;
 
 /**
  * @template Item

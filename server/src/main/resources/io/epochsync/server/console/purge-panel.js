@@ -2,7 +2,7 @@ import { html, nothing } from 'lit-html';
 import { repeat } from 'lit-html/directives/repeat.js';
 import { joinPath } from './admin-api.js';
 import { formatCount, formatTime } from './format.js';
-import { Listing, PAGE_SIZE, readListing } from './listing.js';
+import { Listing, MAX_LISTING_LIMIT, PAGE_SIZE, readListing } from './listing.js';
 import { renderBadge, renderTable } from './view.js';
 
 /**
@@ -15,7 +15,6 @@ import { renderBadge, renderTable } from './view.js';
  * @typedef {import('./listing.js').Page<Purge>} PurgePage
  */
 
-const SCAN_PAGE_SIZE = 10_000;
 const TEXTS = {
   title: 'Purges',
   searchLabel: 'Patient ID, purge ID or reference',
@@ -82,7 +81,7 @@ export class PurgePanel {
     /** @type {PurgePage | undefined} */
     let page;
     do {
-      page = await this.#readPurges(SCAN_PAGE_SIZE, page?.next);
+      page = await this.#readPurges(MAX_LISTING_LIMIT, page?.next);
       matches.push(...page.items.filter(isMatch));
     } while (page.next);
     return matches;

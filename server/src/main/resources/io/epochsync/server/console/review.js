@@ -2,7 +2,13 @@ import { html } from 'lit-html';
 import { joinPath, ProblemError } from './admin-api.js';
 import { showLoadedStep } from './dialog.js';
 import { formatCount, formatTime } from './format.js';
-import { findLastDecision, hasSameContent, listKeys, readReview } from './held-write.js';
+import {
+  findLastDecision,
+  findOverlapWarning,
+  hasSameContent,
+  listKeys,
+  readReview,
+} from './held-write.js';
 import { readListing } from './listing.js';
 import { renderReview } from './review-view.js';
 import { renderAlert } from './view.js';
@@ -26,6 +32,8 @@ const DECISION_VERBS = {
  * a discarded one. A decision names all keys that its step shows, and the version that it shows.
  */
 export class Review {
+  /** As of the time at which the review was opened. */
+  #overlapWarning = '';
   #api;
   #write;
   #title;
@@ -55,6 +63,9 @@ export class Review {
     const review = await this.#readReview();
     if (!review) {
       return this.#createDecidedStep();
+    }
+    if (review.status === 'held') {
+      this.#overlapWarning = await findOverlapWarning(this.#api, review);
     }
     const isNewlyDiscarded = review.status !== this.#write.status;
     return this.#createDecisionStep(review, isNewlyDiscarded ? this.#describeDiscard(review) : '');
@@ -161,11 +172,11 @@ export class Review {
     const verb = needsCopy(review) ? 'Copy' : 'Release';
     const label = `${verb}${quantity} ${hasConflicts(review) ? 'and overwrite' : 'to the chart'}`;
     const sendRelease = () => this.#releaseGroup(review);
-    const risks = listRisks(review).join(' ');
+    const risks = [...listRisks(review), this.#overlapWarning].join(' ').trim();
     const release = risks
       ? this.#createConfirmedAction(review, label, risks, sendRelease)
       : { label, className: 'primary', run: () => this.#runDecision(review, sendRelease) };
-    return this.#createStep(review, notice, [discard, release]);
+    return this.#createStep(review, notice || this.#overlapWarning, [discard, release]);
   }
 
   /**
