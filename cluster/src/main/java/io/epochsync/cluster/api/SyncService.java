@@ -22,7 +22,9 @@ public interface SyncService {
     /** The response is one page. */
     JSON,
     /** The response is a stream of pages. */
-    BINARY
+    BINARY,
+    /** As {@link #BINARY} with states instead of changes, for clients that cannot decode blocks. */
+    BINARY_STATES
   }
 
   /** A write, and the records of which the tablet stores its text. */
@@ -50,10 +52,4 @@ public interface SyncService {
 
   /** Sends {@link GatedResponse.Frames} to {@code channel}, or fails it. */
   void pull(Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel);
-
-  /**
-   * Answers a client that cannot decode blocks: with one binary page of what it must remove, or
-   * else with an error that names the upgrade.
-   */
-  void pullForOutdatedClient(Caller caller, PullRequest request, ResponseChannel channel);
 }

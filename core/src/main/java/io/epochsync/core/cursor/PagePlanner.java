@@ -85,7 +85,30 @@ public final class PagePlanner {
   }
 
   public PagePlan planPage(StartPosition start) {
-    boolean isComplete =
+    boolean isComplete = planStates(start);
+    firstChangeOffset = offset;
+    long changeStartOffset = offset;
+    isComplete = isComplete && planChanges();
+    return createPlan(!isComplete, offset - changeStartOffset);
+  }
+
+  /** Plans a page without changes. A scan of the changed patients replaces them. */
+  public PagePlan planPageOfStates(StartPosition start) {
+    boolean isComplete = planStates(start);
+    long headOffset = team.getFeed().getHeadOffset();
+    if (isComplete && offset < headOffset) {
+      String detail = "the client library cannot decode changes; upgrade it to 0.3.0 or later";
+      startScan(new Event.Resync(ResyncReason.TOMBSTONE_HORIZON_PASSED, null, detail), offset);
+      offset = headOffset;
+      isComplete = planScan();
+    }
+    firstChangeOffset = offset;
+    return createPlan(!isComplete, 0);
+  }
+
+  /** Plans every stage before the changes, and returns whether they all fit in the page. */
+  private boolean planStates(StartPosition start) {
+    boolean hasAllRemovals =
         switch (start) {
           case StartPosition.Head _ -> startAtHead();
           case StartPosition.Beginning _ ->
@@ -94,11 +117,7 @@ public final class PagePlanner {
           case StartPosition.Invalid _ -> startTeamResync(createInvalidCursorResync());
           case StartPosition.At at -> resume(at.cursor());
         };
-    isComplete = isComplete && planScan() && planGains();
-    firstChangeOffset = offset;
-    long changeStartOffset = offset;
-    isComplete = isComplete && planChanges();
-    return createPlan(!isComplete, offset - changeStartOffset);
+    return hasAllRemovals && planScan() && planGains();
   }
 
   /** Returns a page with only the removals that {@code start} lacks, or null if it lacks none. */

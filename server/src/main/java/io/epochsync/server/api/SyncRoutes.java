@@ -199,18 +199,15 @@ final class SyncRoutes {
             body.getFlag("follow"),
             body.hasMember("store") ? body.getIdentifier("store") : null,
             body.getFlag("isErasurePending"));
+    service.get().pull(caller, pull, selectEncoding(request), channel);
+  }
+
+  private static SyncService.PageEncoding selectEncoding(Request request) {
     if (request.acceptsOnlyOutdatedFrames()) {
-      service.get().pullForOutdatedClient(caller, pull, channel);
-      return;
+      return SyncService.PageEncoding.BINARY_STATES;
     }
-    service
-        .get()
-        .pull(
-            caller,
-            pull,
-            request.acceptsFrames()
-                ? SyncService.PageEncoding.BINARY
-                : SyncService.PageEncoding.JSON,
-            channel);
+    return request.acceptsFrames()
+        ? SyncService.PageEncoding.BINARY
+        : SyncService.PageEncoding.JSON;
   }
 }

@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -122,9 +121,10 @@ class ApiTest {
   }
 
   @Test
-  void outdatedClientGetsWhatItMustDropAndThenAnError() throws Exception {
+  void outdatedClientGetsRemovalsAndStatesInsteadOfChanges() throws Exception {
     node.createTeam("outdated", "nurse", "leaving", "first");
     node.createTeam("outdated", "nurse", "staying", "first");
+    node.createTeam("outdated", "nurse", "unchanged", "first");
     String token = node.createDeviceToken("nurse", "tablet");
     String path = "POST /v1/teams/outdated/pull";
     String cursor = node.callSuccessfully(path, "", token).get("cursor").asText();
@@ -133,35 +133,35 @@ class ApiTest {
         "{'mutations':[{'key':'k','patient':'staying','operations':[{'op':'delete','record':'chart'}]}]}");
     node.callAsAdmin("PUT /v1/admin/patients/leaving/teams", "{'teams':[]}");
 
-    Page page = pullAsOutdatedClient(cursor, token);
-    assertThat(page.events())
+    Page removals = pullAsOutdatedClient(cursor, token);
+    assertThat(removals.events())
         .containsExactly(new Event.RemovePatient("leaving", Event.RemoveReason.ACCESS_REVOKED));
-    assertThat(page.hasMore()).isTrue();
-    HttpResponse<String> refusal =
-        node.sendRequest(
-            path,
-            "{'cursor':'" + page.cursor() + "'}",
-            token,
-            Map.of("Accept", Frame.OUTDATED_MEDIA_TYPE));
-    assertThat(refusal.statusCode()).isEqualTo(400);
-    assertThat(refusal.body()).contains("upgrade the client library");
+    Page states = pullAsOutdatedClient(removals.cursor(), token);
+    assertThat(states.events()).hasSize(2);
+    assertThat(((Event.Resync) states.events().getFirst()).reason())
+        .isEqualTo(Event.ResyncReason.TOMBSTONE_HORIZON_PASSED);
+    assertThat((Event.State) states.events().getLast())
+        .extracting(Event.State::patient, Event.State::version)
+        .containsExactly("staying", 1L);
+    assertThat(states.hasMore()).isFalse();
+    assertThat(pullAsOutdatedClient(states.cursor(), token).events()).isEmpty();
 
     node.callAsAdmin("DELETE /v1/admin/teams/outdated/members/nurse", "");
     assertThat(pullAsOutdatedClient(cursor, token).events())
         .containsExactly(new Event.RemoveTeam(Event.RemoveReason.MEMBERSHIP_REVOKED));
-    node.callAsAdmin("PUT /v1/admin/teams/outdated/members/nurse", "");
-    assertThat(pullAsOutdatedClient(cursor, token).events())
-        .extracting(event -> ((Event.Resync) event).reason())
-        .containsExactly(Event.ResyncReason.MEMBERSHIP_CHANGED);
   }
 
+  /** Returns the first page of the response. */
   private Page pullAsOutdatedClient(String cursor, String token) throws Exception {
-    String body = "{'cursor':'" + cursor + "','follow':true}";
+    String body = "{'cursor':'" + cursor + "'}";
     try (InputStream stream = node.openStream("outdated", body, token, Frame.OUTDATED_MEDIA_TYPE)) {
       ByteBuffer bytes = ByteBuffer.wrap(stream.readAllBytes());
       FrameReader reader = new FrameReader();
-      return FrameCodec.decodePage(
-          Stream.generate(() -> reader.readFrame(bytes)).takeWhile(Objects::nonNull).toList());
+      List<Frame> frames = new ArrayList<>();
+      do {
+        frames.add(reader.readFrame(bytes));
+      } while (frames.getLast().type() != Frame.Type.PAGE_END);
+      return FrameCodec.decodePage(frames);
     }
   }
 

@@ -221,7 +221,8 @@ public final class Workload {
             .startPull(
                 selectNode(),
                 drawPageBytes(),
-                choices.selectElement(List.of(SyncService.PageEncoding.values())),
+                choices.selectElement(
+                    List.of(SyncService.PageEncoding.JSON, SyncService.PageEncoding.BINARY)),
                 choices.drawBoolean(0.2))
             .socket();
     varySpeed(socket);

@@ -130,13 +130,6 @@ public final class NodeSyncService implements SyncService {
   @Override
   public void pull(
       Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel) {
-    context.loop.execute(
-        () -> new Pull(caller, request, encoding, false, channel).start(context, spill));
-  }
-
-  @Override
-  public void pullForOutdatedClient(Caller caller, PullRequest request, ResponseChannel channel) {
-    context.loop.execute(
-        () -> new Pull(caller, request, PageEncoding.BINARY, true, channel).start(context, spill));
+    context.loop.execute(() -> new Pull(caller, request, encoding, channel).start(context, spill));
   }
 }

@@ -26,7 +26,6 @@ record Pull(
     Caller caller,
     PullRequest request,
     SyncService.PageEncoding encoding,
-    boolean isOutdatedClient,
     ResponseChannel channel) {
   private static final GatedTransmission.Sender NO_CONTINUATION =
       new GatedTransmission.Sender() {
@@ -85,7 +84,7 @@ record Pull(
   }
 
   boolean isStream() {
-    return encoding == SyncService.PageEncoding.BINARY;
+    return encoding != SyncService.PageEncoding.JSON;
   }
 
   boolean hasExpired(DataContext context) {
@@ -99,17 +98,6 @@ record Pull(
             caller.hasToken()
                 ? "the token's exp has passed"
                 : "a pull without a token gets only the removals after a valid cursor"));
-  }
-
-  void refuseOutdatedClient() {
-    channel.fail(
-        new ApiException(
-            ErrorCode.INVALID_REQUEST,
-            "upgrade the client library to 0.3.0 or later: it accepts "
-                + Frame.OUTDATED_MEDIA_TYPE
-                + ", but the server sends changes only as "
-                + Frame.MEDIA_TYPE
-                + " or JSON"));
   }
 
   /** Removes the team from a tablet that has a cursor, and refuses any other. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.GatedTransmission;
@@ -174,10 +175,6 @@ final class PullSession implements GatedTransmission.Sender {
       pull.refuseExpiredToken();
       return;
     }
-    if (plan.isEmpty() && pull.isOutdatedClient()) {
-      pull.refuseOutdatedClient();
-      return;
-    }
     if (plan.isEmpty() && context.loop.getMonotonicMillis() < quietUntilMillis) {
       position = new StartPosition.At(plan.cursor());
       waitForNews();
@@ -251,14 +248,14 @@ final class PullSession implements GatedTransmission.Sender {
 
   /** A tablet applies only whole pages, so removals get a page that waits for no data. */
   private PagePlan planNextPage(Team team) {
-    if (isLimitedToRemovals()) {
+    if (hasExpired) {
       return createPlanner(team).planWithoutData(position);
     }
     PagePlan removals = createPlanner(team).planRemovalsOnly(position);
     if (removals != null && pull.isStream() && isBehindHead(team)) {
       return removals;
     }
-    PagePlan plan = createPlanner(team).planPage(position);
+    PagePlan plan = planDataPage(team);
     boolean delaysRemovals =
         plan.scope().hasRecordData()
             && (pull.isStream() || selectQueue(plan).isBusy() || !isMemoryAvailable(plan));
@@ -318,8 +315,10 @@ final class PullSession implements GatedTransmission.Sender {
     return team;
   }
 
-  private boolean isLimitedToRemovals() {
-    return hasExpired || pull.isOutdatedClient();
+  private PagePlan planDataPage(Team team) {
+    return pull.encoding() == SyncService.PageEncoding.BINARY_STATES
+        ? createPlanner(team).planPageOfStates(position)
+        : createPlanner(team).planPage(position);
   }
 
   /** Plans again, because the team can change while the page waits for its turn. */
@@ -328,11 +327,7 @@ final class PullSession implements GatedTransmission.Sender {
       return completedFuture(Optional.empty());
     }
     PagePlan plan =
-        state.store.findLoaded(
-            () ->
-                isLimitedToRemovals()
-                    ? planNextPage(team)
-                    : createPlanner(team).planPage(position));
+        state.store.findLoaded(() -> hasExpired ? planNextPage(team) : planDataPage(team));
     if (plan == null || (memory == null && !isMemoryAvailable(plan))) {
       return completedFuture(Optional.empty());
     }
@@ -357,7 +352,7 @@ final class PullSession implements GatedTransmission.Sender {
 
   private void sendPage(PageBuilder.BuiltPage page) {
     PagePlan plan = page.plan();
-    boolean isLast = !pull.isStream() || isLimitedToRemovals() || !(plan.hasMore() || isFollowing);
+    boolean isLast = !pull.isStream() || hasExpired || !(plan.hasMore() || isFollowing);
     List<Frame> frames = new ArrayList<>(page.frames().size() + 1);
     frames.addAll(page.frames());
     frames.add(
