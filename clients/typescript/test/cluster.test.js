@@ -192,6 +192,35 @@ for (const [scope, records, expectedRecords] of [
   });
 }
 
+it('confirms the removal of a team only after its erasure', async (context) => {
+  const { team, user, patient, openDevice } = await createScenario(context);
+  const store = await openSqliteStore(':memory:');
+  const lagging = await openDevice('lagging', { store });
+  const clients = [lagging, await openDevice('erasing')];
+  const waitForPendingDevices = (expectedDevices) =>
+    waitUntil(async () => {
+      const path = `/v1/admin/patients/${patient}/pending-devices`;
+      const { pendingDevices } = await cluster.sendRequest('GET', path);
+      assert.deepEqual(
+        pendingDevices.map(({ device }) => device),
+        expectedDevices,
+      );
+    });
+  await Promise.all(clients.map((client) => client.sync()));
+  await cluster.sendRequest('DELETE', `/v1/admin/teams/${team}/members/${user}`);
+  await waitForPendingDevices(['erasing', 'lagging']);
+
+  const erasureCheck = context.mock.method(store, 'isErasureComplete', () => false);
+  for (const client of clients) {
+    await client.sync();
+  }
+  await waitForPendingDevices(['lagging']);
+
+  erasureCheck.mock.restore();
+  await lagging.sync();
+  await waitForPendingDevices([]);
+});
+
 for (const [description, isReassigned] of [
   ['its own', false],
   ['a reassigned', true],

@@ -32,6 +32,8 @@ export type PullOutcome = 'current' | 'removed' | 'backlog' | 'incomplete';
 export class PullState {
   /** Whether the team had a gap and has not been current since. */
   isRepairing = false;
+  /** Whether the server may list this store as having a copy of the team. */
+  isRegistered = false;
   /** What the team has received since it was last current. */
   private counters = { stateCount: 0, changeCount: 0, byteCount: 0 };
 
@@ -73,8 +75,12 @@ export async function pullTeam(
       new PageWriter(attempt, team, replica.getCursor(team), queue.listApplied()),
   );
   const requestCursor = writer.cursor;
-  // It is read after the cursor, so it covers each removal that the cursor would confirm.
-  const isErasurePending = await database.isErasurePending();
+  // It is read after the cursor, so it covers each removal that the cursor would confirm. After a
+  // gap, the store has a copy but no cursor.
+  const isErasurePending =
+    (await database.isErasurePending()) ||
+    (requestCursor === null && (await database.read(({ replica }) => replica.teams.has(team))));
+  pull.isRegistered = true;
   const request = {
     cursor: requestCursor,
     store: await database.read(({ device }) => device.storeId),
@@ -94,7 +100,7 @@ export async function pullTeam(
           throw outcome.error;
         }
         if (outcome.type !== 'applied') {
-          return outcome.type === 'stale' ? 'incomplete' : 'removed';
+          return outcome.type === 'stale' ? 'incomplete' : await getRemovalOutcome(attempt);
         }
         lastPage = page;
         listeners.emit('progress', { team, ...pull.recordPage(page) });
@@ -132,7 +138,8 @@ export async function pullTeam(
       requestCursor === null
     ) {
       await writer.storeBatches([[NOT_A_MEMBER_PAGE]]).next();
-      return 'removed';
+      pull.isRegistered = isErasurePending;
+      return isErasurePending ? getRemovalOutcome(attempt) : 'removed';
     }
     if (isTokenMissing(error) && requestCursor !== null) {
       await pullRemovals(attempt, team);
@@ -146,4 +153,9 @@ export async function pullTeam(
     }
     throw error;
   }
+}
+
+/** A pull without a cursor confirms the removal of a team, at once or in a later session. */
+async function getRemovalOutcome({ database }: Attempt): Promise<PullOutcome> {
+  return (await database.isErasurePending()) ? 'removed' : 'incomplete';
 }

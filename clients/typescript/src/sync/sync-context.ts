@@ -23,6 +23,13 @@ export class SyncContext {
     this.topology = new Topology(config.baseUrls);
   }
 
+  /** Returns the teams that this client has pulled, except those whose removal it has confirmed. */
+  listRegisteredTeams(): string[] {
+    return [...this.teamStates].flatMap(([team, { pull }]) =>
+      team !== undefined && pull.isRegistered ? [team] : [],
+    );
+  }
+
   getTeamState(team: string | undefined): { pull: PullState; push: PushState } {
     const state = this.teamStates.get(team) ?? {
       pull: new PullState(this.config.maxPageBytes),

@@ -105,11 +105,16 @@ export class SyncSession {
     return teams.length > 0;
   }
 
-  /** Pulls every stored team and every listed one. */
+  /** Pulls every stored team, every listed one, and each whose removal can now be confirmed. */
   private async startPulls(): Promise<void> {
     const { database, topology } = this.context;
     const storedTeams = await database.read(({ replica }) => [...replica.teams.keys()]);
-    [...storedTeams, ...topology.listTeams()].sort().forEach((team) => this.pulls.startPull(team));
+    const registeredTeams = (await database.isErasurePending())
+      ? []
+      : this.context.listRegisteredTeams();
+    [...storedTeams, ...topology.listTeams(), ...registeredTeams]
+      .sort()
+      .forEach((team) => this.pulls.startPull(team));
   }
 
   private async startPushes(): Promise<void> {

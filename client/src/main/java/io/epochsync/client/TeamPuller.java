@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * generation. If the client is following, it then keeps the stream open or polls.
  *
  * <p>After a purge it erases the files and pulls once more, because presenting the new cursor is
- * what confirms the purge to the server. While an erasure fails, its pulls confirm nothing.
+ * what confirms the purge to the server. A pull without a cursor confirms the removal of the team.
+ * While an erasure fails, its pulls confirm nothing.
  *
  * <p>If it gets no valid token, it pulls only the removals, for which the cursor is enough.
  *
@@ -38,7 +39,7 @@ final class TeamPuller extends RequestLoop {
   /** The generation of the latest request that reached the head of the feed. */
   long currentGeneration;
 
-  /** Whether access to the team is lost, after which this puller is discarded. */
+  /** Whether the team's removal is confirmed, after which this puller is discarded. */
   boolean isTeamRemoved;
 
   private final String team;
@@ -123,8 +124,10 @@ final class TeamPuller extends RequestLoop {
     isWaitingForPoll = false;
     storageFailure = null;
     hasUnconfirmedPurge = false;
-    isErasurePending = !pageProcessor.tryEraseRemovedData();
+    boolean isErased = pageProcessor.tryEraseRemovedData();
     answeredCursor = context.store.getCursor(team);
+    // After a gap, the store has a copy but no cursor.
+    isErasurePending = !isErased || (answeredCursor == null && isTeamStored());
     // While the supplier fails, the removals do not wait for its timeout.
     Identity tokenlessOwner =
         needsTokenlessPull || (!isTokenless && context.tokenSource.getProblem() != null)
@@ -212,7 +215,7 @@ final class TeamPuller extends RequestLoop {
     if (outcome instanceof PageOutcome.Applied) {
       recordProgress(page);
     } else if (outcome instanceof PageOutcome.TeamRemoved) {
-      recordTeamRemoval();
+      isAtHead = false;
       cancel();
     } else {
       isAtHead = false;
@@ -235,26 +238,14 @@ final class TeamPuller extends RequestLoop {
       isAtHead = false;
       pause((long) (context.runtime.random().nextDouble() * 1000));
     } else if (isAtHead && !hasUnconfirmedPurge) {
-      markCurrent();
-      if (context.isFollowing) {
-        pause(pollIntervalMillis);
-        isWaitingForPoll = true;
-      }
+      finishPoll();
     }
   }
 
   @Override
   void handleRefusal(String baseUrl, Problem problem) {
     if (answeredCursor == null && problem.hasCode(ErrorCode.FORBIDDEN)) {
-      if (context.store.listTeams().contains(team)) {
-        handlePage(
-            new Page(
-                Collections.singletonList(
-                    new Event.RemoveTeam(Event.RemoveReason.MEMBERSHIP_REVOKED)),
-                null,
-                false));
-      }
-      recordTeamRemoval();
+      handleDenial();
     } else if (problem.hasCode(ErrorCode.UNAUTHENTICATED)) {
       handleMissingToken(baseUrl, problem);
     } else {
@@ -296,12 +287,32 @@ final class TeamPuller extends RequestLoop {
     }
   }
 
-  /**
-   * Access may have been granted again since a request of an earlier generation, so that repeats.
-   */
-  private void recordTeamRemoval() {
-    isTeamRemoved = requestGeneration == context.generation;
-    isAtHead = false;
+  private void handleDenial() {
+    if (isTeamStored()) {
+      handlePage(
+          new Page(
+              Collections.singletonList(
+                  new Event.RemoveTeam(Event.RemoveReason.MEMBERSHIP_REVOKED)),
+              null,
+              false));
+    } else if (isErasurePending) {
+      finishPoll();
+    } else {
+      // Access may have been granted again since a request of an earlier generation, which repeats.
+      isTeamRemoved = requestGeneration == context.generation;
+    }
+  }
+
+  private boolean isTeamStored() {
+    return context.store.listTeams().contains(team);
+  }
+
+  private void finishPoll() {
+    markCurrent();
+    if (context.isFollowing) {
+      pause(pollIntervalMillis);
+      isWaitingForPoll = true;
+    }
   }
 
   private static boolean isPurge(Event event) {

@@ -217,9 +217,16 @@ final class WriteQueue {
     resyncedPatients.computeIfAbsent(team, unused -> new HashSet<>()).addAll(patients);
   }
 
-  /** Returns whether a write keeps text only because a resync may bring its patient back. */
+  /** Returns whether a write has text of a patient whose purge no pull would report. */
   boolean hasTextOfMissingPatients() {
-    return store.getWrites().listWrites().stream().anyMatch(this::hasServerTextWithoutCopy);
+    return store.getWrites().listWrites().stream()
+        .anyMatch(
+            write ->
+                !write.mutation().operations().isEmpty()
+                    && !hasCopy(write)
+                    && (write.result() == null || write.result().reason() != Reason.FORBIDDEN)
+                    && store.getWrites().listWrites(write.mutation().patient()).stream()
+                        .noneMatch(this::isAdmissionToStoredTeam));
   }
 
   /** Handles the patients that a resync did not bring back, inside its last page's transaction. */
@@ -331,11 +338,14 @@ final class WriteQueue {
     }
   }
 
+  private boolean isAdmissionToStoredTeam(LocalWrite write) {
+    String team = write.getAdmissionTeam();
+    return team != null && store.listTeams().contains(team);
+  }
+
   private boolean needsStatusCheck(LocalWrite write) {
     if (write.isQueued()) {
-      return !hasCopy(write)
-          && !(write.createsUndeliveredPatient()
-              && store.listTeams().contains(write.mutation().team()));
+      return !hasCopy(write) && !isAdmissionToStoredTeam(write);
     }
     return write.hasStatus(Status.HELD)
         || (write.hasStatus(Status.REJECTED) && !write.mutation().operations().isEmpty());
@@ -399,13 +409,11 @@ final class WriteQueue {
 
   /** Returns whether {@code write} has text that the server has too, of a patient that is lost. */
   private boolean mustEraseOperations(LocalWrite write) {
-    return hasServerTextWithoutCopy(write)
+    return write.isHeldOrDiscarded()
+        && !write.mutation().operations().isEmpty()
+        && !hasCopy(write)
         && resyncedPatients.values().stream()
             .noneMatch(patients -> patients.contains(write.mutation().patient()));
-  }
-
-  private boolean hasServerTextWithoutCopy(LocalWrite write) {
-    return write.isHeldOrDiscarded() && !write.mutation().operations().isEmpty() && !hasCopy(write);
   }
 
   /** Returns whether an open stream might never deliver the page that includes the write. */

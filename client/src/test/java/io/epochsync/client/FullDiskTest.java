@@ -81,6 +81,7 @@ final class FullDiskTest extends ScriptedClientTest {
     disk.maxRowChanges = 10;
     CompletableFuture<Void> sync = startSync();
     transport.getOpen(PULL).respond(REMOVAL);
+    expectRemovalConfirmation();
     assertSucceeded(sync);
     assertThat(storage.load().copies()).isEmpty();
     assertThat(storage.load().teams()).isEmpty();

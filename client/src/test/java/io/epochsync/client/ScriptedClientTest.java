@@ -112,6 +112,17 @@ abstract class ScriptedClientTest {
     transport.getOpen(TEAMS).respond(200, NORTH);
   }
 
+  void refusePull() {
+    transport.getOpen(PULL).respond(403, "{'code':'forbidden'}");
+  }
+
+  void expectRemovalConfirmation() {
+    assertThat(transport.getOpen(PULL).getBody())
+        .contains("store")
+        .doesNotContain("cursor", "isErasurePending");
+    refusePull();
+  }
+
   long measureDelayMillis(String path) {
     long delayMillis = 0;
     for (scheduler.advance(0); transport.listOpen(path).isEmpty(); scheduler.advance(1)) {

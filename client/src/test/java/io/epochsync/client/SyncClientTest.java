@@ -191,9 +191,33 @@ final class SyncClientTest extends ScriptedClientTest {
     CompletableFuture<Void> sync = startSync();
     transport.getOpen(PULL).respond(createPage("c2", createPulseChange(5, 65)));
     scheduler.advance(0);
-    transport.getOpen(PULL).respond(403, "{'code':'forbidden'}");
-    assertSucceeded(sync);
+    assertThat(transport.getOpen(PULL).getBody()).contains("isErasurePending");
+    refusePull();
     assertThat(storage.load().copies()).isEmpty();
+    expectRemovalConfirmation();
+    assertSucceeded(sync);
+  }
+
+  @Test
+  void confirmsTeamRemovalOnlyWhenNoWriteHasItsText() {
+    String key = writePulse(72);
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'rejected','reason':'invalid'}]}");
+    transport.getOpen(PULL).respond(REMOVAL);
+    while (!sync.isDone()) {
+      transport
+          .listOpen(STATUS)
+          .forEach(call -> call.respond(200, "{'results':[{'status':'unknown'}]}"));
+      assertThat(transport.getOpen(PULL).getBody()).contains("isErasurePending");
+      refusePull();
+      scheduler.advance(0);
+    }
+
+    client.dismissWrite(key);
+    sync = client.sync(Duration.ofMinutes(1));
+    transport.getOpen(TEAMS).respond(200, "{'teams':[]}");
+    expectRemovalConfirmation();
+    assertSucceeded(sync);
   }
 
   @Test

@@ -393,9 +393,7 @@ public final class Partition {
               .advancePurges(advance.purgeCount(), advance.stage(), timeMillis);
       case Command.RecordSyncs batch -> applyCommand(batch.toPulls(), timeMillis);
       case Command.RecordPulls batch ->
-          batch
-              .syncs()
-              .forEach(sync -> getOrCreateTeam(sync.team()).getDeviceRegistry().recordSync(sync));
+          batch.syncs().forEach(sync -> getOrCreateTeam(sync.team()).recordSync(sync));
       case Command.Truncate truncate ->
           getOrCreateTeam(truncate.team()).getFeed().truncate(truncate.offset());
     }

@@ -48,7 +48,7 @@ public final class DeviceRegistry {
 
   /**
    * Returns the last syncs after {@code position}, in order of user, device and store. It includes
-   * the stores that were told to remove the team.
+   * the stores that have removed the team.
    */
   public Stream<DeviceSync> streamDevicesAfter(String position) {
     return devices.streamValuesAfter(position).map(RowValue::getRow);
@@ -77,6 +77,10 @@ public final class DeviceRegistry {
   /** Replicas report pulls in any order, so neither the epoch nor the time goes back. */
   public void recordSync(DeviceSync reported) {
     DeviceSync sync = limitStores(reported);
+    if (sync.kind() == DeviceSync.Kind.REMOVAL_CONFIRMED && findStoreWithCopy(sync) == null) {
+      // Any user can send such a pull for any team.
+      return;
+    }
     // A store that arrives with a cursor has pulled before, when its client sent no store ID.
     boolean isUpgraded =
         sync.store() != null

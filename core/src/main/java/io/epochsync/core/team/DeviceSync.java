@@ -29,7 +29,12 @@ public record DeviceSync(
 
   /** What a pull says about its sender. See {@link io.epochsync.protocol.PullRequest}. */
   public record Sender(
-      Author reader, @Nullable String store, @Nullable String client, boolean isErasurePending) {}
+      Author reader, @Nullable String store, @Nullable String client, boolean isErasurePending) {
+    /** A client that names no store may keep removed text, as those of 0.1.0 and 0.2.0 do. */
+    boolean promisesErasure() {
+      return store != null && !isErasurePending;
+    }
+  }
 
   /** The order of the constants is part of the storage format. */
   public enum Kind {
@@ -39,23 +44,30 @@ public record DeviceSync(
     CONFIRMED,
     /** As {@link #REMOVAL_SENT} in entries of feature level 1, which delete the device's row. */
     TEAM_REMOVED,
-    /** The pull was answered with the removal of the team. */
-    REMOVAL_SENT
+    /** In entries of feature level 2, the pull was answered with the removal of the team. */
+    REMOVAL_SENT,
+    /** The store has lost the team, and has erased its copy. */
+    REMOVAL_CONFIRMED
   }
 
-  /** Describes a pull of {@code team} from {@code position}, on a replica that is current. */
-  public static DeviceSync ofPull(
+  /**
+   * Describes a pull of {@code team} from {@code position}, on a replica that is current. Returns
+   * null if the pull proves neither that the store has a copy nor that it has erased one.
+   */
+  public static @Nullable DeviceSync ofPull(
       Partition partition, Team team, Sender sender, StartPosition position, long timeMillis) {
     Kind kind = Kind.CONFIRMED;
     long epoch = 0;
-    if (sender.isErasurePending) {
-      // The store still has whatever it had, so the pull confirms epoch 0.
-    } else if (team.findDenial(sender.reader) != null) {
-      kind = Kind.REMOVAL_SENT;
-    } else if (!position.hasCursor()) {
+    if (team.findDenial(sender.reader) != null && !(position instanceof StartPosition.At)) {
+      if (position.hasCursor() || !sender.promisesErasure()) {
+        return null;
+      }
+      kind = Kind.REMOVAL_CONFIRMED;
+    } else if (!position.hasCursor() && !sender.isErasurePending) {
       kind = Kind.STARTED;
       epoch = team.getAccessEpoch();
     } else if (position instanceof StartPosition.At(Cursor cursor)
+        && sender.promisesErasure()
         && partition.hasInHistory(cursor.timeline())) {
       epoch = cursor.accessEpoch();
     }
@@ -76,7 +88,7 @@ public record DeviceSync(
     return new DeviceSync(team, reader, kind, accessEpoch, timeMillis, null, client);
   }
 
-  /** Returns false if the device was told to remove the team. */
+  /** Returns false if the store has removed the team. */
   public boolean hasCopy() {
     return kind == Kind.STARTED || kind == Kind.CONFIRMED;
   }

@@ -192,6 +192,15 @@ public final class Team extends Persistent {
     return recentScanOffset;
   }
 
+  /**
+   * Ignores a confirmed removal that a new grant has overtaken, as the store may have a new copy.
+   */
+  public void recordSync(DeviceSync sync) {
+    if (sync.kind() != DeviceSync.Kind.REMOVAL_CONFIRMED || findDenial(sync.reader()) != null) {
+      getDeviceRegistry().recordSync(sync);
+    }
+  }
+
   public void grantMembership(String user, List<String> revokedDevices) {
     putMember(
         new Member(

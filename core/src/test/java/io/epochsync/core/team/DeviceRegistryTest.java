@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class DeviceRegistryTest {
+  private static final String STORE = "store";
+
   private final TestCluster cluster = new TestCluster();
   private final TestReplica replica = cluster.getLeader(NORTH);
   private final TestReader reader = cluster.createReader(NORTH);
@@ -38,11 +40,50 @@ final class DeviceRegistryTest {
     recordPull(new StartPosition.At(reader.getCursor()));
     recordPull(beforePurge);
     assertThat(reloadEpochs()).containsExactly(2L);
+  }
 
+  @Test
+  void teamRemovalIsConfirmedOnlyByAnErasedStoreWithoutCursor() {
+    cluster.assignPatient("p1", NORTH);
+    reader.pullAll();
+    StartPosition position = new StartPosition.At(reader.getCursor());
+    recordPull(position);
     cluster.setMembership(NORTH, NURSE, false);
-    assertThat(reloadEpochs()).containsExactly(2L);
-    recordPull(beforePurge);
+
+    recordPull(position);
+    recordPull(new StartPosition.Invalid());
+    recordPull(STORE, true, new StartPosition.Beginning());
+    recordPull(null, false, new StartPosition.Beginning());
+    recordPull("other", false, new StartPosition.Beginning());
+    assertThat(reloadEpochs()).containsExactly(1L);
+    assertThat(cluster.getTeam(NORTH).getDeviceRegistry().streamDevicesAfter("")).hasSize(1);
+
+    recordPull(new StartPosition.Beginning());
     assertThat(reloadEpochs()).isEmpty();
+  }
+
+  @Test
+  void lateConfirmationOfATeamRemovalKeepsANewCopyListed() {
+    cluster.setMembership(NORTH, NURSE, false);
+    DeviceSync confirmation = describePull(STORE, false, new StartPosition.Beginning());
+    cluster.setMembership(NORTH, NURSE, true);
+    recordPull(new StartPosition.Beginning());
+
+    cluster.commitCommand(NORTH.partition(), new Command.RecordPulls(List.of(confirmation)));
+
+    assertThat(reloadEpochs()).hasSize(1);
+  }
+
+  @Test
+  void pullWithoutStoreConfirmsNothing() {
+    cluster.assignPatient("p1", NORTH);
+    recordPull(null, false, new StartPosition.Beginning());
+    cluster.purgePatient("p1");
+    reader.pullAll();
+
+    recordPull(null, false, new StartPosition.At(reader.getCursor()));
+
+    assertThat(reloadEpochs()).containsExactly(1L);
   }
 
   @Test
@@ -61,7 +102,7 @@ final class DeviceRegistryTest {
   void eachStoreConfirmsSeparatelyAndOnlyAfterItsErasure() {
     cluster.assignPatient("p1", NORTH);
     reader.pullAll();
-    recordPull(new StartPosition.At(reader.getCursor()));
+    recordPull(null, false, new StartPosition.At(reader.getCursor()));
     recordPull("upgraded", false, new StartPosition.At(reader.getCursor()));
     recordPull("new", false, new StartPosition.Beginning());
     cluster.purgePatient("p1");
@@ -83,18 +124,23 @@ final class DeviceRegistryTest {
   }
 
   private void recordPull(StartPosition position) {
-    recordPull(null, false, position);
+    recordPull(STORE, false, position);
   }
 
   private void recordPull(String store, boolean isErasurePending, StartPosition position) {
-    DeviceSync sync =
-        DeviceSync.ofPull(
-            cluster.getLeader(NORTH).getPartition(),
-            cluster.getTeam(NORTH),
-            new DeviceSync.Sender(NURSE, store, null, isErasurePending),
-            position,
-            cluster.getTimeMillis());
-    cluster.commitCommand(NORTH.partition(), new Command.RecordPulls(List.of(sync)));
+    DeviceSync sync = describePull(store, isErasurePending, position);
+    if (sync != null) {
+      cluster.commitCommand(NORTH.partition(), new Command.RecordPulls(List.of(sync)));
+    }
+  }
+
+  private DeviceSync describePull(String store, boolean isErasurePending, StartPosition position) {
+    return DeviceSync.ofPull(
+        cluster.getLeader(NORTH).getPartition(),
+        cluster.getTeam(NORTH),
+        new DeviceSync.Sender(NURSE, store, null, isErasurePending),
+        position,
+        cluster.getTimeMillis());
   }
 
   private List<Long> reloadEpochs() {

@@ -141,8 +141,8 @@ class ApiTest {
     assertThat(((Event.Resync) states.events().getFirst()).reason())
         .isEqualTo(Event.ResyncReason.TOMBSTONE_HORIZON_PASSED);
     assertThat((Event.State) states.events().getLast())
-        .extracting(Event.State::patient, Event.State::version)
-        .containsExactly("staying", 1L);
+        .extracting(Event.State::patient, state -> state.records().isEmpty())
+        .containsExactly("staying", true);
     assertThat(states.hasMore()).isFalse();
     assertThat(pullAsOutdatedClient(states.cursor(), token).events()).isEmpty();
 

@@ -76,9 +76,7 @@ public final class DeviceConfirmations {
     DeviceSync sync =
         DeviceSync.ofPull(replica.getState(), team, sender, position, context.loop.getWallMillis());
     // A removal can follow a first pull that the registry does not have yet.
-    if (team.findDenial(sender.reader()) != null
-        ? position instanceof StartPosition.At
-        : mayBeSignificant(replica.getState(), team, sync)) {
+    if (sync != null && (!sync.hasCopy() || mayBeSignificant(replica.getState(), team, sync))) {
       if (!buffers.containsKey(replica.partition)) {
         scheduleFlush(replica.partition, FLUSH_DELAY_MILLIS);
       }
