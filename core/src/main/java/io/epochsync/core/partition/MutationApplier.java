@@ -52,6 +52,7 @@ final class MutationApplier {
             push.author(),
             partition.getFeatureLevel(),
             decided == null ? timeMillis : decided.timeMillis());
+    long headOffset = team.getFeed().getHeadOffset();
     @Nullable PatientCopy[] copies = team.findCopies(mutations);
     List<WriteOutcome> outcomes = new ArrayList<>(copies.length);
     for (int index = 0; index < copies.length; index++) {
@@ -77,7 +78,9 @@ final class MutationApplier {
             Objects.requireNonNullElse(isPermitted ? findForward(push, copy) : null, REROUTE));
       }
     }
-    partition.listener.onTeamChanged(team);
+    if (team.getFeed().getHeadOffset() > headOffset) {
+      partition.listener.onTeamChanged(team);
+    }
     return createResult(outcomes);
   }
 
