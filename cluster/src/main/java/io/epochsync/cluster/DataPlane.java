@@ -66,6 +66,11 @@ public interface DataPlane {
   /** Any thread may call this method. */
   HeldWriteService getHeldWriteService();
 
+  /** Returns the number of pulls that this node has passed to a follower. */
+  default long getMovedReaderCount() {
+    return 0;
+  }
+
   default List<QueueStatistics> collectQueueStatistics() {
     return List.of();
   }

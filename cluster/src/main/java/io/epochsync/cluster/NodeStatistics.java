@@ -12,6 +12,7 @@ import java.util.List;
  *     peer's
  * @param oldestUnerasedPurgeAgeMillis among the purges in the node's directories; 0 if all are
  *     erased
+ * @param movedReaderCount the pulls that the node has passed to a follower since it started
  */
 public record NodeStatistics(
     int voterCount,
@@ -19,7 +20,8 @@ public record NodeStatistics(
     int stoppedReplicaCount,
     int digestMismatchCount,
     long oldestUnerasedPurgeAgeMillis,
+    long movedReaderCount,
     List<QueueStatistics> queues) {
   /** The statistics of a node that has not joined a cluster. */
-  public static final NodeStatistics EMPTY = new NodeStatistics(0, 0, 0, 0, 0, List.of());
+  public static final NodeStatistics EMPTY = new NodeStatistics(0, 0, 0, 0, 0, 0, List.of());
 }

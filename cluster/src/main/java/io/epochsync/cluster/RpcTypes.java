@@ -25,7 +25,7 @@ public final class RpcTypes {
   public static final int LIST_HELD_WRITES = 39;
   public static final int TRUNCATE_FEEDS = 40;
   public static final int READ_PURGE = 41;
-  public static final int OFFER_READER = 42;
+  public static final int OFFER_READERS = 43;
   public static final int READ_WRITE_STATUSES = 48;
   public static final int EXECUTE_PUSH = 56;
   public static final int FIND_LOST_HISTORIES = 60;

@@ -56,6 +56,9 @@ final class ClusterMetrics implements AutoCloseable {
         .register(registry);
     Gauge.builder("epochsync.state.thread.delay.seconds", () -> delayNanos.getAsLong() / 1e9)
         .register(registry);
+    FunctionCounter.builder(
+            "epochsync.moved.readers", this, metrics -> metrics.statistics.movedReaderCount())
+        .register(registry);
     executor.scheduleWithFixedDelay(
         this::sampleStatistics, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     recordStartupTime(registry);

@@ -14,4 +14,9 @@ interface Call {
   default @Nullable Problem finishAttempt(Response response) {
     return response.problem();
   }
+
+  /** Returns whether the latest attempt has stored a part of the answer. */
+  default boolean hasProgressed() {
+    return false;
+  }
 }

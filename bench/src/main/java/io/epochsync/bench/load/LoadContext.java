@@ -170,12 +170,14 @@ public final class LoadContext {
       long dropStamp = pool.getDropStamp();
       Request request = call.startAttempt();
       Problem problem;
+      boolean isContinuation;
       try {
         Response response = pool.exchange(baseUrl, request);
         problem = call.finishAttempt(response);
         if (problem == null || pool.isClosed()) {
           return response;
         }
+        isContinuation = response.problem() == null && call.hasProgressed();
       } catch (MalformedDataException | CompletionException error) {
         throw new ViolationException(
             Violation.INVALID_RESPONSE, describeFailure(baseUrl, request, error.toString()));
@@ -185,7 +187,11 @@ public final class LoadContext {
         throw new ViolationException(
             problem.isTransient() ? Violation.TIMEOUT : Violation.INVALID_RESPONSE, cause);
       }
-      if (pool.getDropStamp() != dropStamp) {
+      if (isContinuation) {
+        // The client libraries continue a stream that ends after a page at once, at the same node.
+        route.recordSuccess();
+        tally.addCount(Metrics.RETRIES + "stream_ended", 1);
+      } else if (pool.getDropStamp() != dropStamp) {
         tally.addCount(Metrics.RETRIES + "link_dropped", 1);
       } else {
         lastRetryCause.set(cause);

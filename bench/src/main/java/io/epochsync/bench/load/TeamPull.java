@@ -41,6 +41,7 @@ final class TeamPull implements Call {
   private volatile @Nullable String cursor;
   private boolean isFollowing;
   private boolean isCurrent;
+  private boolean hasReceivedPage;
 
   private TeamPull(
       LoadContext context, int tablet, int team, int cursorSlice, @Nullable String cursor) {
@@ -138,6 +139,7 @@ final class TeamPull implements Call {
   @Override
   public Request startAttempt() {
     isCurrent = false;
+    hasReceivedPage = false;
     log.recordRequest(context.clock.getMicros());
     FrameReader reader = new FrameReader();
     return createRequest(
@@ -164,6 +166,11 @@ final class TeamPull implements Call {
     return isCurrent ? null : Objects.requireNonNullElse(problem, INCOMPLETE);
   }
 
+  @Override
+  public boolean hasProgressed() {
+    return hasReceivedPage;
+  }
+
   private static Request createRequest(
       PullRequest pull, String token, Consumer<ByteBuffer> pageStream) {
     return new Request(
@@ -180,6 +187,7 @@ final class TeamPull implements Call {
       Page end = FrameCodec.decodePageEnd(frame, List.of());
       log.recordPageEnd(context.clock.getMicros(), end);
       cursor = end.cursor();
+      hasReceivedPage = true;
       isCurrent = !end.hasMore() || (isFollowing && isCurrent);
     } else {
       log.recordFrame(frame);

@@ -91,6 +91,7 @@ public final class JoinedNode {
         replicas.countStoppedReplicas(),
         replicas.countDigestMismatches(),
         dataPlane.getOldestUnerasedPurgeAgeMillis(),
+        dataPlane.getMovedReaderCount(),
         dataPlane.collectQueueStatistics());
   }
 

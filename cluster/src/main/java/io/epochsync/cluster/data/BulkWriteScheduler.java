@@ -36,6 +36,8 @@ public final class BulkWriteScheduler {
   private final PartitionTable<AdmissionQueue> partitionQueues = new PartitionTable<>();
   private double meanCommandMillis;
   private long unparsedBytes;
+  private int unparsedPushCount;
+  private long drainMillis;
   private long lastBacklogMillis = Long.MIN_VALUE / 2;
 
   BulkWriteScheduler(EventLoop loop, long maxQueuedBytes) {
@@ -50,9 +52,14 @@ public final class BulkWriteScheduler {
   public <T> CompletableFuture<T> submitParse(
       int bodyBytes, RequestDeadline deadline, Supplier<CompletableFuture<T>> parse) {
     unparsedBytes += bodyBytes;
+    unparsedPushCount++;
     return nodeQueue
         .submit(Math.ceilDiv(bodyBytes, BODY_BYTES_PER_WEIGHT), deadline, parse)
-        .whenComplete((_, _) -> unparsedBytes -= bodyBytes);
+        .whenComplete(
+            (_, _) -> {
+              unparsedBytes -= bodyBytes;
+              unparsedPushCount--;
+            });
   }
 
   /** Starts {@code commit} for a command of {@code partition}, which this node leads. */
@@ -67,6 +74,15 @@ public final class BulkWriteScheduler {
   /** Records a live push that was answered {@code delayMillis} after its arrival. */
   public void recordLivePush(long delayMillis) {
     limit.recordLivePush(loop.getMonotonicMillis(), delayMillis);
+  }
+
+  public int getUnparsedPushCount() {
+    return unparsedPushCount;
+  }
+
+  /** Returns the latest estimate of how long the waiting writes will take to start. */
+  public long getDrainMillis() {
+    return drainMillis;
   }
 
   public boolean isPaused() {
@@ -140,7 +156,7 @@ public final class BulkWriteScheduler {
       lastBacklogMillis = nowMillis;
     }
     long waitMillis = nodeQueue.getWaitMillis();
-    long drainMillis = nodeQueue.estimateDrainMillis();
+    drainMillis = nodeQueue.estimateDrainMillis();
     for (AdmissionQueue queue : partitionQueues.values()) {
       waitMillis = Math.max(waitMillis, queue.getWaitMillis());
       drainMillis = Math.max(drainMillis, queue.estimateDrainMillis());

@@ -94,6 +94,9 @@ public final class DataContext {
   /** The pulls on this node that wait for news. */
   public int waitingPullCount;
 
+  /** The readers that this node has redirected to a follower since it started. */
+  public long movedReaderCount;
+
   DataContext(EventLoop loop, RaftHost host, ClusterView view, DataPlaneConfig config) {
     this.loop = loop;
     this.host = host;
@@ -171,13 +174,6 @@ public final class DataContext {
   /** Returns whether the pushes or changes of returning tablets have recently had to wait. */
   public boolean hasWaitingCatchUps() {
     return bulkWrites.hasPushBacklog() || changePages.wasRecentlyBusy();
-  }
-
-  /** Returns the number of pages that wait to be built or written. */
-  public long getBacklogPages() {
-    return pageMemory.getPageCount()
-        + changePages.getQueuedWeight()
-        + resyncPages.getQueuedWeight();
   }
 
   List<QueueStatistics> collectQueueStatistics() {

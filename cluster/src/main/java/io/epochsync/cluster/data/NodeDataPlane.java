@@ -141,6 +141,11 @@ public final class NodeDataPlane implements DataPlane {
   }
 
   @Override
+  public long getMovedReaderCount() {
+    return context.movedReaderCount;
+  }
+
+  @Override
   public List<QueueStatistics> collectQueueStatistics() {
     return context.collectQueueStatistics();
   }

@@ -169,11 +169,6 @@ public final class PageMemory {
     return usedBytes;
   }
 
-  /** Returns the number of responses that wait for their readers or for memory. */
-  public int getPageCount() {
-    return readers.size() + countWaiters();
-  }
-
   /**
    * Returns the size of a page, which shrinks from {@code maxBytes} as half of the budget fills.
    */

@@ -31,12 +31,12 @@ public final class NodeSyncService implements SyncService {
   private static final long PUSH_TIMEOUT_MILLIS = 19_000;
 
   private final DataContext context;
-  private final ReaderSpill spill;
+  private final ReaderBalancer balancer;
   private long pendingPushBytes;
 
   public NodeSyncService(DataContext context) {
     this.context = context;
-    spill = new ReaderSpill(context);
+    balancer = new ReaderBalancer(context);
     context.config.memory().trackUsage(MemoryGrant.PUSHES, () -> pendingPushBytes);
   }
 
@@ -130,6 +130,7 @@ public final class NodeSyncService implements SyncService {
   @Override
   public void pull(
       Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel) {
-    context.loop.execute(() -> new Pull(caller, request, encoding, channel).start(context, spill));
+    context.loop.execute(
+        () -> new Pull(caller, request, encoding, channel).start(context, balancer));
   }
 }

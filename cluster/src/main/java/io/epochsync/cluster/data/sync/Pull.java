@@ -1,7 +1,5 @@
 package io.epochsync.cluster.data.sync;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.GatedResponse;
@@ -37,7 +35,7 @@ record Pull(
       };
 
   /** Finds the team's replica and starts a session on it. */
-  void start(DataContext context, ReaderSpill spill) {
+  void start(DataContext context, ReaderBalancer balancer) {
     StartPosition position = decodePosition(context.cursors);
     String text = request.cursor();
     if (position instanceof StartPosition.Invalid
@@ -47,14 +45,14 @@ record Pull(
       Futures.onComplete(
           context.loop,
           context.view.synchronize(),
-          _ -> startAt(context, spill, decodePosition(context.cursors)),
+          _ -> startAt(context, balancer, decodePosition(context.cursors)),
           this::fail);
     } else {
-      startAt(context, spill, position);
+      startAt(context, balancer, position);
     }
   }
 
-  private void startAt(DataContext context, ReaderSpill spill, StartPosition position) {
+  private void startAt(DataContext context, ReaderBalancer balancer, StartPosition position) {
     if (hasExpired(context) && !(position instanceof StartPosition.At)) {
       refuseExpiredToken();
       return;
@@ -67,14 +65,7 @@ record Pull(
             .thenApply(team -> team.map(found -> context.getReadableReplica(found.partition()))),
         replica ->
             replica.ifPresentOrElse(
-                found ->
-                    Futures.onComplete(
-                        context.loop,
-                        isStream() && !request.follow()
-                            ? spill.admitReader(found, request.team(), position)
-                            : completedFuture(found),
-                        _ -> new PullSession(context, found, this, position).start(),
-                        this::fail),
+                found -> new PullSession(context, balancer, found, this, position).start(),
                 () -> deny(context, Event.RemoveReason.MEMBERSHIP_REVOKED, position)),
         this::fail);
   }

@@ -22,6 +22,7 @@ import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.SizeEstimator;
 import io.epochsync.core.team.Team;
+import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
@@ -53,8 +54,12 @@ final class PullSession implements GatedTransmission.Sender {
   private static final long SMALL_BUILD_ADVANTAGE_MILLIS = 5_000;
   private static final int MAX_STREAM_PAGE_BYTES = 512 << 10;
 
+  final PartitionReplica replica;
+  final ReaderBalancer.ReaderKey readerKey;
   private final DataContext context;
-  private final PartitionReplica replica;
+  private final ReaderBalancer balancer;
+  private final StreamKeepalive keepalive;
+  private final ReaderBacklog.Entry backlogEntry;
   private final Partition state;
   private final Pull pull;
   private final Author reader;
@@ -77,9 +82,21 @@ final class PullSession implements GatedTransmission.Sender {
 
   private EventLoop.@Nullable Timer quietTimer;
 
+  private ReaderBalancer.@Nullable Move pendingMove;
+
+  /** Whether the next page waits in its queue, so that its build has not started. */
+  private boolean isQueued;
+
+  private boolean hasMoved;
+
   private record SentPage(Cursor cursor, boolean hasMore, boolean isLast) {}
 
-  PullSession(DataContext context, PartitionReplica replica, Pull pull, StartPosition position) {
+  PullSession(
+      DataContext context,
+      ReaderBalancer balancer,
+      PartitionReplica replica,
+      Pull pull,
+      StartPosition position) {
     this.context = context;
     this.replica = replica;
     this.pull = pull;
@@ -87,13 +104,22 @@ final class PullSession implements GatedTransmission.Sender {
     state = replica.getState();
     reader = new Author(pull.caller().user(), pull.caller().device());
     teamName = pull.request().team();
+    this.balancer = balancer;
+    readerKey = new ReaderBalancer.ReaderKey(teamName, reader.user(), reader.device());
+    backlogEntry = balancer.backlog.new Entry(this);
     isFollowing = pull.request().follow() && pull.isStream();
     startMillis = context.loop.getMonotonicMillis();
+    keepalive = new StreamKeepalive(context, pull);
     quietUntilMillis = startMillis + pull.request().waitSeconds() * 1000L;
   }
 
   /** Records the pull and sends its first page, once the replica is current. */
   void start() {
+    ApiException redirection = pull.isStream() ? balancer.takeRedirection(readerKey) : null;
+    if (redirection != null) {
+      pull.fail(redirection);
+      return;
+    }
     Futures.onComplete(
         context.loop,
         replica.leases.acquire(),
@@ -113,6 +139,46 @@ final class PullSession implements GatedTransmission.Sender {
         pull::fail);
   }
 
+  boolean isOpen() {
+    return pull.channel().isOpen();
+  }
+
+  /** Returns whether this is a stream at the leader that a follower could continue. */
+  boolean isMovable() {
+    return pull.isStream() && replica.isLeader() && pendingMove == null;
+  }
+
+  /** Ends the response now if its page waits in a queue, and otherwise after that page. */
+  void startMove(ReaderBalancer.Move move) {
+    pendingMove = move;
+    backlogEntry.setUnsentEventCount(0);
+    if (isQueued) {
+      finishMove();
+    }
+  }
+
+  /** Ends the response if a move is pending and not outdated. Returns whether it has moved. */
+  private boolean finishMove() {
+    ApiException redirection =
+        pendingMove == null
+            ? null
+            : balancer.commitMove(readerKey, pendingMove, keepalive.hasSentPage());
+    pendingMove = null;
+    if (redirection != null) {
+      hasMoved = true;
+      failPage(redirection);
+    }
+    return hasMoved;
+  }
+
+  /** Returns the changes and gains after the position, or 0 during a resync. */
+  private long countUnsentEvents(Team team) {
+    return position instanceof StartPosition.At at && at.cursor().scan() == null
+        ? Math.max(0, team.getFeed().getHeadOffset() - at.cursor().offset())
+            + Math.max(0, team.getAccessEpoch() - at.cursor().gainEpoch())
+        : 0;
+  }
+
   /** Continues when the replica has everything that is committed now, and a lease. */
   private void synchronize() {
     Futures.onComplete(context.loop, replica.leases.acquire(), _ -> advance(), pull::fail);
@@ -123,6 +189,11 @@ final class PullSession implements GatedTransmission.Sender {
     SentPage page = requireNonNull(sentPage);
     position = new StartPosition.At(page.cursor);
     long nowMillis = context.loop.getMonotonicMillis();
+    keepalive.recordPage();
+    backlogEntry.recordPage(
+        page.isLast || !page.hasMore
+            ? 0
+            : countUnsentEvents(requireNonNull(state.findTeam(teamName))));
     quietUntilMillis = nowMillis + (page.hasMore ? 0 : HEARTBEAT_MILLIS);
     if (!page.isLast) {
       continueStream(
@@ -157,18 +228,23 @@ final class PullSession implements GatedTransmission.Sender {
 
   private void advance() {
     releaseMemory();
+    backlogEntry.setUnsentEventCount(0);
+    if (hasMoved || !keepalive.tryStop(waiter)) {
+      return;
+    }
     Team team = checkAccess();
-    if (team == null) {
+    if (team == null || finishMove()) {
       return;
     }
     PagePlan plan = state.store.findLoaded(() -> planNextPage(team));
     if (plan == null) {
+      startKeepalive();
       Futures.onComplete(
           context.loop,
           replica.loader.runQuery(
               _ -> team.findDenial(reader) != null || planNextPage(team).hasMore()),
           _ -> advance(),
-          pull::fail);
+          this::failPage);
       return;
     }
     if (plan.isEmpty() && hasExpired) {
@@ -180,16 +256,20 @@ final class PullSession implements GatedTransmission.Sender {
       waitForNews();
       return;
     }
+    if (!plan.isResync() && !hasExpired) {
+      backlogEntry.setUnsentEventCount(countUnsentEvents(team));
+    }
     PageBuilder builder = new PageBuilder(context, replica, plan);
     if (!isMemoryAvailable(plan)) {
+      startKeepalive();
       Futures.onComplete(
           context.loop,
           context.pageMemory.reserve(estimateMemory(plan)),
           reservation -> {
             memory = reservation;
-            sendWhenBuilt(enqueueBuild(team, plan, builder));
+            enqueueBuild(team, plan, builder);
           },
-          pull::fail);
+          this::failPage);
       return;
     }
     PageBuilder.BuiltPage cached = builder.buildFromCache();
@@ -197,17 +277,30 @@ final class PullSession implements GatedTransmission.Sender {
     if (cached != null) {
       reserveMemory(plan);
       sendPage(cached);
-    } else if (queue.isBusy()) {
-      sendWhenBuilt(enqueueBuild(team, plan, builder));
+      return;
+    }
+    startKeepalive();
+    if (queue.isBusy()) {
+      enqueueBuild(team, plan, builder);
     } else {
       reserveMemory(plan);
       sendWhenBuilt(queue.submit(1, builder::build));
     }
   }
 
-  private CompletableFuture<Optional<PageBuilder.BuiltPage>> enqueueBuild(
-      Team team, PagePlan plan, PageBuilder builder) {
-    return selectQueue(plan).submit(1, selectQueueTime(plan, builder), () -> buildPage(team));
+  private void startKeepalive() {
+    if (pull.isStream() && position instanceof StartPosition.At at) {
+      keepalive.start(at.cursor());
+    }
+  }
+
+  private void enqueueBuild(Team team, PagePlan plan, PageBuilder builder) {
+    if (finishMove()) {
+      return;
+    }
+    isQueued = true;
+    sendWhenBuilt(
+        selectQueue(plan).submit(1, selectQueueTime(plan, builder), () -> buildPage(team)));
   }
 
   private void sendWhenBuilt(CompletableFuture<Optional<PageBuilder.BuiltPage>> build) {
@@ -219,7 +312,10 @@ final class PullSession implements GatedTransmission.Sender {
   }
 
   private void failPage(Throwable failure) {
+    isQueued = false;
+    keepalive.tryStop(() -> {});
     releaseMemory();
+    backlogEntry.setUnsentEventCount(0);
     pull.fail(failure);
   }
 
@@ -323,7 +419,8 @@ final class PullSession implements GatedTransmission.Sender {
 
   /** Plans again, because the team can change while the page waits for its turn. */
   private CompletableFuture<Optional<PageBuilder.BuiltPage>> buildPage(Team team) {
-    if (!pull.channel().isOpen() || !replica.isServing(state) || team.findDenial(reader) != null) {
+    isQueued = false;
+    if (hasMoved || !isOpen() || !replica.isServing(state) || team.findDenial(reader) != null) {
       return completedFuture(Optional.empty());
     }
     PagePlan plan =
@@ -351,6 +448,10 @@ final class PullSession implements GatedTransmission.Sender {
   }
 
   private void sendPage(PageBuilder.BuiltPage page) {
+    if (!keepalive.tryStop(waiter)) {
+      releaseMemory();
+      return;
+    }
     PagePlan plan = page.plan();
     boolean isLast = !pull.isStream() || hasExpired || !(plan.hasMore() || isFollowing);
     List<Frame> frames = new ArrayList<>(page.frames().size() + 1);

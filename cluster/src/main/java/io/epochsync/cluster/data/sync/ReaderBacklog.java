@@ -1,0 +1,120 @@
+package io.epochsync.cluster.data.sync;
+
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.DrainRate;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The changes and gained patients that this node still has to send, and the rate at which it sends
+ * them. Resyncs are not included, because they yield to catch-ups. Owned by the event loop.
+ */
+final class ReaderBacklog {
+  /** A shorter pull costs less than the connection and the request that would move it. */
+  static final int MIN_LONG_PULL_EVENTS = 1_000;
+
+  /** A few readers with a backlog are limited by their own links. */
+  private static final int MIN_CONTENDING_READERS = 100;
+
+  private static final long RATE_TIME_CONSTANT_MILLIS = 2_000;
+  private static final long CLEANUP_INTERVAL_MILLIS = 1_000;
+  private static final int MEAN_PULL_COUNT = 64;
+
+  private final DataContext context;
+  private final List<Entry> entries = new ArrayList<>();
+  private final DrainRate drainRate = new DrainRate(RATE_TIME_CONSTANT_MILLIS);
+  private long eventCount;
+  private int longPullCount;
+  private double meanLongPullEvents;
+
+  /** One pull's part of the backlog. */
+  final class Entry {
+    final PullSession session;
+    private long unsentEventCount;
+    private boolean isListed;
+    private boolean wasLong;
+
+    Entry(PullSession session) {
+      this.session = session;
+    }
+
+    long getUnsentEventCount() {
+      return unsentEventCount;
+    }
+
+    boolean isLong() {
+      return unsentEventCount >= MIN_LONG_PULL_EVENTS;
+    }
+
+    void setUnsentEventCount(long count) {
+      longPullCount -= isLong() ? 1 : 0;
+      eventCount += count - unsentEventCount;
+      unsentEventCount = count;
+      longPullCount += isLong() ? 1 : 0;
+      if (isLong() && !wasLong) {
+        wasLong = true;
+        meanLongPullEvents += (count - meanLongPullEvents) / MEAN_PULL_COUNT;
+      }
+      if (count > 0 && !isListed) {
+        if (entries.isEmpty()) {
+          drainRate.restart(context.loop.getMonotonicMillis());
+        }
+        isListed = true;
+        entries.add(this);
+      }
+    }
+
+    /** Records a written page, after which {@code remainingCount} events are unsent. */
+    void recordPage(long remainingCount) {
+      if (remainingCount < unsentEventCount) {
+        drainRate.recordStart(context.loop.getMonotonicMillis(), unsentEventCount - remainingCount);
+        setUnsentEventCount(remainingCount);
+      }
+    }
+  }
+
+  ReaderBacklog(DataContext context) {
+    this.context = context;
+    context.loop.schedule(CLEANUP_INTERVAL_MILLIS, this::dropEndedEntries);
+  }
+
+  /** Returns the entries in the order of their arrival. Some can have no unsent events. */
+  List<Entry> getEntries() {
+    return entries;
+  }
+
+  /** A session gets no call when its connection closes during a transmission. */
+  private void dropEndedEntries() {
+    context.loop.schedule(CLEANUP_INTERVAL_MILLIS, this::dropEndedEntries);
+    entries.removeIf(
+        entry -> {
+          if (entry.unsentEventCount > 0 && !entry.session.isOpen()) {
+            entry.setUnsentEventCount(0);
+          }
+          entry.isListed = entry.unsentEventCount > 0;
+          return !entry.isListed;
+        });
+  }
+
+  /** Returns whether readers wait for this node, so that the measured rate is its capacity. */
+  boolean isContended() {
+    return context.changePages.isBusy() || longPullCount >= MIN_CONTENDING_READERS;
+  }
+
+  /** Includes the pull that follows each waiting bulk push. */
+  long estimateEventCount() {
+    return eventCount + (long) (context.bulkWrites.getUnparsedPushCount() * meanLongPullEvents);
+  }
+
+  /** Returns the recent rate, which is at least 1. */
+  long estimateEventsPerSecond() {
+    return Math.max(1, drainRate.estimateWeightPerSecond(context.loop.getMonotonicMillis()));
+  }
+
+  /** Returns when the backlog will end, if {@code extraEventCount} events are added to it. */
+  long estimateDrainMillis(long extraEventCount, long eventsPerSecond) {
+    return Math.max(
+        context.bulkWrites.getDrainMillis(),
+        (estimateEventCount() + extraEventCount) * 1_000 / eventsPerSecond);
+  }
+}

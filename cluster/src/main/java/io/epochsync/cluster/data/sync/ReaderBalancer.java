@@ -1,0 +1,256 @@
+package io.epochsync.cluster.data.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.team.Team;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the readers of a leader with a long backlog to followers whose backlog is about to end.
+ *
+ * <p>Readers move by team, so that one follower builds the team's blocks. A response that has not
+ * started gets a 421. Any other ends after a page, and the reader's next pull gets the 421. Only a
+ * leader moves a reader, and only once in {@link #MOVE_RETENTION_MILLIS}, so a reader that cannot
+ * reach the follower is served when it returns. Owned by the event loop.
+ */
+final class ReaderBalancer {
+  private static final long INTERVAL_MILLIS = 200;
+
+  /** The leader keeps this much work, because a moved reader would not finish sooner. */
+  private static final long MIN_DRAIN_MILLIS = 1_500;
+
+  /** Building a team's blocks costs as much as sending them to about ten readers. */
+  private static final int MIN_READERS_TO_SPLIT_TEAM = 32;
+
+  private static final long MOVE_RETENTION_MILLIS = 60_000;
+
+  /** A follower's grant says nothing about its load after this time. */
+  private static final long GRANT_LIFETIME_MILLIS = 5_000;
+
+  final ReaderBacklog backlog;
+  private final DataContext context;
+  private final ReaderOffers offers;
+  private final SequencedMap<ReaderKey, Move> movesByReader = new LinkedHashMap<>();
+  private final Set<ReaderKey> returningReaders = new HashSet<>();
+  private final Map<String, Integer> followersByTeam = new HashMap<>();
+  private final Map<Integer, Integer> partitionsByFollower = new HashMap<>();
+  private final Set<Integer> decidingFollowers = new HashSet<>();
+
+  /** Identifies the successive pulls of one team by one device. */
+  record ReaderKey(String team, String user, String device) {}
+
+  record Move(int follower, long grantMillis) {}
+
+  /** The values are in the order in which the teams move to a follower. */
+  private enum Affinity {
+    BUILT_BY_FOLLOWER,
+    UNBUILT,
+    BUILT_BY_LEADER,
+    BUILT_BY_OTHER_FOLLOWER
+  }
+
+  private record TeamReaders(
+      String team, Affinity affinity, long eventCount, List<ReaderBacklog.Entry> entries) {}
+
+  ReaderBalancer(DataContext context) {
+    this.context = context;
+    backlog = new ReaderBacklog(context);
+    offers = new ReaderOffers(context, backlog);
+    context.loop.schedule(INTERVAL_MILLIS, this::offerReaders);
+  }
+
+  /**
+   * Returns the 421 that ends the response of {@code reader}, or null if {@code move} is outdated.
+   * If {@code hasResponseStarted}, the status cannot be sent, so the reader's next pull gets it.
+   */
+  @Nullable ApiException commitMove(ReaderKey reader, Move move, boolean hasResponseStarted) {
+    if (context.loop.getMonotonicMillis() - move.grantMillis > GRANT_LIFETIME_MILLIS) {
+      return null;
+    }
+    context.movedReaderCount++;
+    movesByReader.putLast(reader, move);
+    if (hasResponseStarted) {
+      returningReaders.add(reader);
+    }
+    return createRedirection(move);
+  }
+
+  /** Returns the 421 for the first pull after {@link #commitMove} has ended a stream, or null. */
+  @Nullable ApiException takeRedirection(ReaderKey reader) {
+    return !returningReaders.isEmpty() && returningReaders.remove(reader)
+        ? createRedirection(requireNonNull(movesByReader.get(reader)))
+        : null;
+  }
+
+  private @Nullable ApiException createRedirection(Move move) {
+    if (!context.view.getNodes().contains(move.follower)) {
+      return null;
+    }
+    int localNode = context.view.getLocalNode();
+    return new ApiException(
+        ErrorCode.WRONG_NODE,
+        "node " + move.follower + " has a shorter backlog of pulls than node " + localNode,
+        List.of(context.view.getClientUrl(move.follower), context.view.getClientUrl(localNode)));
+  }
+
+  private void offerReaders() {
+    context.loop.schedule(INTERVAL_MILLIS, this::offerReaders);
+    dropOldMoves();
+    long excessEventCount = estimateExcessEventCount();
+    if (excessEventCount <= 0) {
+      return;
+    }
+    Map<Integer, Long> eventCountsByPartition = new TreeMap<>();
+    for (ReaderBacklog.Entry entry : backlog.getEntries()) {
+      if (isMovable(entry)) {
+        eventCountsByPartition.merge(
+            entry.session.replica.partition, entry.getUnsentEventCount(), Long::sum);
+      }
+    }
+    long eventsPerSecond = backlog.estimateEventsPerSecond();
+    long drainMillis = backlog.estimateDrainMillis(0, eventsPerSecond);
+    for (int follower : context.view.getNodes()) {
+      if (follower != context.view.getLocalNode() && !decidingFollowers.contains(follower)) {
+        // A follower applies a partition's postponed entries for its first offer, so it keeps it.
+        Integer previousPartition = partitionsByFollower.get(follower);
+        eventCountsByPartition.entrySet().stream()
+            .filter(entry -> context.view.getVoterNodes(entry.getKey()).contains(follower))
+            .max(
+                Comparator.comparing(
+                        (Map.Entry<Integer, Long> entry) ->
+                            entry.getKey().equals(previousPartition))
+                    .thenComparing(Map.Entry::getValue))
+            .ifPresent(
+                entry ->
+                    sendOffer(
+                        follower,
+                        new ReaderOffers.Offer(
+                            entry.getKey(),
+                            Math.min(entry.getValue(), excessEventCount),
+                            drainMillis,
+                            eventsPerSecond)));
+      }
+    }
+  }
+
+  private void dropOldMoves() {
+    long expiryMillis = context.loop.getMonotonicMillis() - MOVE_RETENTION_MILLIS;
+    while (!movesByReader.isEmpty()
+        && movesByReader.firstEntry().getValue().grantMillis < expiryMillis) {
+      returningReaders.remove(movesByReader.pollFirstEntry().getKey());
+    }
+    if (movesByReader.isEmpty()) {
+      followersByTeam.clear();
+    }
+  }
+
+  private long estimateExcessEventCount() {
+    return backlog.isContended()
+        ? backlog.estimateEventCount()
+            - backlog.estimateEventsPerSecond() * MIN_DRAIN_MILLIS / 1_000
+        : 0;
+  }
+
+  private boolean isMovable(ReaderBacklog.Entry entry) {
+    return entry.isLong()
+        && entry.session.isMovable()
+        && !movesByReader.containsKey(entry.session.readerKey);
+  }
+
+  private void sendOffer(int follower, ReaderOffers.Offer offer) {
+    decidingFollowers.add(follower);
+    Futures.onComplete(
+        context.loop,
+        offers.sendOffer(follower, offer),
+        eventCount -> {
+          decidingFollowers.remove(follower);
+          if (eventCount > 0) {
+            partitionsByFollower.put(follower, offer.partition());
+            moveReaders(
+                offer.partition(), follower, Math.min(eventCount, estimateExcessEventCount()));
+          }
+        },
+        _ -> decidingFollowers.remove(follower));
+  }
+
+  private void moveReaders(int partition, int follower, long maxEventCount) {
+    long remainingCount = maxEventCount;
+    for (TeamReaders team : listMovableTeams(partition, follower)) {
+      if (remainingCount <= 0) {
+        return;
+      }
+      if (team.affinity == Affinity.BUILT_BY_OTHER_FOLLOWER
+          && team.entries.size() < MIN_READERS_TO_SPLIT_TEAM) {
+        continue;
+      }
+      followersByTeam.put(team.team, follower);
+      int movedCount = 0;
+      // The latest readers would wait longest.
+      for (ReaderBacklog.Entry entry : team.entries.reversed()) {
+        if (remainingCount <= 0 && movedCount >= MIN_READERS_TO_SPLIT_TEAM) {
+          return;
+        }
+        movedCount++;
+        remainingCount -= entry.getUnsentEventCount();
+        entry.session.startMove(new Move(follower, context.loop.getMonotonicMillis()));
+      }
+    }
+  }
+
+  private List<TeamReaders> listMovableTeams(int partition, int follower) {
+    Map<String, List<ReaderBacklog.Entry>> entriesByTeam = new TreeMap<>();
+    for (ReaderBacklog.Entry entry : backlog.getEntries()) {
+      if (entry.session.replica.partition == partition && isMovable(entry)) {
+        entriesByTeam
+            .computeIfAbsent(entry.session.readerKey.team, _ -> new ArrayList<>())
+            .add(entry);
+      }
+    }
+    return entriesByTeam.entrySet().stream()
+        .map(
+            team ->
+                new TeamReaders(
+                    team.getKey(),
+                    findAffinity(
+                        team.getValue().getFirst().session.replica, team.getKey(), follower),
+                    team.getValue().stream()
+                        .mapToLong(ReaderBacklog.Entry::getUnsentEventCount)
+                        .sum(),
+                    team.getValue()))
+        .sorted(
+            Comparator.comparing(TeamReaders::affinity).thenComparingLong(team -> -team.eventCount))
+        .toList();
+  }
+
+  private Affinity findAffinity(PartitionReplica replica, String teamName, int follower) {
+    Integer previousFollower = followersByTeam.get(teamName);
+    if (previousFollower != null) {
+      return previousFollower == follower
+          ? Affinity.BUILT_BY_FOLLOWER
+          : Affinity.BUILT_BY_OTHER_FOLLOWER;
+    }
+    // Every long pull needs the newest block.
+    Team team = replica.getState().findTeam(teamName);
+    return team != null
+            && team.getFeed().listSealedBlocks().stream()
+                .limit(1)
+                .anyMatch(block -> context.builds.findCurrent(block) != null)
+        ? Affinity.BUILT_BY_LEADER
+        : Affinity.UNBUILT;
+  }
+}

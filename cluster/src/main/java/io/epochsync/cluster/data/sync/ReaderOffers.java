@@ -1,0 +1,78 @@
+package io.epochsync.cluster.data.sync;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.core.model.RecordCodec;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The call with which a leader offers a partition's readers to a follower, and the follower's
+ * decision. A follower accepts only when its own backlog is about to end, so a wrong estimate
+ * misplaces at most a few seconds of work. Owned by the event loop.
+ */
+final class ReaderOffers {
+  /** Covers the time in which a follower applies its postponed entries and the readers arrive. */
+  private static final long MAX_FOLLOWER_DRAIN_MILLIS = 4_000;
+
+  /** The follower measures its rate again before it accepts more than this much work. */
+  private static final long MAX_GRANT_MILLIS = 1_000;
+
+  /** Granted events count as backlog for about the time that their readers need to arrive. */
+  private static final long ARRIVAL_MILLIS = 1_000;
+
+  private static final long TIMEOUT_MILLIS = 5_000;
+  private static final RecordCodec<Offer> OFFER_CODEC = RecordCodec.of(Offer.class);
+  private static final RecordCodec<Grant> GRANT_CODEC = RecordCodec.of(Grant.class);
+
+  private final DataContext context;
+  private final ReaderBacklog backlog;
+  private long arrivingEventCount;
+
+  /** {@code drainMillis} and {@code eventsPerSecond} describe the leader's whole node. */
+  record Offer(int partition, long eventCount, long drainMillis, long eventsPerSecond) {}
+
+  private record Grant(long eventCount) {}
+
+  ReaderOffers(DataContext context, ReaderBacklog backlog) {
+    this.context = context;
+    this.backlog = backlog;
+    context.rpc.registerHandler(
+        RpcTypes.OFFER_READERS,
+        (_, bytes) -> decideOffer(OFFER_CODEC.decode(bytes)).thenApply(GRANT_CODEC::encode));
+  }
+
+  /** Returns the number of events that {@code follower} accepts, once it has a lease. */
+  CompletableFuture<Long> sendOffer(int follower, Offer offer) {
+    return context
+        .rpc
+        .call(follower, RpcTypes.OFFER_READERS, OFFER_CODEC.encode(offer), TIMEOUT_MILLIS)
+        .thenApply(bytes -> GRANT_CODEC.decode(bytes).eventCount);
+  }
+
+  private CompletableFuture<Grant> decideOffer(Offer offer) {
+    // The rate of a node without contention is only a lower bound of its capacity.
+    long eventsPerSecond =
+        Math.max(
+            backlog.estimateEventsPerSecond(), backlog.isContended() ? 1 : offer.eventsPerSecond);
+    long spareMillis =
+        Math.min(MAX_FOLLOWER_DRAIN_MILLIS, offer.drainMillis / 2)
+            - backlog.estimateDrainMillis(arrivingEventCount, eventsPerSecond);
+    long eventCount =
+        Math.min(
+            offer.eventCount, Math.min(spareMillis, MAX_GRANT_MILLIS) * eventsPerSecond / 1_000);
+    PartitionReplica replica = context.replicas.get(offer.partition);
+    if (eventCount <= 0 || replica == null || !replica.isServing()) {
+      return completedFuture(new Grant(0));
+    }
+    arrivingEventCount += eventCount;
+    return replica
+        .leases
+        .acquire()
+        .whenComplete(
+            (_, _) -> context.loop.schedule(ARRIVAL_MILLIS, () -> arrivingEventCount -= eventCount))
+        .thenApply(_ -> new Grant(eventCount));
+  }
+}

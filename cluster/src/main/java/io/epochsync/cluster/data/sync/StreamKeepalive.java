@@ -1,0 +1,96 @@
+package io.epochsync.cluster.data.sync;
+
+import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.fence.GatedTransmission;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.cursor.Cursor;
+import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.FrameCodec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends empty pages that repeat the reader's cursor while a stream waits for its next page, so that
+ * the client does not time out. Owned by the event loop.
+ */
+final class StreamKeepalive implements GatedTransmission.Sender {
+  /** Half of the shortest read timeout that the API allows. */
+  private static final long INTERVAL_MILLIS = 10_000;
+
+  /** A page that follows a long silence is normally built within this time. */
+  private static final long MIN_DELAY_MILLIS = 2_000;
+
+  private final DataContext context;
+  private final Pull pull;
+  private EventLoop.@Nullable Timer timer;
+  private long lastPageMillis;
+  private boolean hasSentPage;
+  private boolean isWriting;
+  private @Nullable Runnable continuation;
+
+  StreamKeepalive(DataContext context, Pull pull) {
+    this.context = context;
+    this.pull = pull;
+    lastPageMillis = context.loop.getMonotonicMillis();
+  }
+
+  /** Returns whether the response has started, with a keepalive or any other page. */
+  boolean hasSentPage() {
+    return hasSentPage;
+  }
+
+  void recordPage() {
+    hasSentPage = true;
+    lastPageMillis = context.loop.getMonotonicMillis();
+  }
+
+  /** Sends {@code cursor} after each silent interval, until {@link #tryStop}. */
+  void start(Cursor cursor) {
+    long delayMillis = lastPageMillis + INTERVAL_MILLIS - context.loop.getMonotonicMillis();
+    timer = context.loop.schedule(Math.max(MIN_DELAY_MILLIS, delayMillis), () -> sendPage(cursor));
+  }
+
+  /**
+   * Ends the keepalives, and returns whether the channel can take a page now. If not, {@code retry}
+   * runs when it can, or never if the connection closes.
+   */
+  boolean tryStop(Runnable retry) {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    continuation = isWriting ? retry : null;
+    return !isWriting;
+  }
+
+  @Override
+  public void onWritten() {
+    isWriting = false;
+    if (continuation != null) {
+      continuation.run();
+    }
+  }
+
+  @Override
+  public void onWithdrawn() {
+    onWritten();
+  }
+
+  private void sendPage(Cursor cursor) {
+    if (!pull.channel().isOpen()) {
+      return;
+    }
+    recordPage();
+    start(cursor);
+    if (!isWriting) {
+      isWriting = true;
+      Frame end =
+          FrameCodec.encodePageEnd(
+              context.cursors.encode(cursor, pull.request().team(), pull.caller().user()), true);
+      new GatedTransmission(
+              context, new GatedResponse.Frames(List.of(end), false), null, pull.channel(), this)
+          .start();
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.epochsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.client.Edit;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.model.Author;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.SimulatedCluster;
+import io.epochsync.simulation.cluster.SimulatedNode;
+import io.epochsync.simulation.workload.DirectReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class ReaderBalanceTest {
+  private static final int CHANGE_COUNT = 1_200;
+
+  /** A build that does not end stops counting after 500 ms, so these occupy the queue for 60 s. */
+  private static final int BLOCKING_READER_COUNT = 2_000;
+
+  private final Scenario scenario = new Scenario(1);
+  private final DirectReader blocker = new DirectReader(scenario.cluster, Scenario.NURSE, "south");
+  private final List<DirectReader> readers = new ArrayList<>();
+
+  @BeforeEach
+  void createReadersWithBacklog() {
+    scenario.importPatient("p1", "north");
+    scenario.importPatient("p2", "north");
+    scenario.awaitResult(
+        scenario.administrator.setMembership("south", Scenario.NURSE.user(), true));
+    scenario.pullEvents(blocker, scenario.leader);
+    scenario.importPatient("p3", "south");
+    scenario.awaitResult(scenario.pushRecord(scenario.leader, "p3", "visit"));
+    for (int index = 0; index < 5; index++) {
+      DirectReader reader = createReader("tablet" + index);
+      scenario.pullEvents(reader, scenario.leader);
+      readers.add(reader);
+    }
+    for (int start = 0; start < CHANGE_COUNT; start += 100) {
+      scenario.awaitResult(
+          scenario.cluster.pushMutations(
+              scenario.leader,
+              SimulatedCluster.ADMINISTRATOR,
+              IntStream.range(start, start + 100).mapToObj(this::createMutation).toList()));
+    }
+  }
+
+  @Test
+  void waitingReadersOfOneTeamMoveToOneFollowerThatServesThem() {
+    blockBuilds(scenario.leader);
+
+    readers.stream()
+        .map(reader -> scenario.startPull(reader, scenario.leader).end())
+        .toList()
+        .forEach(scenario::awaitResult);
+
+    SimulatedNode follower = findRedirectionTarget(readers.getFirst());
+    assertThat(follower).isNotEqualTo(scenario.leader);
+    for (DirectReader reader : readers) {
+      assertThat(findRedirectionTarget(reader)).isEqualTo(follower);
+      assertThat(scenario.pullEvents(reader, follower)).hasSize(CHANGE_COUNT);
+    }
+    assertThat(countMovedReaders(scenario.leader)).isEqualTo(readers.size());
+  }
+
+  @Test
+  void startedStreamEndsAfterItsRemovalsAndTheNextPullIsRedirected() {
+    DirectReader reader = readers.getFirst();
+    scenario.awaitResult(scenario.administrator.assignPatient("p2", List.of("south")));
+    blockBuilds(scenario.leader);
+
+    scenario.awaitResult(scenario.startPull(reader, scenario.leader).end());
+    assertThat(reader.takeEvents()).singleElement().isInstanceOf(Event.RemovePatient.class);
+
+    assertThat(scenario.pullEvents(reader, scenario.leader)).isEmpty();
+    assertThat(scenario.pullEvents(reader, findRedirectionTarget(reader))).hasSize(CHANGE_COUNT);
+    assertThat(countMovedReaders(scenario.leader)).isEqualTo(1);
+  }
+
+  @Test
+  void readerThatReturnsFromTheFollowerIsServedByTheLeader() {
+    DirectReader reader = readers.getFirst();
+    blockBuilds(scenario.leader);
+    assertThat(scenario.pullEvents(reader, scenario.leader)).isEmpty();
+
+    DirectReader.Pull pull = scenario.startPull(reader, scenario.leader);
+    scenario.scheduler.runFor(5_000);
+    setBuildsSuspended(scenario.leader, false);
+    scenario.awaitResult(pull.end());
+
+    assertThat(reader.takeEvents()).hasSize(CHANGE_COUNT);
+  }
+
+  @Test
+  void followerDoesNotPassAReaderOn() {
+    blockBuilds(scenario.otherNode);
+
+    DirectReader.Pull pull = scenario.startPull(readers.getFirst(), scenario.otherNode);
+    scenario.scheduler.runFor(5_000);
+    setBuildsSuspended(scenario.otherNode, false);
+    scenario.awaitResult(pull.end());
+
+    assertThat(readers.getFirst().takeEvents()).hasSize(CHANGE_COUNT);
+  }
+
+  @Test
+  void readerStaysAndGetsKeepalivesIfTheFollowersAreAsBusy() {
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    for (int index = 0; index < nodes.size(); index++) {
+      blockBuilds(nodes.get(index));
+      if (!nodes.get(index).isLeader()) {
+        scenario.startPull(readers.get(index + 1), nodes.get(index));
+      }
+    }
+    scenario.scheduler.runFor(100);
+    DirectReader reader = readers.getFirst();
+    DirectReader.Pull pull = scenario.startPull(reader, scenario.leader);
+
+    scenario.scheduler.runFor(11_000);
+    assertThat(pull.socket().getDeliveredBytes()).isPositive();
+    assertThat(reader.takeEvents()).isEmpty();
+
+    long firstByteCount = pull.socket().getDeliveredBytes();
+    scenario.scheduler.runFor(10_000);
+    assertThat(pull.socket().getDeliveredBytes()).isGreaterThan(firstByteCount);
+
+    setBuildsSuspended(scenario.leader, false);
+    scenario.awaitResult(pull.end());
+    assertThat(reader.takeEvents()).hasSize(CHANGE_COUNT);
+    assertThat(countMovedReaders(scenario.leader)).isZero();
+  }
+
+  /** Fills the page queue of {@code node} with JSON pulls of another team, which never move. */
+  private void blockBuilds(SimulatedNode node) {
+    setBuildsSuspended(node, true);
+    for (int count = 0; count < BLOCKING_READER_COUNT; count++) {
+      blocker.startPull(node, Limits.DEFAULT_PAGE_BYTES, SyncService.PageEncoding.JSON, false);
+    }
+    // A page that lacks only the feed's tail overtakes those that have waited for less time.
+    scenario.scheduler.runFor(5_100);
+  }
+
+  private static void setBuildsSuspended(SimulatedNode node, boolean isSuspended) {
+    node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.READ, isSuspended);
+  }
+
+  private SimulatedNode findRedirectionTarget(DirectReader reader) {
+    assertThat(reader.getLastRefusal().getCode()).isEqualTo(ErrorCode.WRONG_NODE);
+    return scenario.cluster.getNodes().stream()
+        .filter(
+            node -> node.getClientUrl().equals(reader.getLastRefusal().getReplicas().getFirst()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private long countMovedReaders(SimulatedNode node) {
+    return scenario.awaitResult(node.getProcess().collectStatistics()).movedReaderCount();
+  }
+
+  private DirectReader createReader(String device) {
+    return new DirectReader(scenario.cluster, new Author(Scenario.NURSE.user(), device), "north");
+  }
+
+  private Mutation createMutation(int index) {
+    return Mutation.of(
+        "key" + index,
+        "p1",
+        Operations.of(Operation.create("record" + index, Edit.createTextField("note", "a note"))));
+  }
+}
