@@ -11,6 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -165,7 +166,8 @@ final class ReportsIT {
     assertThat(admin.runSuccessfully("explain-cursor --device tablet pulled reader", cursor))
         .contains("action: remove_team", "reason: device_revoked");
     waitUntilPendingUsersAre("p3", "reader");
-    pullCursor(Map.of("cursor", cursor));
+    assertThat(pullCursor(Map.of("cursor", cursor))).isNull();
+    assertThat(sendPull(Map.of()).get("code").asText()).isEqualTo("forbidden");
     waitUntilPendingUsersAre("p3");
   }
 
@@ -210,7 +212,13 @@ final class ReportsIT {
   }
 
   private static String pullCursor(Map<String, String> request) throws Exception {
-    return sendAsTablet("reader", "/v1/teams/pulled/pull", request).get("cursor").textValue();
+    return sendPull(request).get("cursor").textValue();
+  }
+
+  private static JsonNode sendPull(Map<String, String> request) throws Exception {
+    Map<String, String> body = new HashMap<>(request);
+    body.put("store", "store-1");
+    return sendAsTablet("reader", "/v1/teams/pulled/pull", body);
   }
 
   private static JsonNode getAsAdministrator(String path) throws Exception {
