@@ -59,6 +59,21 @@ final class PullProgressTest {
   }
 
   @Test
+  void repeatedPushesDoNotWakeAWaitingPull() {
+    scenario.importPatient("p1", "north");
+    new DirectReader(scenario.cluster, Scenario.NURSE, "north")
+        .startPull(scenario.leader, NOTE_BYTES, PageEncoding.BINARY, true);
+    scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "visit"));
+    // The socket fails the scenario after 200 attempts at one page.
+    for (int index = 0; index < 250; index++) {
+      assertThat(
+              scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "visit")).duplicate())
+          .isTrue();
+      scenario.scheduler.runFor(25);
+    }
+  }
+
+  @Test
   void largePatientIsPulledAfterItsMirrorHasBecomeItsHome() {
     Scenario unlimited = new Scenario(8);
     unlimited.awaitResult(
