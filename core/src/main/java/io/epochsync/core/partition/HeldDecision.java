@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries out one decision of an administrator on the held writes of a home copy. */
 final class HeldDecision {
   /** Precedes the key of a held write in the key of its copy. No pushed key contains it. */
-  static final String COPY_PREFIX = "~";
+  private static final String COPY_PREFIX = "~";
 
   /** Stands for the device of a released write, whose own device has not seen it in the chart. */
   private static final String RELEASE_DEVICE = "~";
@@ -64,8 +64,13 @@ final class HeldDecision {
 
   /** Loads the pages of {@code image} that a release of {@code keys} reads. */
   static void loadPages(PatientImage image, List<String> keys, Hashes hashes) {
-    image.loadKeys(keys.stream().flatMap(key -> Stream.of(key, COPY_PREFIX + key)).toList());
+    loadKeys(image, keys);
     ReleasePlan.create(image, keys, hashes);
+  }
+
+  /** Includes the keys that are still held, which an earlier command of the entry can decide. */
+  static void loadKeys(PatientImage image, List<String> keys) {
+    image.loadKeys(keys.stream().flatMap(key -> Stream.of(key, COPY_PREFIX + key)).toList());
   }
 
   LegacyHeldDecision toLegacy() {

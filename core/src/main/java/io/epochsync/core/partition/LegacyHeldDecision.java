@@ -31,17 +31,14 @@ record LegacyHeldDecision(
   /** Loads the pages of {@code image} that a decision on {@code keys} reads. */
   static void loadPages(PatientImage image, List<String> keys) {
     Set<String> records = new LinkedHashSet<>();
-    List<String> decidedKeys = new ArrayList<>();
     for (String key : keys) {
       HeldMutation held = image.getLedger().findHeldMutation(key);
-      if (held == null) {
-        decidedKeys.addAll(List.of(key, HeldDecision.COPY_PREFIX + key));
-      } else {
+      if (held != null) {
         records.addAll(held.operations().listRecords());
       }
     }
     image.loadRecords(records);
-    image.loadKeys(decidedKeys);
+    HeldDecision.loadKeys(image, keys);
   }
 
   WriteOutcome resolveWrite(Command.ResolveHeld command) {
