@@ -178,14 +178,15 @@ final class LimitShapes {
     checkEqual(
         "the status of a release with too many keys",
         sendAdmin(
-            shape,
-            "POST",
-            path + "release",
-            Map.of("keys", Stream.concat(keys.stream(), Stream.of("excess")).toList())),
+                shape,
+                "POST",
+                path + "release",
+                Map.of("keys", Stream.concat(keys.stream(), Stream.of("excess")).toList()))
+            .status(),
         413);
     checkEqual(
         "the status of a release",
-        sendAdmin(shape, "POST", path + "release", Map.of("keys", keys.subList(0, 5_000))),
+        sendAdmin(shape, "POST", path + "release", Map.of("keys", keys.subList(0, 5_000))).status(),
         200);
     setMembership(shape, "PUT");
     shape.exercisePatient(5_000);
