@@ -132,6 +132,7 @@ final class ErasureTest {
             node.getHeldWriteService().discardHeldWrites(AdminCall.of("admin"), "p", List.of("k")));
     assertThat(fixture.findMarkers()).contains("visit");
 
+    fixture.cluster.getCheckers().writes().recordKeyPurge("k");
     var request = new AdminService.PurgeRequest("p", List.of(HeldWrite.createPurgeId("k")), null);
     String purge =
         fixture

@@ -6,6 +6,7 @@ import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.HashedEntry;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.KeyOutcome;
@@ -56,6 +57,10 @@ final class WriteRules {
     Operations operations = mutation.operations().excludeRecords(purgedRecords);
     KeyOutcome previous = view.findOutcome(mutation.key(), hashed.keyHash(), hashed.keyMillis());
     if (previous != null) {
+      if (previous.refusal() == Reason.DISCARDED
+          && view.getCopy().getPurgedRecords().contains(HeldWrite.createPurgeId(mutation.key()))) {
+        return refuseMutation(view, Reason.WRITE_PURGED, null);
+      }
       return describeRepeat(
           view, previous, operations, previous.matchesContent(operations, hashes));
     }

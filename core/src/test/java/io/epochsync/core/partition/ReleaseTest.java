@@ -198,7 +198,7 @@ final class ReleaseTest extends PatientFixture {
     assertThat(findReview("a")).isNull();
     assertThat(findReview("b")).isNotNull();
     assertThat(writeOperations("a", Operation.create("visit")).reason())
-        .isEqualTo(Reason.DISCARDED);
+        .isEqualTo(Reason.WRITE_PURGED);
     assertThat(writeOperations("c", Operation.create("visit"))).isEqualTo(createApplied(2));
     cluster.purgePatient("p1", "order");
     assertThat(findReview("b")).isNull();

@@ -150,6 +150,11 @@ class HeldWriteApiTest {
     assertThat(patient.callAsAdmin("GET", "", "").get("version").asInt()).isOne();
     assertThat(patient.readStatuses("nurse", "['chart']", "k").get(0))
         .hasToString("{\"key\":\"k\",\"status\":\"rejected\",\"reason\":\"write_purged\"}");
+    assertThat(
+            patient
+                .push("nurse", "k", "'baseVersion':0,", setNote("discarded text"))
+                .findValuesAsText("reason"))
+        .containsExactly("write_purged");
   }
 
   @Test

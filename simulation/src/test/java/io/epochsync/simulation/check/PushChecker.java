@@ -58,6 +58,10 @@ final class PushChecker {
           writes.mayBeFullyPurged(mutation.key()),
           "I6: a write is rejected although some of its records are not purged");
 
+    } else if (result.reason() == Reason.WRITE_PURGED) {
+      require(
+          write.getReason() == Reason.DISCARDED && writes.isKeyPurged(mutation.key()),
+          "I6: a write is reported as purged although its key is not");
     } else if (write.outcomes.isEmpty()) {
       checkFirstResult();
     } else if (result.reason() == Reason.KEY_EXPIRED && !write.isHeld()) {

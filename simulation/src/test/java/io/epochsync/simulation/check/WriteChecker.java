@@ -22,6 +22,7 @@ import java.util.TreeMap;
 
 /** Holds the history of each key and patient, and checks responses against it (I1, I3, I6). */
 public final class WriteChecker {
+  private final Set<String> purgedKeys = new HashSet<>();
   private final Scheduler scheduler;
   private final Violations violations;
   private final AccessHistory access;
@@ -130,6 +131,15 @@ public final class WriteChecker {
   public Mutation findCommitted(String key) {
     WriteTrace write = writesByKey.get(key);
     return write == null || write.outcomes.isEmpty() ? null : write.mutation;
+  }
+
+  /** Records that a purge of the discarded write {@code key} has started. */
+  public void recordKeyPurge(String key) {
+    purgedKeys.add(key);
+  }
+
+  boolean isKeyPurged(String key) {
+    return purgedKeys.contains(key);
   }
 
   /** Returns whether the purges that have started leave nothing of the write {@code key}. */
