@@ -15,8 +15,11 @@ final class BulkLimit {
   /** The target for the median latency of live pushes. */
   private static final long TARGET_DELAY_MILLIS = 25;
 
-  /** A longer wait would be a large part of the catch-up of a tablet. */
-  private static final long TARGET_WAIT_MILLIS = 2_000;
+  /**
+   * Less than half of a push's timeout. With a shorter target, a node that is short of CPU delays
+   * its live writes and drains no faster.
+   */
+  private static final long TARGET_WAIT_MILLIS = 8_000;
 
   /** Without samples for this long, the node has no live pushes. */
   private static final long LIVE_PUSH_MEMORY_MILLIS = 2_000;
