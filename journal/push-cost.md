@@ -66,6 +66,25 @@ Three alternated storms at scale 0.125 on an idle machine had a p99 of 9.0, 9.3 
 for 0.1.0. The push step's p99 was 7.9 to 8.9 s against 5.0 to 6.2 s, and the pull step's 1.2 to 1.7 s against 4.8 to 6.0 s.
 `4b73094` charges bytes again. In single runs on a busy machine, queued writes went from 44,100 to 54,200 a second.
 
+## Small commands and round trips
+
+A storm's push causes about 16 small commands, and 5% of the live writes take the same path. These changes came with
+[push-admission.md](push-admission.md), whose load they were profiled under.
+
+| Change | Before | After |
+| --- | --- | --- |
+| `RecordCodec` generates a class for each record. Method handles had gained little under a load without shared patients. | 9.8% of the state thread's samples | 0.9%, without the generated classes |
+| The same, alone: encoding and decoding a forwarded write, its result, a mirror message and its delivery | 3.2 µs; 18.6 µs before C2 compiles it | 1.3 µs; 6.0 µs. The first codecs take 0.1 s longer to initialize. |
+| The same, for each mutation of a bulk command | 311 ns | 202 ns |
+| A leader applies the commands that it proposed, without decoding them | Decoding for leaders and urgent followers, about 3% | Not measured alone |
+| The parsing thread links a push's mutations, counts their cost and decodes their cursors | | No visible gain: the next row took as much |
+| Mirrored and moved patients start beside the commit of the others | Up to 9 round trips in sequence | Up to 6, by count |
+| A mirror checks the membership under its lease, and a command waits at most 20 ms to share an entry | Live write p99 of 300 ms at a round trip of 50 ms | 235 ms. The state thread took 16% more time under live writes alone, in one pair of runs. |
+
+Two changes were not built. One call for all small commands to a node would save only a timer and a future for each: their frames and
+entries are already shared, and handling all received peer messages is now about 10% of the state thread. A binary push would save part of
+the parser's 1.5 µs for each write, and about 16 KB for each push.
+
 ## The storm against release 0.1.0
 
 The table is at scale 0.125. Three servers have 2 cores and 8 GiB each, and the generator has 5 cores. Each of two rounds ran both commits at the same time, on separate
