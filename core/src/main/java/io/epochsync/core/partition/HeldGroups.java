@@ -24,21 +24,24 @@ final class HeldGroups {
   private static final Comparator<HeldMutation> ARRIVAL_ORDER =
       Comparator.comparing(HeldMutation::write, HeldWrite.ARRIVAL_ORDER);
 
-  private final Map<String, HeldMutation> undecided = new HashMap<>();
-  private final Map<String, Basis> bases = new HashMap<>();
+  private final Map<String, HeldMutation> undecided;
+  private final Map<String, Basis> derivedBases = new HashMap<>();
   private final Map<String, List<String>> dependents = new HashMap<>();
 
   private record Scope(Author author, String record) {}
 
   HeldGroups(Collection<HeldMutation> writes) {
     Map<Scope, String> lastKeys = new HashMap<>();
-    for (HeldMutation held : writes.stream().sorted(ARRIVAL_ORDER).toList()) {
-      String key = held.write().key();
-      Basis basis = held.basis() == null ? deriveBasis(held, lastKeys) : held.basis();
+    writes.stream()
+        .filter(held -> held.basis() == null)
+        .sorted(ARRIVAL_ORDER)
+        .forEach(held -> derivedBases.put(held.write().key(), deriveBasis(held, lastKeys)));
+    undecided = HashMap.newHashMap(writes.size());
+    for (HeldMutation held : writes) {
       if (held.discard() == null) {
+        String key = held.write().key();
         undecided.put(key, held);
-        bases.put(key, basis);
-        for (String dependency : listUnapplied(basis)) {
+        for (String dependency : listUnapplied(getBasis(key))) {
           dependents.computeIfAbsent(dependency, _ -> new ArrayList<>()).add(key);
         }
       }
@@ -46,7 +49,8 @@ final class HeldGroups {
   }
 
   Basis getBasis(String key) {
-    return Objects.requireNonNull(bases.get(key));
+    Basis basis = Objects.requireNonNull(undecided.get(key)).basis();
+    return Objects.requireNonNull(basis == null ? derivedBases.get(key) : basis);
   }
 
   /**
@@ -86,6 +90,9 @@ final class HeldGroups {
   }
 
   private static List<String> listUnapplied(Basis basis) {
+    if (basis.sources().isEmpty()) {
+      return List.of();
+    }
     return basis.sources().stream()
         .filter(source -> source.version() == Basis.Source.NOT_APPLIED)
         .map(Basis.Source::key)
