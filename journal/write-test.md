@@ -1,0 +1,55 @@
+# A test that knows only the screens
+
+The simulation passed on release 0.2.0, which put doses in the chart that nobody wrote. Its model repeated the server's
+rules, so a wrong rule was wrong on both sides. The [write test](../docs/write-test.md) needed an oracle without those rules.
+
+## Design
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What did an author see? | The values in the form. Each is unique, so it names its write. A delete or unset also writes a note, because an absence names nobody. | The base version and `after`, which are the mechanism under test. |
+| What did the server do? | A proxy records each push result, also one whose response it drops. The chart is then compared with a replay of the applied writes. | The feed, which sends a state instead of changes after an admission or a reassignment. |
+| How does a sync with a blocked call end? | The proxy answers 401 once its other requests are idle. | A short timeout, with which a slow machine would test nothing. |
+| How are restores affordable? | Up to 60 seeds share a cluster and its three starts. | A cluster for each seed: one seed alone takes about 30 s. |
+
+## Release 0.2.0
+
+58 of the seeds 1 to 60 fail. That run used an adapter for the old review API, which has no groups, and no purge by key.
+
+| Check | Failing seeds | Example |
+| --- | --- | --- |
+| `dependencies_first` | 52 | A write is applied without an earlier one that its form showed. |
+| `only_seen_values` | 48 | A write replaces a value that its form did not show. |
+| `readable_texts` | 37 | A discarded note is gone. |
+| `current_after_sync` | 27 | After a restore, a write stays listed as held, and the server lacks it. |
+| `one_identity` | 24 | Another user reads the store. |
+| `held_writes_hidden` | 18 | The dependent of a held write is shown alone. |
+| `removals_arrive` | 15 | A tablet without its owner's token keeps showing a patient. |
+| `no_needless_holds` | 5 | A note that is queued before its admission is rejected. |
+| `true_confirmations` | 1 | A device is not pending, although one of its stores shows purged text. |
+
+The reviewer never sends `keep`, so `whole_writes` did not fail.
+
+## Injected bugs
+
+The proxy changed each pushed mutation of the new clients, for the seeds 1 to 12.
+
+| Change | Failing seeds | Checks |
+| --- | --- | --- |
+| Every write is held | 12 | `no_needless_holds`, `only_seen_values` |
+| `after` is always empty | 11 | `dependencies_first`, `only_seen_values`, `no_needless_holds` |
+| `history` is removed | 2 | `dependencies_first`, `only_seen_values` |
+
+## What it found in the new rules
+
+- A purge by key left the text in its author's store, in 9 of 120 seeds. The status call now answers `write_purged`.
+- That fix missed a tablet that had lost the push's response: its repeat got `discarded` (1 of 120 seeds). A repeat now
+  gets `write_purged` too.
+
+## Where the oracle was wrong
+
+- It called it a violation to fill a field that was empty, but not empty on the screen. No value is replaced if nobody ever wrote
+  the field, or if the author has seen the write that emptied it. The latter happens when a reviewer releases an author's
+  earlier delete after that author's later write.
+- It expected a pull to hide a tablet's own queued text in a purged record. If the tablet never had that record, only a
+  push or a status call can tell it.
