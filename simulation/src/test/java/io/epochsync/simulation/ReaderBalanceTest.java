@@ -34,7 +34,9 @@ final class ReaderBalanceTest {
   @BeforeEach
   void createReadersWithBacklog() {
     scenario.importPatient("p1", "north");
-    scenario.importPatient("p2", "north");
+    // Its home is south, so its removal from north needs no background job.
+    scenario.importPatient("p2", "south");
+    scenario.awaitResult(scenario.administrator.assignPatient("p2", List.of("south", "north")));
     scenario.awaitResult(
         scenario.administrator.setMembership("south", Scenario.NURSE.user(), true));
     scenario.pullEvents(blocker, scenario.leader);
@@ -113,7 +115,7 @@ final class ReaderBalanceTest {
   }
 
   @Test
-  void readerStaysAndGetsKeepalivesIfTheFollowersAreAsBusy() {
+  void readerStaysAndGetsKeepalivesWithRemovalsIfTheFollowersAreAsBusy() {
     List<SimulatedNode> nodes = scenario.cluster.getNodes();
     for (int index = 0; index < nodes.size(); index++) {
       blockBuilds(nodes.get(index));
@@ -129,14 +131,30 @@ final class ReaderBalanceTest {
     assertThat(pull.socket().getDeliveredBytes()).isPositive();
     assertThat(reader.takeEvents()).isEmpty();
 
-    long firstByteCount = pull.socket().getDeliveredBytes();
+    scenario.awaitResult(scenario.administrator.assignPatient("p2", List.of("south")));
     scenario.scheduler.runFor(10_000);
-    assertThat(pull.socket().getDeliveredBytes()).isGreaterThan(firstByteCount);
+    assertThat(reader.takeEvents()).singleElement().isInstanceOf(Event.RemovePatient.class);
 
     setBuildsSuspended(scenario.leader, false);
     scenario.awaitResult(pull.end());
     assertThat(reader.takeEvents()).hasSize(CHANGE_COUNT);
     assertThat(countMovedReaders(scenario.leader)).isZero();
+  }
+
+  @Test
+  void revokedReaderThatWaitsLosesItsTeamWithAKeepalive() {
+    blockBuilds(scenario.otherNode);
+    DirectReader.Pull pull = scenario.startPull(readers.getFirst(), scenario.otherNode);
+    scenario.scheduler.runFor(1_000);
+
+    scenario.awaitResult(
+        scenario.administrator.setMembership("north", Scenario.NURSE.user(), false));
+    scenario.scheduler.runFor(20_000);
+
+    assertThat(pull.end()).isDone();
+    assertThat(readers.getFirst().takeEvents())
+        .singleElement()
+        .isInstanceOf(Event.RemoveTeam.class);
   }
 
   /** Fills the page queue of {@code node} with JSON pulls of another team, which never move. */

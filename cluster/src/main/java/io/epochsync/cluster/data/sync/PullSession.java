@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.GatedResponse;
-import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.GatedTransmission;
@@ -15,18 +14,16 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.PagePlan;
-import io.epochsync.core.cursor.PagePlanner;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.DeviceSync;
-import io.epochsync.core.team.SizeEstimator;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,26 +35,25 @@ import org.jspecify.annotations.Nullable;
  * <p>A session synchronizes with the leader and then repeats {@link #advance}: it checks access,
  * plans a page from the current state, reserves its memory, builds it, and offers it to the send
  * gate. Whatever interrupts these steps leads back to {@code advance} at the same position. The
- * position moves only when a page has been written. Owned by the event loop.
+ * position moves only when a page has been written, or by the removals of a keepalive. Owned by the
+ * event loop.
  */
 final class PullSession implements GatedTransmission.Sender {
   /** An idle stream gets an empty page this often, which proves that its replica is current. */
   private static final long HEARTBEAT_MILLIS = 15_000;
 
-  private static final long RESYNC_GROUPING_MILLIS = 120_000;
   private static final long MAX_RESYNC_DEFERRAL_MILLIS = 60_000;
 
   /** A deferred resync continues after this time, so that its client does not time out. */
   private static final long MAX_PAGE_DEFERRAL_MILLIS = 10_000;
 
   private static final long RESYNC_DEFERRAL_STEP_MILLIS = 200;
-  private static final long SMALL_BUILD_ADVANTAGE_MILLIS = 5_000;
-  private static final int MAX_STREAM_PAGE_BYTES = 512 << 10;
 
   final PartitionReplica replica;
   final ReaderBalancer.ReaderKey readerKey;
   private final DataContext context;
   private final ReaderBalancer balancer;
+  private final PullPlanner planner;
   private final StreamKeepalive keepalive;
   private final ReaderBacklog.Entry backlogEntry;
   private final Partition state;
@@ -87,7 +83,8 @@ final class PullSession implements GatedTransmission.Sender {
   /** Whether the next page waits in its queue, so that its build has not started. */
   private boolean isQueued;
 
-  private boolean hasMoved;
+  /** Whether the response has ended while a page was pending. */
+  private boolean hasEnded;
 
   private record SentPage(Cursor cursor, boolean hasMore, boolean isLast) {}
 
@@ -109,7 +106,8 @@ final class PullSession implements GatedTransmission.Sender {
     backlogEntry = balancer.backlog.new Entry(this);
     isFollowing = pull.request().follow() && pull.isStream();
     startMillis = context.loop.getMonotonicMillis();
-    keepalive = new StreamKeepalive(context, pull);
+    planner = new PullPlanner(context, state, pull, reader);
+    keepalive = new StreamKeepalive(context, pull, this::createKeepalivePage);
     quietUntilMillis = startMillis + pull.request().waitSeconds() * 1000L;
   }
 
@@ -157,7 +155,7 @@ final class PullSession implements GatedTransmission.Sender {
     }
   }
 
-  /** Ends the response if a move is pending and not outdated. Returns whether it has moved. */
+  /** Ends the response if a move is pending and not outdated. Returns whether it has ended. */
   private boolean finishMove() {
     ApiException redirection =
         pendingMove == null
@@ -165,18 +163,10 @@ final class PullSession implements GatedTransmission.Sender {
             : balancer.commitMove(readerKey, pendingMove, keepalive.hasSentPage());
     pendingMove = null;
     if (redirection != null) {
-      hasMoved = true;
+      hasEnded = true;
       failPage(redirection);
     }
-    return hasMoved;
-  }
-
-  /** Returns the changes and gains after the position, or 0 during a resync. */
-  private long countUnsentEvents(Team team) {
-    return position instanceof StartPosition.At at && at.cursor().scan() == null
-        ? Math.max(0, team.getFeed().getHeadOffset() - at.cursor().offset())
-            + Math.max(0, team.getAccessEpoch() - at.cursor().gainEpoch())
-        : 0;
+    return hasEnded;
   }
 
   /** Continues when the replica has everything that is committed now, and a lease. */
@@ -193,7 +183,7 @@ final class PullSession implements GatedTransmission.Sender {
     backlogEntry.recordPage(
         page.isLast || !page.hasMore
             ? 0
-            : countUnsentEvents(requireNonNull(state.findTeam(teamName))));
+            : PullPlanner.countUnsentEvents(requireNonNull(state.findTeam(teamName)), position));
     quietUntilMillis = nowMillis + (page.hasMore ? 0 : HEARTBEAT_MILLIS);
     if (!page.isLast) {
       continueStream(
@@ -229,20 +219,22 @@ final class PullSession implements GatedTransmission.Sender {
   private void advance() {
     releaseMemory();
     backlogEntry.setUnsentEventCount(0);
-    if (hasMoved || !keepalive.tryStop(waiter)) {
+    if (hasEnded || !keepalive.tryStop(waiter)) {
       return;
     }
     Team team = checkAccess();
     if (team == null || finishMove()) {
       return;
     }
-    PagePlan plan = state.store.findLoaded(() -> planNextPage(team));
+    PagePlan plan = state.store.findLoaded(() -> planner.planNextPage(team, position, hasExpired));
     if (plan == null) {
       startKeepalive();
       Futures.onComplete(
           context.loop,
           replica.loader.runQuery(
-              _ -> team.findDenial(reader) != null || planNextPage(team).hasMore()),
+              _ ->
+                  team.findDenial(reader) != null
+                      || planner.planNextPage(team, position, hasExpired).hasMore()),
           _ -> advance(),
           this::failPage);
       return;
@@ -257,14 +249,14 @@ final class PullSession implements GatedTransmission.Sender {
       return;
     }
     if (!plan.isResync() && !hasExpired) {
-      backlogEntry.setUnsentEventCount(countUnsentEvents(team));
+      backlogEntry.setUnsentEventCount(PullPlanner.countUnsentEvents(team, position));
     }
     PageBuilder builder = new PageBuilder(context, replica, plan);
-    if (!isMemoryAvailable(plan)) {
+    if (!planner.isMemoryAvailable(plan)) {
       startKeepalive();
       Futures.onComplete(
           context.loop,
-          context.pageMemory.reserve(estimateMemory(plan)),
+          context.pageMemory.reserve(planner.estimateMemory(plan)),
           reservation -> {
             memory = reservation;
             enqueueBuild(team, plan, builder);
@@ -273,7 +265,7 @@ final class PullSession implements GatedTransmission.Sender {
       return;
     }
     PageBuilder.BuiltPage cached = builder.buildFromCache();
-    AdmissionQueue queue = selectQueue(plan);
+    AdmissionQueue queue = planner.selectQueue(plan);
     if (cached != null) {
       reserveMemory(plan);
       sendPage(cached);
@@ -289,9 +281,35 @@ final class PullSession implements GatedTransmission.Sender {
   }
 
   private void startKeepalive() {
-    if (pull.isStream() && position instanceof StartPosition.At at) {
-      keepalive.start(at.cursor());
+    if (pull.isStream() && position instanceof StartPosition.At) {
+      keepalive.start();
     }
+  }
+
+  /** A queued page is planned at its turn, so the removals that arrive meanwhile can precede it. */
+  private @Nullable List<Frame> createKeepalivePage() {
+    Team team = hasEnded ? null : checkAccess();
+    if (team == null) {
+      hasEnded = true;
+      backlogEntry.setUnsentEventCount(0);
+      return null;
+    }
+    // A busy follower applies its entries only for a lease.
+    replica.leases.checkAndRenew();
+    PagePlan removals =
+        isQueued ? state.store.findLoaded(() -> planner.planRemovals(team, position)) : null;
+    if (removals == null) {
+      return endPage(List.of(), ((StartPosition.At) position).cursor(), true);
+    }
+    position = new StartPosition.At(removals.cursor());
+    PageBuilder.BuiltPage page = new PageBuilder(context, replica, removals).buildFromCache();
+    return endPage(requireNonNull(page).frames(), removals.cursor(), true);
+  }
+
+  private List<Frame> endPage(List<Frame> frames, Cursor cursor, boolean hasMore) {
+    return Lists.append(
+        frames,
+        FrameCodec.encodePageEnd(context.cursors.encode(cursor, teamName, reader.user()), hasMore));
   }
 
   private void enqueueBuild(Team team, PagePlan plan, PageBuilder builder) {
@@ -300,7 +318,9 @@ final class PullSession implements GatedTransmission.Sender {
     }
     isQueued = true;
     sendWhenBuilt(
-        selectQueue(plan).submit(1, selectQueueTime(plan, builder), () -> buildPage(team)));
+        planner
+            .selectQueue(plan)
+            .submit(1, planner.selectQueueTime(plan, builder, position), () -> buildPage(team)));
   }
 
   private void sendWhenBuilt(CompletableFuture<Optional<PageBuilder.BuiltPage>> build) {
@@ -319,20 +339,9 @@ final class PullSession implements GatedTransmission.Sender {
     pull.fail(failure);
   }
 
-  /** The raw size bounds the payloads, whatever their compression. */
-  private PageMemory.Demand estimateMemory(PagePlan plan) {
-    return new PageMemory.Demand(
-        Math.max(0, getEstimator().estimateRawBytes(plan.estimatedBytes())),
-        pull.isStream() ? 0 : plan.estimatedBytes());
-  }
-
-  private boolean isMemoryAvailable(PagePlan plan) {
-    return !plan.scope().hasRecordData() || context.pageMemory.isAvailable(estimateMemory(plan));
-  }
-
   private void reserveMemory(PagePlan plan) {
     releaseMemory();
-    memory = context.pageMemory.reserveNow(estimateMemory(plan));
+    memory = context.pageMemory.reserveNow(planner.estimateMemory(plan));
   }
 
   private void releaseMemory() {
@@ -340,53 +349,6 @@ final class PullSession implements GatedTransmission.Sender {
       memory.release();
       memory = null;
     }
-  }
-
-  /** A tablet applies only whole pages, so removals get a page that waits for no data. */
-  private PagePlan planNextPage(Team team) {
-    if (hasExpired) {
-      return createPlanner(team).planWithoutData(position);
-    }
-    PagePlan removals = createPlanner(team).planRemovalsOnly(position);
-    if (removals != null && pull.isStream() && isBehindHead(team)) {
-      return removals;
-    }
-    PagePlan plan = planDataPage(team);
-    boolean delaysRemovals =
-        plan.scope().hasRecordData()
-            && (pull.isStream() || selectQueue(plan).isBusy() || !isMemoryAvailable(plan));
-    return removals != null && delaysRemovals ? removals : plan;
-  }
-
-  private AdmissionQueue selectQueue(PagePlan plan) {
-    return plan.isResync() ? context.resyncPages : context.changePages;
-  }
-
-  private boolean isScanning() {
-    return position instanceof StartPosition.At at && at.cursor().scan() != null;
-  }
-
-  private boolean isBehindHead(Team team) {
-    return position instanceof StartPosition.At at
-        && at.cursor().offset() < team.getFeed().getHeadOffset();
-  }
-
-  /**
-   * Returns the time by which a page is ordered in its queue. The first page of a resync goes
-   * ahead, because it makes the tablet drop outdated data. After it, the resyncs of one team run
-   * together, so that its states are built once even if the cache cannot hold every team. A page
-   * that lacks only the feed's tail overtakes pages that need whole blocks.
-   */
-  private long selectQueueTime(PagePlan plan, PageBuilder builder) {
-    long nowMillis = context.loop.getMonotonicMillis();
-    if (plan.isResync() && !isScanning()) {
-      return nowMillis - 2 * RESYNC_GROUPING_MILLIS;
-    }
-    if (plan.isResync()) {
-      return startMillis
-          - Math.floorMod(startMillis - context.hashes.hashText(teamName), RESYNC_GROUPING_MILLIS);
-    }
-    return builder.lacksOnlySlices() ? nowMillis - SMALL_BUILD_ADVANTAGE_MILLIS : nowMillis;
   }
 
   /** Returns the team if the pull can continue, and otherwise ends the pull. */
@@ -411,54 +373,33 @@ final class PullSession implements GatedTransmission.Sender {
     return team;
   }
 
-  private PagePlan planDataPage(Team team) {
-    return pull.encoding() == SyncService.PageEncoding.BINARY_STATES
-        ? createPlanner(team).planPageOfStates(position)
-        : createPlanner(team).planPage(position);
-  }
-
   /** Plans again, because the team can change while the page waits for its turn. */
   private CompletableFuture<Optional<PageBuilder.BuiltPage>> buildPage(Team team) {
     isQueued = false;
-    if (hasMoved || !isOpen() || !replica.isServing(state) || team.findDenial(reader) != null) {
+    if (hasEnded || !isOpen() || !replica.isServing(state) || team.findDenial(reader) != null) {
       return completedFuture(Optional.empty());
     }
     PagePlan plan =
-        state.store.findLoaded(() -> hasExpired ? planNextPage(team) : planDataPage(team));
-    if (plan == null || (memory == null && !isMemoryAvailable(plan))) {
+        state.store.findLoaded(
+            () ->
+                hasExpired
+                    ? planner.planNextPage(team, position, hasExpired)
+                    : planner.planDataPage(team, position));
+    if (plan == null || (memory == null && !planner.isMemoryAvailable(plan))) {
       return completedFuture(Optional.empty());
     }
     reserveMemory(plan);
     return new PageBuilder(context, replica, plan).build();
   }
 
-  private PagePlanner createPlanner(Team team) {
-    int maxBytes = pull.request().maxBytes();
-    int targetBytes =
-        context.pageMemory.getTargetPageBytes(pull.isStream() ? MAX_STREAM_PAGE_BYTES : maxBytes);
-    return new PagePlanner(
-        state,
-        team,
-        reader,
-        new PagePlanner.Budget(Math.min(maxBytes, targetBytes), maxBytes, getEstimator()));
-  }
-
-  private SizeEstimator getEstimator() {
-    return pull.isStream() ? SizeEstimator.BINARY : SizeEstimator.JSON;
-  }
-
   private void sendPage(PageBuilder.BuiltPage page) {
-    if (!keepalive.tryStop(waiter)) {
+    if (hasEnded || !keepalive.tryStop(waiter)) {
       releaseMemory();
       return;
     }
     PagePlan plan = page.plan();
     boolean isLast = !pull.isStream() || hasExpired || !(plan.hasMore() || isFollowing);
-    List<Frame> frames = new ArrayList<>(page.frames().size() + 1);
-    frames.addAll(page.frames());
-    frames.add(
-        FrameCodec.encodePageEnd(
-            context.cursors.encode(page.cursor(), teamName, reader.user()), plan.hasMore()));
+    List<Frame> frames = endPage(page.frames(), page.cursor(), plan.hasMore());
     GatedResponse response = new GatedResponse.Frames(frames, isLast);
     sentPage = new SentPage(page.cursor(), plan.hasMore(), isLast);
     replica.addLoad(frames.size());

@@ -4,15 +4,14 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.core.cursor.Cursor;
 import io.epochsync.protocol.Frame;
-import io.epochsync.protocol.FrameCodec;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends empty pages that repeat the reader's cursor while a stream waits for its next page, so that
- * the client does not time out. Owned by the event loop.
+ * Sends pages without record data while a stream waits for its next page, so that the client does
+ * not time out. Owned by the event loop.
  */
 final class StreamKeepalive implements GatedTransmission.Sender {
   /** Half of the shortest read timeout that the API allows. */
@@ -23,13 +22,16 @@ final class StreamKeepalive implements GatedTransmission.Sender {
 
   private final DataContext context;
   private final Pull pull;
+  private final Supplier<@Nullable List<Frame>> pageSupplier;
   private EventLoop.@Nullable Timer timer;
   private long lastPageMillis;
   private boolean hasSentPage;
   private boolean isWriting;
   private @Nullable Runnable continuation;
 
-  StreamKeepalive(DataContext context, Pull pull) {
+  /** {@code pageSupplier} returns the frames of a keepalive, or null if the pull has ended. */
+  StreamKeepalive(DataContext context, Pull pull, Supplier<@Nullable List<Frame>> pageSupplier) {
+    this.pageSupplier = pageSupplier;
     this.context = context;
     this.pull = pull;
     lastPageMillis = context.loop.getMonotonicMillis();
@@ -45,10 +47,10 @@ final class StreamKeepalive implements GatedTransmission.Sender {
     lastPageMillis = context.loop.getMonotonicMillis();
   }
 
-  /** Sends {@code cursor} after each silent interval, until {@link #tryStop}. */
-  void start(Cursor cursor) {
+  /** Sends a page after each silent interval, until {@link #tryStop}. */
+  void start() {
     long delayMillis = lastPageMillis + INTERVAL_MILLIS - context.loop.getMonotonicMillis();
-    timer = context.loop.schedule(Math.max(MIN_DELAY_MILLIS, delayMillis), () -> sendPage(cursor));
+    timer = context.loop.schedule(Math.max(MIN_DELAY_MILLIS, delayMillis), this::sendPage);
   }
 
   /**
@@ -77,19 +79,19 @@ final class StreamKeepalive implements GatedTransmission.Sender {
     onWritten();
   }
 
-  private void sendPage(Cursor cursor) {
-    if (!pull.channel().isOpen()) {
+  private void sendPage() {
+    if (isWriting) {
+      timer =
+          pull.channel().isOpen() ? context.loop.schedule(INTERVAL_MILLIS, this::sendPage) : null;
       return;
     }
-    recordPage();
-    start(cursor);
-    if (!isWriting) {
+    List<Frame> frames = pageSupplier.get();
+    if (frames != null) {
       isWriting = true;
-      Frame end =
-          FrameCodec.encodePageEnd(
-              context.cursors.encode(cursor, pull.request().team(), pull.caller().user()), true);
+      recordPage();
+      start();
       new GatedTransmission(
-              context, new GatedResponse.Frames(List.of(end), false), null, pull.channel(), this)
+              context, new GatedResponse.Frames(frames, false), null, pull.channel(), this)
           .start();
     }
   }

@@ -1,0 +1,130 @@
+package io.epochsync.cluster.data.sync;
+
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.fence.PageMemory;
+import io.epochsync.core.cursor.PagePlan;
+import io.epochsync.core.cursor.PagePlanner;
+import io.epochsync.core.cursor.StartPosition;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.team.SizeEstimator;
+import io.epochsync.core.team.Team;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the content, the size and the queue of the pages of one pull. Owned by the event loop.
+ */
+final class PullPlanner {
+  private static final long RESYNC_GROUPING_MILLIS = 120_000;
+  private static final long SMALL_BUILD_ADVANTAGE_MILLIS = 5_000;
+  private static final int MAX_STREAM_PAGE_BYTES = 512 << 10;
+
+  private final DataContext context;
+  private final Partition state;
+  private final Pull pull;
+  private final Author reader;
+  private final long startMillis;
+
+  PullPlanner(DataContext context, Partition state, Pull pull, Author reader) {
+    this.context = context;
+    this.state = state;
+    this.pull = pull;
+    this.reader = reader;
+    startMillis = context.loop.getMonotonicMillis();
+  }
+
+  /** A tablet applies only whole pages, so removals get a page that waits for no data. */
+  PagePlan planNextPage(Team team, StartPosition position, boolean hasExpired) {
+    if (hasExpired) {
+      return createPlanner(team).planWithoutData(position);
+    }
+    PagePlan removals = planRemovals(team, position);
+    if (removals != null && pull.isStream() && isBehindHead(team, position)) {
+      return removals;
+    }
+    PagePlan plan = planDataPage(team, position);
+    boolean delaysRemovals =
+        plan.scope().hasRecordData()
+            && (pull.isStream() || selectQueue(plan).isBusy() || !isMemoryAvailable(plan));
+    return removals != null && delaysRemovals ? removals : plan;
+  }
+
+  PagePlan planDataPage(Team team, StartPosition position) {
+    return pull.encoding() == SyncService.PageEncoding.BINARY_STATES
+        ? createPlanner(team).planPageOfStates(position)
+        : createPlanner(team).planPage(position);
+  }
+
+  /** The raw size bounds the payloads, whatever their compression. */
+  PageMemory.Demand estimateMemory(PagePlan plan) {
+    return new PageMemory.Demand(
+        Math.max(0, getEstimator().estimateRawBytes(plan.estimatedBytes())),
+        pull.isStream() ? 0 : plan.estimatedBytes());
+  }
+
+  boolean isMemoryAvailable(PagePlan plan) {
+    return !plan.scope().hasRecordData() || context.pageMemory.isAvailable(estimateMemory(plan));
+  }
+
+  AdmissionQueue selectQueue(PagePlan plan) {
+    return plan.isResync() ? context.resyncPages : context.changePages;
+  }
+
+  /**
+   * Returns the time by which a page is ordered in its queue. The first page of a resync goes
+   * ahead, because it makes the tablet drop outdated data. After it, the resyncs of one team run
+   * together, so that its states are built once even if the cache cannot hold every team. A page
+   * that lacks only the feed's tail overtakes pages that need whole blocks.
+   */
+  long selectQueueTime(PagePlan plan, PageBuilder builder, StartPosition position) {
+    long nowMillis = context.loop.getMonotonicMillis();
+    if (plan.isResync() && !isScanning(position)) {
+      return nowMillis - 2 * RESYNC_GROUPING_MILLIS;
+    }
+    if (plan.isResync()) {
+      return startMillis
+          - Math.floorMod(
+              startMillis - context.hashes.hashText(pull.request().team()), RESYNC_GROUPING_MILLIS);
+    }
+    return builder.lacksOnlySlices() ? nowMillis - SMALL_BUILD_ADVANTAGE_MILLIS : nowMillis;
+  }
+
+  /** Returns the changes and gains after {@code position}, or 0 during a resync. */
+  static long countUnsentEvents(Team team, StartPosition position) {
+    return position instanceof StartPosition.At at && at.cursor().scan() == null
+        ? Math.max(0, team.getFeed().getHeadOffset() - at.cursor().offset())
+            + Math.max(0, team.getAccessEpoch() - at.cursor().gainEpoch())
+        : 0;
+  }
+
+  /** Returns a page with only the removals that {@code position} lacks, or null. */
+  @Nullable PagePlan planRemovals(Team team, StartPosition position) {
+    return createPlanner(team).planRemovalsOnly(position);
+  }
+
+  private static boolean isScanning(StartPosition position) {
+    return position instanceof StartPosition.At at && at.cursor().scan() != null;
+  }
+
+  private static boolean isBehindHead(Team team, StartPosition position) {
+    return position instanceof StartPosition.At at
+        && at.cursor().offset() < team.getFeed().getHeadOffset();
+  }
+
+  private PagePlanner createPlanner(Team team) {
+    int maxBytes = pull.request().maxBytes();
+    int targetBytes =
+        context.pageMemory.getTargetPageBytes(pull.isStream() ? MAX_STREAM_PAGE_BYTES : maxBytes);
+    return new PagePlanner(
+        state,
+        team,
+        reader,
+        new PagePlanner.Budget(Math.min(maxBytes, targetBytes), maxBytes, getEstimator()));
+  }
+
+  private SizeEstimator getEstimator() {
+    return pull.isStream() ? SizeEstimator.BINARY : SizeEstimator.JSON;
+  }
+}
