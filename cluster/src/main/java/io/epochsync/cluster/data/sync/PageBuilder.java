@@ -65,10 +65,11 @@ final class PageBuilder {
   CompletableFuture<Optional<BuiltPage>> build() {
     EventLoop.Priority priority =
         plan.isResync() ? EventLoop.Priority.BULK_READ : EventLoop.Priority.READ;
+    SharedBuilds.Batch<byte[]> batch = context.builds.new Batch<>(replica.store, priority);
     CompletableFuture<Optional<BuiltPage>> page =
         Futures.callAll(
                 plan.parts().subList(cachedFrames.size(), plan.parts().size()),
-                part -> loadFrame(part, priority))
+                part -> loadFrame(part, batch, priority))
             .thenApply(
                 frames ->
                     frames.stream().allMatch(Optional::isPresent)
@@ -81,6 +82,7 @@ final class PageBuilder {
                                     .toList(),
                                 plan.cursor()))
                         : Optional.empty());
+    batch.submit();
     PagePlan.StateChunk chunk = plan.chunk();
     return chunk == null
         ? page
@@ -108,14 +110,20 @@ final class PageBuilder {
     };
   }
 
+  /** A whole block gets a job of its own, because it takes as long as many states or slices. */
   private CompletableFuture<Optional<Frame>> loadFrame(
-      PagePlan.Part part, EventLoop.Priority priority) {
-    return part instanceof PagePlan.SharedFrame shared
-        ? context
-            .builds
-            .load(replica.store, shared.payload(), priority)
-            .thenApply(payload -> payload.map(value -> createFrame(shared, value)))
-        : completedFuture(Optional.ofNullable(findFrame(part)));
+      PagePlan.Part part, SharedBuilds.Batch<byte[]> batch, EventLoop.Priority priority) {
+    if (!(part instanceof PagePlan.SharedFrame shared)) {
+      return completedFuture(Optional.ofNullable(findFrame(part)));
+    }
+    boolean isWholeBlock =
+        shared.type() == Frame.Type.CHANGES
+            && shared.payload().getRetention() != SharedBuild.Retention.SHORT;
+    CompletableFuture<Optional<SharedBuild.Stamped<byte[]>>> payload =
+        isWholeBlock
+            ? context.builds.load(replica.store, shared.payload(), priority)
+            : batch.load(shared.payload());
+    return payload.thenApply(built -> built.map(value -> createFrame(shared, value)));
   }
 
   private CompletableFuture<Optional<PagePlan.StateChunk.Result>> cutChunk(

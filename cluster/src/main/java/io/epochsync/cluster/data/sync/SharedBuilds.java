@@ -6,10 +6,13 @@ import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.StoreJobs;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.store.Store;
 import io.epochsync.core.team.BuildCache;
 import io.epochsync.core.team.SharedBuild;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedBuilds {
   private static final int ENTRY_OVERHEAD_BYTES = 160;
+
+  /** Bounds the time for which a batch keeps an urgent job from its worker. */
+  private static final int MAX_BATCH_BUILDS = 16;
 
   private final Region longLived = new Region();
   private final Region spare = new Region();
@@ -47,6 +53,16 @@ public final class SharedBuilds {
   }
 
   private record Running(long stamp, CompletableFuture<?> result) {}
+
+  private record Pending<T>(
+      SharedBuild<T> build,
+      SharedBuild.Job<T> job,
+      CompletableFuture<Optional<SharedBuild.Stamped<T>>> result) {
+    Optional<SharedBuild.Stamped<T>> runJob(Store store) {
+      return Optional.ofNullable(job.work().apply(store))
+          .map(value -> new SharedBuild.Stamped<>(job.stamp(), value));
+    }
+  }
 
   /**
    * A map with a budget and second-chance eviction. It always keeps its newest entry. Unlike in an
@@ -120,36 +136,72 @@ public final class SharedBuilds {
   }
 
   /** Returns the value of {@code build}, or empty if its data was deleted while it was built. */
-  @SuppressWarnings("unchecked") // Equal keys belong to builds of one type.
   public <T> CompletableFuture<Optional<SharedBuild.Stamped<T>>> load(
       StoreJobs jobs, SharedBuild<T> build, EventLoop.Priority priority) {
-    SharedBuild.Stamped<T> current = findCurrent(build);
-    if (current != null) {
-      return completedFuture(Optional.of(current));
-    }
-    Running other = running.get(build.getKey());
-    if (other != null && other.stamp >= build.getRequiredStamp()) {
-      return (CompletableFuture<Optional<SharedBuild.Stamped<T>>>) other.result;
-    }
-    SharedBuild.Job<T> job = build.createJob(findAny(build));
-    CompletableFuture<Optional<SharedBuild.Stamped<T>>> result =
-        jobs.runJob(
-                priority,
-                store ->
-                    Optional.ofNullable(job.work().apply(store))
-                        .map(value -> new SharedBuild.Stamped<>(job.stamp(), value)))
-            .whenComplete(
-                (value, failure) -> {
-                  running.computeIfPresent(
-                      build.getKey(), (_, latest) -> latest.stamp == job.stamp() ? null : latest);
-                  if (failure == null) {
-                    value.ifPresent(stamped -> put(jobs.partition, build, stamped));
-                  }
-                });
-    if (!result.isDone()) {
-      running.put(build.getKey(), new Running(job.stamp(), result));
-    }
+    Batch<T> batch = new Batch<>(jobs, priority);
+    CompletableFuture<Optional<SharedBuild.Stamped<T>>> result = batch.load(build);
+    batch.submit();
     return result;
+  }
+
+  /** Builds several small values in one background job, which costs the event loop one task. */
+  final class Batch<T> {
+    private final StoreJobs jobs;
+    private final EventLoop.Priority priority;
+    private List<Pending<T>> pending = new ArrayList<>();
+
+    Batch(StoreJobs jobs, EventLoop.Priority priority) {
+      this.jobs = jobs;
+      this.priority = priority;
+    }
+
+    /** As {@link SharedBuilds#load}, but the caller must {@link #submit} before its task ends. */
+    @SuppressWarnings("unchecked") // Equal keys belong to builds of one type.
+    CompletableFuture<Optional<SharedBuild.Stamped<T>>> load(SharedBuild<T> build) {
+      SharedBuild.Stamped<T> cached = findAny(build);
+      if (cached != null && cached.stamp() >= build.getRequiredStamp()) {
+        return completedFuture(Optional.of(cached));
+      }
+      Running other = running.get(build.getKey());
+      if (other != null && other.stamp >= build.getRequiredStamp()) {
+        return (CompletableFuture<Optional<SharedBuild.Stamped<T>>>) other.result;
+      }
+      Pending<T> next = new Pending<>(build, build.createJob(cached), new CompletableFuture<>());
+      running.put(build.getKey(), new Running(next.job.stamp(), next.result));
+      pending.add(next);
+      if (pending.size() == MAX_BATCH_BUILDS) {
+        submit();
+      }
+      return next.result;
+    }
+
+    void submit() {
+      if (pending.isEmpty()) {
+        return;
+      }
+      List<Pending<T>> submitted = pending;
+      pending = new ArrayList<>();
+      var _ =
+          jobs.runJob(
+                  priority, store -> submitted.stream().map(next -> next.runJob(store)).toList())
+              .whenComplete(
+                  (values, failure) -> {
+                    for (int index = 0; index < submitted.size(); index++) {
+                      Pending<T> next = submitted.get(index);
+                      running.computeIfPresent(
+                          next.build.getKey(),
+                          (_, latest) -> latest.stamp == next.job.stamp() ? null : latest);
+                      if (failure == null) {
+                        values
+                            .get(index)
+                            .ifPresent(value -> put(jobs.partition, next.build, value));
+                        next.result.complete(values.get(index));
+                      } else {
+                        next.result.completeExceptionally(failure);
+                      }
+                    }
+                  });
+    }
   }
 
   /** Returns whether {@code build} is outdated, or is missing although the cache has room. */

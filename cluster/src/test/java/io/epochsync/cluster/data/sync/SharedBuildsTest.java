@@ -161,6 +161,22 @@ final class SharedBuildsTest {
     assertThat(selectCachedKeys("block")).isEmpty();
   }
 
+  @Test
+  void batchSharesItsValuesAndReportsADeletedOneAlone() {
+    SharedBuilds.Batch<byte[]> batch = builds.new Batch<>(createStore(0), EventLoop.Priority.READ);
+    TestBuild deleted = new TestBuild("a", 1);
+    deleted.isDeleted = true;
+    var deletedValue = batch.load(deleted);
+    var value = batch.load(new TestBuild("b", 1));
+    assertThat(startLoad(new TestBuild("b", 1))).isSameAs(value);
+
+    batch.submit();
+
+    assertThat(scheduler.awaitResult(deletedValue, 1_000)).isEmpty();
+    assertThat(value).isCompletedWithValueMatching(Optional::isPresent);
+    assertThat(selectCachedKeys("a", "b")).containsExactly("b");
+  }
+
   private StoreJobs createStore(int partition) {
     return new StoreJobs(loop, partition, new InMemoryStore(), loop::halt);
   }
