@@ -1,5 +1,6 @@
 package io.epochsync.simulation.check;
 
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Conflict;
@@ -160,7 +161,7 @@ final class PushChecker {
                   .isCertainSince(write.firstPushTime)
               : !access.hasCertainAccess(write.author, mutation.patient(), write.firstPushTime);
       case DEVICE_REVOKED -> access.getLifetime(write.author).isRevokeStarted();
-      case DEPENDS_ON_HELD -> !unappliedDependencies.isEmpty();
+      case DEPENDS_ON_HELD -> !unappliedDependencies.isEmpty() || mayDependOnUnknownKey();
       case CONFLICT -> mutation.holdOnConflict() && !conflicts.isEmpty();
       case RECORD_DELETED, RECORD_NOT_FOUND -> listRecordFaults().contains(result.reason());
       case RECORD_PURGED ->
@@ -168,6 +169,15 @@ final class PushChecker {
       case KEY_EXPIRED -> !writes.isClientLibrary(write.author) && mayFollowForgottenKey();
       default -> false;
     };
+  }
+
+  /** Without its key or an acknowledged version, nothing proves that a dependency was applied. */
+  private boolean mayDependOnUnknownKey() {
+    return mutation.after() != null
+        && mutation.after().stream()
+            .filter(entry -> entry.version() == Dependency.UNACKNOWLEDGED)
+            .map(entry -> writes.getTrace(entry.key()))
+            .anyMatch(other -> other != null && other.mayBeForgotten(writes.getMaxEntryMillis()));
   }
 
   /**
