@@ -19,9 +19,11 @@ import io.epochsync.core.team.Team;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +39,7 @@ public final class DeviceConfirmations {
           Answer.class,
           DeviceConfirmations::listInTeam);
 
-  /** How long a node buffers a pull before it commits it. */
+  /** How long a node buffers a pull with a cursor before it commits it. */
   public static final long FLUSH_DELAY_MILLIS = 2_000;
 
   /** Applying a command of this size takes about a millisecond. */
@@ -50,6 +52,12 @@ public final class DeviceConfirmations {
 
   /** A partition has an entry exactly while its flush is scheduled or running. */
   private final Map<Integer, List<DeviceSync>> buffers = new HashMap<>();
+
+  /** The flushes that wait for {@link #FLUSH_DELAY_MILLIS}. */
+  private final Map<Integer, EventLoop.Timer> delayedFlushes = new HashMap<>();
+
+  /** The partitions whose next flush directly follows the running one. */
+  private final Set<Integer> urgentPartitions = new HashSet<>();
 
   private int bufferedCount;
 
@@ -78,10 +86,14 @@ public final class DeviceConfirmations {
     // A removal can follow a first pull that the registry does not have yet.
     if (sync != null && (!sync.hasCopy() || mayBeSignificant(replica.getState(), team, sync))) {
       if (!buffers.containsKey(replica.partition)) {
-        scheduleFlush(replica.partition, FLUSH_DELAY_MILLIS);
+        delayFlush(replica.partition);
       }
       buffers.computeIfAbsent(replica.partition, _ -> new ArrayList<>()).add(sync);
       bufferedCount++;
+      // Until a first pull is committed, a purge does not list the store that it has filled.
+      if (sync.hasCopy() && !position.hasCursor()) {
+        flushWithoutDelay(replica.partition);
+      }
     }
   }
 
@@ -123,11 +135,24 @@ public final class DeviceConfirmations {
         state.store.findLoaded(() -> team.getDeviceRegistry().isSignificant(sync)), true);
   }
 
-  private void scheduleFlush(int partition, long delayMillis) {
-    context.loop.schedule(delayMillis, () -> flushBuffer(partition));
+  private void flushWithoutDelay(int partition) {
+    EventLoop.Timer timer = delayedFlushes.get(partition);
+    if (timer == null) {
+      urgentPartitions.add(partition);
+    } else {
+      timer.cancel();
+      flushBuffer(partition);
+    }
+  }
+
+  private void delayFlush(int partition) {
+    delayedFlushes.put(
+        partition, context.loop.schedule(FLUSH_DELAY_MILLIS, () -> flushBuffer(partition)));
   }
 
   private void flushBuffer(int partition) {
+    delayedFlushes.remove(partition);
+    urgentPartitions.remove(partition);
     List<DeviceSync> buffer = requireNonNull(buffers.get(partition));
     int count = Math.min(buffer.size(), MAX_COMMAND_SYNCS);
     Futures.onComplete(
@@ -141,11 +166,13 @@ public final class DeviceConfirmations {
           bufferedCount -= count;
           if (buffer.isEmpty()) {
             buffers.remove(partition);
+          } else if (buffer.size() >= MAX_COMMAND_SYNCS || urgentPartitions.contains(partition)) {
+            flushBuffer(partition);
           } else {
-            scheduleFlush(partition, buffer.size() < MAX_COMMAND_SYNCS ? FLUSH_DELAY_MILLIS : 0);
+            delayFlush(partition);
           }
         },
-        _ -> scheduleFlush(partition, FLUSH_DELAY_MILLIS));
+        _ -> delayFlush(partition));
   }
 
   private static CompletableFuture<Answer> listInTeam(PartitionReplica replica, Query query) {
