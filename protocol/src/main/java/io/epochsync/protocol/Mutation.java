@@ -1,6 +1,8 @@
 package io.epochsync.protocol;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +104,16 @@ public record Mutation(
         history,
         replacement,
         restoreCutoffMillis);
+  }
+
+  /** Returns this mutation with the version that {@code versionGetter} gives each dependency. */
+  public Mutation withDependencyVersions(ToLongFunction<Dependency> versionGetter) {
+    if (after == null || after.isEmpty()) {
+      return this;
+    }
+    List<Dependency> entries = new ArrayList<>(after);
+    entries.replaceAll(entry -> entry.withVersion(versionGetter.applyAsLong(entry)));
+    return withAfter(entries);
   }
 
   public Mutation withRestoreCutoff(long cutoffMillis) {

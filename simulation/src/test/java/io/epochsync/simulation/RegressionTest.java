@@ -10,6 +10,7 @@ import io.epochsync.consensus.simulated.SimulatedClock;
 import io.epochsync.consensus.simulated.SimulatedDisk;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.testing.MarkerScanner;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
@@ -18,7 +19,9 @@ import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
+import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +32,52 @@ final class RegressionTest {
 
   private final Scenario scenario = new Scenario(SMALL_LOG);
   private final DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+
+  @Test
+  void purgeListsAStoreThatHasJustMadeItsFirstPull() {
+    scenario.importPatient("p1", "north");
+    scenario.pullEvents(reader, scenario.otherNode);
+
+    String purge = scenario.awaitResult(scenario.administrator.purgePatient("p1", List.of()));
+
+    AdminService service = scenario.leader.getProcess().getAdminService();
+    assertThat(scenario.awaitResult(service.getPurge(purge)).pendingDevices()).hasSize(1);
+  }
+
+  @Test
+  void writeDependsOnAnExpiredKeyOfAnEarlierCommandOfItsPush() {
+    scenario.importPatient("p1", "north");
+    Mutation first = createNote(1, "");
+    pushAsNurse(first);
+    scenario.cluster.skipTime(Duration.ofDays(20).toMillis());
+    Dependency dependency =
+        new Dependency(first.key(), Dependency.UNACKNOWLEDGED, List.of(), List.of());
+
+    // The second write fills a command, and expires the key of the first.
+    List<MutationResult> results =
+        pushAsNurse(
+            first,
+            createNote(2, "x".repeat(140_000)),
+            createNote(3, "").withAfter(List.of(dependency)));
+
+    assertThat(results)
+        .extracting(MutationResult::status)
+        .containsOnly(MutationResult.Status.APPLIED);
+  }
+
+  private Mutation createNote(int sequence, String text) {
+    long nowMillis = scenario.leader.getMachine().getLoop().getWallMillis();
+    String key = new UUID((nowMillis + sequence) << 16 | 0x7000, Long.MIN_VALUE).toString();
+    return Mutation.of(
+        key,
+        "p1",
+        Operations.of(Operation.create("note" + sequence, Edit.createTextField("text", text))));
+  }
+
+  private List<MutationResult> pushAsNurse(Mutation... mutations) {
+    return scenario.awaitResult(
+        scenario.cluster.pushMutations(scenario.leader, Scenario.NURSE, List.of(mutations)));
+  }
 
   @Test
   void sweepErasesABlockThatIsTruncatedDuringTheScrub() {

@@ -127,7 +127,7 @@ public record LocalWrite(
 
   /** Returns this write with the version that {@code versionGetter} gives each dependency. */
   public LocalWrite withDependencyVersions(ToLongFunction<Dependency> versionGetter) {
-    return mapDependencies(entry -> entry.withVersion(versionGetter.applyAsLong(entry)));
+    return withMutation(mutation.withDependencyVersions(versionGetter));
   }
 
   public LocalWrite withoutOperations() {

@@ -12,7 +12,6 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.team.Team;
-import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
@@ -236,17 +235,12 @@ final class PushDecider {
 
     /** Returns {@code mutation} as its client would send it after the results so far. */
     private Mutation addDuplicateVersions(Mutation mutation) {
-      List<Dependency> after = mutation.after();
-      if (after == null || duplicateVersions.isEmpty()) {
-        return mutation;
-      }
-      List<Dependency> entries = new ArrayList<>(after);
-      entries.replaceAll(
-          entry ->
-              entry.withVersion(
+      return duplicateVersions.isEmpty()
+          ? mutation
+          : mutation.withDependencyVersions(
+              entry ->
                   duplicateVersions.getOrDefault(
-                      new PatientKey(mutation.patient(), entry.key()), entry.version())));
-      return mutation.withAfter(entries);
+                      new PatientKey(mutation.patient(), entry.key()), entry.version()));
     }
 
     private Decision attemptDecision(Candidate candidate, boolean isTrial, Prefetch prefetch) {

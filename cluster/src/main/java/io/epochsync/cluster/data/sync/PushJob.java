@@ -91,10 +91,21 @@ final class PushJob {
     /** Whether the directory's leader provided the last entry, as a rejection requires. */
     boolean isEntryCurrent;
 
+    /** By key, from earlier commands. The home may have forgotten those keys by the next one. */
+    @Nullable Map<String, Long> appliedVersions;
+
     PatientQueue(String patient, int headIndex, WriteRoute.@Nullable ToTeam route) {
       this.patient = patient;
       this.headIndex = headIndex;
       this.route = route;
+    }
+
+    Mutation addAppliedVersions(Mutation mutation) {
+      Map<String, Long> versions = appliedVersions;
+      return versions == null
+          ? mutation
+          : mutation.withDependencyVersions(
+              entry -> versions.getOrDefault(entry.key(), entry.version()));
     }
   }
 
@@ -247,7 +258,7 @@ final class PushJob {
       PatientQueue queue = queues.get(end);
       queue.sentCount = 0;
       for (int index = queue.headIndex; index >= 0 && !isFull; index = nextIndexes[index]) {
-        batch.add(mutations.get(index));
+        batch.add(queue.addAppliedVersions(mutations.get(index)));
         queue.sentCount++;
         plan.addCost(index, cost);
         isFull = cost.getWeight() >= MAX_COMMAND_WEIGHT;
@@ -273,6 +284,7 @@ final class PushJob {
 
   private void receiveOutcomes(PatientQueue queue, Iterator<WriteOutcome> outcomes) {
     MutationResult.Reason retryReason = null;
+    int firstIndex = queue.headIndex;
     for (int count = 0; count < queue.sentCount; count++) {
       switch (outcomes.next()) {
         case WriteOutcome.Decided decided -> {
@@ -294,6 +306,12 @@ final class PushJob {
     // The leader has skipped the patient's later mutations.
     if (retryReason != null) {
       refuseRemaining(queue, retryReason);
+    }
+    for (int index = firstIndex; index < queue.headIndex; index = nextIndexes[index]) {
+      if (results[index].status() == MutationResult.Status.APPLIED) {
+        queue.appliedVersions = Objects.requireNonNullElseGet(queue.appliedVersions, HashMap::new);
+        queue.appliedVersions.put(mutations.get(index).key(), results[index].version());
+      }
     }
   }
 
