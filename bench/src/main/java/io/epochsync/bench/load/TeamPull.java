@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * decoded; the checker applies them after the run. At most one attempt is in progress.
  */
 final class TeamPull implements Call {
+  /** Each tablet has one store. A pull without its ID would confirm no removal. */
+  private static final String STORE_ID = "5f0c7d1e-8a42-4b6f-9c3d-2e7a1b904c58";
+
   private static final Problem INCOMPLETE =
       Problem.withoutResponse("the stream ended before its last page");
 
@@ -73,7 +76,14 @@ final class TeamPull implements Call {
           PageReader reader = new PageReader();
           return createRequest(
               new PullRequest(
-                  Names.formatTeam(team), null, true, Limits.DEFAULT_PAGE_BYTES, 0, false),
+                  Names.formatTeam(team),
+                  null,
+                  true,
+                  Limits.DEFAULT_PAGE_BYTES,
+                  0,
+                  false,
+                  STORE_ID,
+                  false),
               context.getToken(plan.tablet()),
               input -> {
                 for (Page page = reader.readPage(input);
@@ -103,7 +113,14 @@ final class TeamPull implements Call {
           body.clear();
           return createRequest(
               new PullRequest(
-                  Names.formatTeam(team), cursor, false, Limits.DEFAULT_PAGE_BYTES, 0, false),
+                  Names.formatTeam(team),
+                  cursor,
+                  false,
+                  Limits.DEFAULT_PAGE_BYTES,
+                  0,
+                  false,
+                  STORE_ID,
+                  false),
               context.getToken(tablet),
               input -> {
                 byte[] chunk = new byte[input.remaining()];
@@ -144,7 +161,14 @@ final class TeamPull implements Call {
     FrameReader reader = new FrameReader();
     return createRequest(
         new PullRequest(
-            Names.formatTeam(team), cursor, false, Limits.DEFAULT_PAGE_BYTES, 0, isFollowing),
+            Names.formatTeam(team),
+            cursor,
+            false,
+            Limits.DEFAULT_PAGE_BYTES,
+            0,
+            isFollowing,
+            STORE_ID,
+            false),
         context.getToken(tablet),
         input -> {
           for (Frame frame = reader.readFrame(input);
