@@ -103,15 +103,12 @@ final class ReaderBalanceTest {
   }
 
   @Test
-  void followerDoesNotPassAReaderOn() {
+  void slowFollowerMovesAReaderToAReplicaThatServesIt() {
+    DirectReader reader = readers.getFirst();
     blockBuilds(scenario.otherNode);
 
-    DirectReader.Pull pull = scenario.startPull(readers.getFirst(), scenario.otherNode);
-    scenario.scheduler.runFor(5_000);
-    setBuildsSuspended(scenario.otherNode, false);
-    scenario.awaitResult(pull.end());
-
-    assertThat(readers.getFirst().takeEvents()).hasSize(CHANGE_COUNT);
+    assertThat(scenario.pullEvents(reader, scenario.otherNode)).isEmpty();
+    assertThat(scenario.pullEvents(reader, findRedirectionTarget(reader))).hasSize(CHANGE_COUNT);
   }
 
   @Test
@@ -144,6 +141,8 @@ final class ReaderBalanceTest {
   @Test
   void revokedReaderThatWaitsLosesItsTeamWithAKeepalive() {
     blockBuilds(scenario.otherNode);
+    // A node moves a reader only once, so the second pull waits.
+    scenario.pullEvents(readers.getFirst(), scenario.otherNode);
     DirectReader.Pull pull = scenario.startPull(readers.getFirst(), scenario.otherNode);
     scenario.scheduler.runFor(1_000);
 

@@ -141,9 +141,9 @@ final class PullSession implements GatedTransmission.Sender {
     return pull.channel().isOpen();
   }
 
-  /** Returns whether this is a stream at the leader that a follower could continue. */
+  /** Returns whether this is a stream that another replica could continue. */
   boolean isMovable() {
-    return pull.isStream() && replica.isLeader() && pendingMove == null;
+    return pull.isStream() && pendingMove == null;
   }
 
   /** Ends the response now if its page waits in a queue, and otherwise after that page. */

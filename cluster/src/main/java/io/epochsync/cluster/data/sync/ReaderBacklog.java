@@ -3,7 +3,9 @@ package io.epochsync.cluster.data.sync;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.DrainRate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The changes and gained patients that this node still has to send, and the rate at which it sends
@@ -18,6 +20,10 @@ final class ReaderBacklog {
 
   private static final long RATE_TIME_CONSTANT_MILLIS = 2_000;
   private static final long CLEANUP_INTERVAL_MILLIS = 1_000;
+
+  /** The other node can move fewer readers than this one has accepted. */
+  private static final long ARRIVAL_TIMEOUT_MILLIS = 5_000;
+
   private static final int MEAN_PULL_COUNT = 64;
 
   private final DataContext context;
@@ -26,6 +32,11 @@ final class ReaderBacklog {
   private long eventCount;
   private int longPullCount;
   private double meanLongPullEvents;
+
+  /** By partition, the events that this node has accepted from another and not yet received. */
+  private final Map<Integer, Arrival> arrivals = new HashMap<>();
+
+  private record Arrival(long eventCount, long expiryMillis) {}
 
   /** One pull's part of the backlog. */
   final class Entry {
@@ -53,6 +64,10 @@ final class ReaderBacklog {
       longPullCount += isLong() ? 1 : 0;
       if (isLong() && !wasLong) {
         wasLong = true;
+        arrivals.computeIfPresent(
+            session.replica.partition,
+            (_, arrival) ->
+                new Arrival(Math.max(0, arrival.eventCount - count), arrival.expiryMillis));
         meanLongPullEvents += (count - meanLongPullEvents) / MEAN_PULL_COUNT;
       }
       if (count > 0 && !isListed) {
@@ -86,6 +101,7 @@ final class ReaderBacklog {
   /** A session gets no call when its connection closes during a transmission. */
   private void dropEndedEntries() {
     context.loop.schedule(CLEANUP_INTERVAL_MILLIS, this::dropEndedEntries);
+    arrivals.values().removeIf(arrival -> arrival.expiryMillis < context.loop.getMonotonicMillis());
     entries.removeIf(
         entry -> {
           if (entry.unsentEventCount > 0 && !entry.session.isOpen()) {
@@ -94,6 +110,17 @@ final class ReaderBacklog {
           entry.isListed = entry.unsentEventCount > 0;
           return !entry.isListed;
         });
+  }
+
+  void expectArrival(int partition, long count) {
+    arrivals.merge(
+        partition,
+        new Arrival(count, context.loop.getMonotonicMillis() + ARRIVAL_TIMEOUT_MILLIS),
+        (earlier, later) -> new Arrival(earlier.eventCount + count, later.expiryMillis));
+  }
+
+  long sumArrivingEvents() {
+    return arrivals.values().stream().mapToLong(Arrival::eventCount).sum();
   }
 
   /** Returns whether readers wait for this node, so that the measured rate is its capacity. */

@@ -24,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * Moves the readers of a leader with a long backlog to followers whose backlog is about to end.
  *
  * <p>Readers move by team, so that one follower builds the team's blocks. A response that has not
- * started gets a 421. Any other ends after a page, and the reader's next pull gets the 421. Only a
- * leader moves a reader, and only once in {@link #MOVE_RETENTION_MILLIS}, so a reader that cannot
- * reach the follower is served when it returns. Owned by the event loop.
+ * started gets a 421. Any other ends after a page, and the reader's next pull gets the 421. A node
+ * moves a reader only once in {@link #MOVE_RETENTION_MILLIS}, so a reader that cannot reach the
+ * follower is served when it returns, and none moves in a loop. A follower that turns out to be
+ * slow takes the role of the leader here, and moves its readers again. Owned by the event loop.
  */
 final class ReaderBalancer {
   private static final long INTERVAL_MILLIS = 200;

@@ -9,19 +9,16 @@ import io.epochsync.core.model.RecordCodec;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The call with which a leader offers a partition's readers to a follower, and the follower's
- * decision. A follower accepts only when its own backlog is about to end, so a wrong estimate
- * misplaces at most a few seconds of work. Owned by the event loop.
+ * The call with which a node offers a partition's readers to another replica, here called the
+ * follower, and the follower's decision. A follower accepts only when its own backlog is about to
+ * end, so a wrong estimate misplaces at most a few seconds of work. Owned by the event loop.
  */
 final class ReaderOffers {
   /** Covers the time in which a follower applies its postponed entries and the readers arrive. */
   private static final long MAX_FOLLOWER_DRAIN_MILLIS = 4_000;
 
-  /** The follower measures its rate again before it accepts more than this much work. */
-  private static final long MAX_GRANT_MILLIS = 1_000;
-
-  /** Granted events count as backlog for about the time that their readers need to arrive. */
-  private static final long ARRIVAL_MILLIS = 1_000;
+  /** Bounds the accepted work that has not arrived, so a node with slow handshakes gets little. */
+  private static final long MAX_ARRIVING_MILLIS = 750;
 
   private static final long TIMEOUT_MILLIS = 5_000;
   private static final RecordCodec<Offer> OFFER_CODEC = RecordCodec.of(Offer.class);
@@ -29,9 +26,8 @@ final class ReaderOffers {
 
   private final DataContext context;
   private final ReaderBacklog backlog;
-  private long arrivingEventCount;
 
-  /** {@code drainMillis} and {@code eventsPerSecond} describe the leader's whole node. */
+  /** {@code drainMillis} and {@code eventsPerSecond} describe the offering node. */
   record Offer(int partition, long eventCount, long drainMillis, long eventsPerSecond) {}
 
   private record Grant(long eventCount) {}
@@ -57,22 +53,19 @@ final class ReaderOffers {
     long eventsPerSecond =
         Math.max(
             backlog.estimateEventsPerSecond(), backlog.isContended() ? 1 : offer.eventsPerSecond);
+    long arrivingEventCount = backlog.sumArrivingEvents();
     long spareMillis =
         Math.min(MAX_FOLLOWER_DRAIN_MILLIS, offer.drainMillis / 2)
             - backlog.estimateDrainMillis(arrivingEventCount, eventsPerSecond);
     long eventCount =
         Math.min(
-            offer.eventCount, Math.min(spareMillis, MAX_GRANT_MILLIS) * eventsPerSecond / 1_000);
+            Math.min(offer.eventCount, spareMillis * eventsPerSecond / 1_000),
+            Math.ceilDiv(MAX_ARRIVING_MILLIS * eventsPerSecond, 1_000) - arrivingEventCount);
     PartitionReplica replica = context.replicas.get(offer.partition);
     if (eventCount <= 0 || replica == null || !replica.isServing()) {
       return completedFuture(new Grant(0));
     }
-    arrivingEventCount += eventCount;
-    return replica
-        .leases
-        .acquire()
-        .whenComplete(
-            (_, _) -> context.loop.schedule(ARRIVAL_MILLIS, () -> arrivingEventCount -= eventCount))
-        .thenApply(_ -> new Grant(eventCount));
+    backlog.expectArrival(offer.partition, eventCount);
+    return replica.leases.acquire().thenApply(_ -> new Grant(eventCount));
   }
 }
