@@ -14,7 +14,6 @@ import io.epochsync.core.patient.PatientContent;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.ReceivedPatient;
 import io.epochsync.core.patient.RecordStatus;
-import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.Team;
 import java.util.ArrayList;
 import java.util.List;
@@ -201,12 +200,9 @@ final class MessageApplier {
           purge.patient(),
           new Message.ReportFindings(purge.patient(), inspectRecords(copy, records)));
     }
-    for (String id : writeIds) {
-      copy.purgeDiscardedWrite(id);
-      // Only reviewers can read the write, so the access log needs no entry.
-      partition.listener.onRemoval(
-          team,
-          new Removal(team.getName(), team.getAccessEpoch(), purge.patient(), id, true, 0, 0));
+    writeIds.forEach(copy::purgeDiscardedWrite);
+    if (!writeIds.isEmpty()) {
+      partition.listener.onRemoval(team, team.recordWritePurge(purge.patient()));
     }
     for (String record : recordIds) {
       partition.listener.onRemoval(

@@ -46,6 +46,7 @@ public final class Team extends Persistent {
   private final NavigableSet<String> sortedUsers = new TreeSet<>();
   private final Roster roster;
   private long patientCount;
+  private long writePurgeCount;
   private long accessEpoch;
   private long membershipEpoch;
 
@@ -249,6 +250,20 @@ public final class Team extends Persistent {
         actor,
         timeMillis);
     return removal;
+  }
+
+  /**
+   * Returns the removal for a purge of discarded writes of {@code patient}. Only reviewers can read
+   * those, so it is counted and not added to the access log.
+   */
+  public Removal recordWritePurge(String patient) {
+    writePurgeCount++;
+    return new Removal(getName(), getAccessEpoch(), patient, "", true, 0, 0);
+  }
+
+  /** Returns the number of {@link #recordWritePurge} calls since this team was loaded. */
+  public long getWritePurgeCount() {
+    return writePurgeCount;
   }
 
   /** Appends {@code entry} to the journal of {@code copy}, and its change to the feed. */

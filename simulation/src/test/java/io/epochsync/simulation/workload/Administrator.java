@@ -145,7 +145,7 @@ public final class Administrator {
    * Like {@link #repeatCall}, with one idempotency key for all attempts. An attempt that was
    * abandoned can arrive after later calls on the same target have finished.
    */
-  <T> CompletableFuture<T> repeatChange(
+  public <T> CompletableFuture<T> repeatChange(
       String description,
       BiFunction<ClusterNode, AdminCall, CompletableFuture<T>> change,
       Consumer<T> onSuccess) {

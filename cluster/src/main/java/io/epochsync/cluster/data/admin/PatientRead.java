@@ -90,6 +90,7 @@ final class PatientRead implements GatedTransmission.Sender {
                 return completedFuture(Optional.empty());
               }
               PageScope scope = PageScope.ofPatient(team, patient);
+              long writePurgeCount = team.getWritePurgeCount();
               Assignment assignment = copy.getAssignment();
               ContentSnapshot snapshot = copy.createSnapshot();
               return reserveMemory(copy)
@@ -107,6 +108,7 @@ final class PatientRead implements GatedTransmission.Sender {
                                       extracted.filter(
                                           response ->
                                               replica.isServing(state)
+                                                  && team.getWritePurgeCount() == writePurgeCount
                                                   && replica.gate.trySend(
                                                       response, scope, memory, channel, this)))
                               .whenComplete(
