@@ -41,7 +41,7 @@ what was on the screen. The rules were checked in a separate model; these are th
 | Is an acknowledged dependency a version or a key? | Both. The key decides while the server knows it, and the version after it has expired. | A version alone cannot tell a lost write from the change that took its number after a restore. A key alone holds writes after 14 days. |
 | What if an acknowledged dependency is lost? | `retry`, so that the client sends it again first. | A hold would need a reviewer although the tablet still has the write. |
 | How is a restore detected before a pull? | A push lists its forms' cursors once, and each mutation has an index. The receiving node checks them against its own replica. | A stamp for each patient would change every state and change event. A node's cache of confirmed timelines would be wrong after the loss of a majority. |
-| Which base versions survived? | Those committed by the cursor's time. | The log index of the fork is unknown if the cursor's whole term is lost, and is not comparable across partitions. Holding every write with a lost cursor would hold a day's notes of all tablets. Times alone would be trusted on every write, not only after a restore. |
+| Which base versions survived? | Those committed by the cursor's time, and by the divergence (see below). | The log index of the fork is unknown if the cursor's whole term is lost, and is not comparable across partitions. Holding every write with a lost cursor would hold a day's notes of all tablets. Times alone would be trusted on every write, not only after a restore. |
 | Where are a change's user and time? | In a commit log of the ledger: about 4 bytes a version, at most 64 KiB, never decoded by a fold. | In each field's stamp, they would change the record pages. The key table forgets after 14 days, and has only hashes of authors. |
 | Who decides a release? | Every replica, from one plan that the review shows too. | The leader's decision would spare followers the image of a rare call, but log the operations again, and the old path must stay for replay. |
 | What does a held write store of `after`? | Keys, versions and hashes of names. | Names would have to be erased by a record purge. |
@@ -51,6 +51,17 @@ what was on the screen. The rules were checked in a separate model; these are th
 
 A release first planned its groups and then checked that they were complete. The simulation found that a dependent write in the same
 log entry made it load record pages on the state thread, so completeness now comes first.
+
+### A restore that sets the clocks back
+
+Restored virtual machines resume at the time of the backup, so a reissued version was older than the cursor, and passed.
+
+| Option | Result |
+| --- | --- |
+| Cut off at the start of the first term after the divergence | The home can be another partition, whose term starts earlier. |
+| Commit times that never decrease | One jump of a clock into the future would stay in every later time, and another partition's cutoff gains nothing. |
+| Hold everything if the cursor's term is unknown | A backup of a stopped cluster always loses that term. |
+| **Cut off at the last entry before the divergence** | Chosen. A term's row has that time. A cursor has fingerprints of 8 earlier terms, up to 35 bytes, because a server cannot tell which of its terms follows a restore. Writes do no more work. |
 
 ### Cost
 
@@ -70,6 +81,6 @@ in that pass, as these runs did, gained nothing measurable. It was reverted, bec
 
 ## Left
 
-- If a restore also sets the servers' clocks back to before a tablet's cursor, a new version can pass for the one that the tablet saw.
+- The restore cutoff compares the clocks of two partitions' leaders. If the home's is behind by more than the restore took, a new version can pass.
 - Discarded writes have no limit, and each fold of their patient copies them.
 - A release runs in one step of the state thread, also for a group of 100,000 writes.

@@ -1,6 +1,7 @@
 package io.epochsync.core.cursor;
 
 import io.epochsync.core.partition.Timeline;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param horizon the tombstone horizon when the cursor was issued
  * @param timeMillis the time of the log entry at {@code timeline}; null in a cursor of release
  *     0.2.0
+ * @param ancestors fingerprints of terms before that of {@code timeline}, which locate the
+ *     divergence if a restore loses that whole term; null in a cursor of release 0.2.0
  */
 public record Cursor(
     Timeline.Position timeline,
@@ -22,7 +25,8 @@ public record Cursor(
     long horizon,
     @Nullable Scan scan,
     @Nullable PartialState partialState,
-    @Nullable Long timeMillis) {
+    @Nullable Long timeMillis,
+    @Nullable List<Long> ancestors) {
   /**
    * The progress of a resync, which sends patients in ID order.
    *
@@ -49,6 +53,7 @@ public record Cursor(
         horizon,
         scan,
         state,
-        timeMillis);
+        timeMillis,
+        ancestors);
   }
 }

@@ -95,7 +95,8 @@ public record CursorExplanation(
         cursor.horizon(),
         cursor.scan(),
         cursor.partialState(),
-        cursor.timeMillis());
+        cursor.timeMillis(),
+        cursor.ancestors());
   }
 
   private static NextPull describePull(

@@ -389,7 +389,8 @@ public final class PagePlanner {
         team.getFeed().getHorizon(),
         scan,
         partialState,
-        partition.getAppliedMillis());
+        partition.getAppliedMillis(),
+        partition.getTimelineAncestors());
   }
 
   private PagePlan createPlan(boolean hasMore, long changeCount) {

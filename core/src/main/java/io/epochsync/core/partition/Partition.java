@@ -4,6 +4,7 @@ import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.directory.CallLedger;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.message.Inbox;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +162,26 @@ public final class Partition {
         && timeline.getPosition(position.index()).equals(position);
   }
 
+  /** Returns the value of {@link Cursor#ancestors} for the current position. */
+  public List<Long> getTimelineAncestors() {
+    return timeline.getAncestors();
+  }
+
+  /**
+   * Returns null if {@code cursor} lies in this history. Otherwise returns a time up to which
+   * commits belong to both histories. The cursor's own time is not enough, because a restore can
+   * set the clocks back to the time of the backup.
+   */
+  public @Nullable Long findRestoreCutoff(Cursor cursor) {
+    return hasInHistory(cursor.timeline())
+        ? null
+        : Math.min(
+            Objects.requireNonNullElse(cursor.timeMillis(), 0L),
+            timeline.findDivergenceMillis(
+                cursor.timeline().timelineId(),
+                Objects.requireNonNullElse(cursor.ancestors(), List.of())));
+  }
+
   public AuditLog getAuditLog() {
     return auditLog;
   }
@@ -251,7 +273,6 @@ public final class Partition {
 
   private List<CommandResult> applyCommands(LogEntry entry) {
     featureLevel = entry.featureLevel();
-    appliedMillis = entry.timeMillis();
     if (highestFeatureLevel == FeatureLevel.INITIAL && featureLevel > FeatureLevel.INITIAL) {
       OutcomeDigest.startDigest(changes.getDigest(), appliedIndex - 1, teams.values());
     }
@@ -261,6 +282,7 @@ public final class Partition {
     for (Command command : entry.commands()) {
       results.add(applyCommand(command, entry.timeMillis()));
     }
+    appliedMillis = entry.timeMillis();
     OutcomeDigest.addEntry(changes.getDigest(), entry, results);
     return results;
   }
@@ -372,7 +394,13 @@ public final class Partition {
         return incomingHandoffs.stageChunk(stage, messageApplier::adoptContent);
       }
       case Command.FinishHandoff finish -> messageApplier.finishHandoff(finish.id());
-      case Command.StartTerm start -> timeline.startTerm(start.timelineId(), appliedIndex, changes);
+      case Command.StartTerm start ->
+          timeline.startTerm(
+              new Timeline.Term(
+                  start.timelineId(),
+                  appliedIndex,
+                  appliedMillis <= timeMillis ? appliedMillis : null),
+              changes);
       case Command.Trim trim ->
           trim.positions()
               .forEach(position -> getOutbox(position.destination()).trim(position.sequence()));

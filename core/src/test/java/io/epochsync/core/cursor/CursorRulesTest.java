@@ -111,6 +111,7 @@ final class CursorRulesTest {
                   stamps[3],
                   null,
                   null,
+                  null,
                   null)));
       assertEvents("resync HISTORY_CHANGED", "state p1 v1", "state p2 v0");
     }

@@ -3,7 +3,6 @@ package io.epochsync.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.epochsync.core.testing.Conditions;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,13 +69,11 @@ class HeldWriteApiTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ID, 2, applied", "lost-team, 1, applied", "lost-team, 2, base_lost"})
-  void baseVersionIsLostOnlyIfItIsNewerThanALostHistory(
-      String team, int baseVersion, String expected) throws Exception {
+  @CsvSource({"ID, 2, applied", "lost-team, 0, applied", "lost-team, 1, base_lost"})
+  void baseVersionIsLostIfTheTeamOfItsHistoryIsLost(String team, int baseVersion, String expected)
+      throws Exception {
     TestPatient patient = createChangedPatient();
     String cursor = patient.pullTeam().get("cursor").asText();
-    long pullMillis = System.currentTimeMillis();
-    Conditions.waitUntil("the clock advances", () -> System.currentTimeMillis() > pullMillis);
     patient.push("colleague", "later", "", setNote("later"));
     String body =
         "{'histories':[{'team':'%s','cursor':'%s'}],'mutations':[%s]}"

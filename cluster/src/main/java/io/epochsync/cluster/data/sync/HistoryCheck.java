@@ -10,12 +10,12 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.model.TeamRef;
-import io.epochsync.core.partition.Timeline;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Mutation.History;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the mutations of a push whose history a restore has lost. The node that receives a push
@@ -43,8 +44,8 @@ public final class HistoryCheck {
           Answer.class,
           (state, query) ->
               new Answer(
-                  query.positions.stream()
-                      .filter(position -> !state.hasInHistory(position))
+                  query.cursors.stream()
+                      .map(cursor -> new Verdict(state.findRestoreCutoff(cursor)))
                       .toList()));
 
   private static final MutationResult UNAVAILABLE =
@@ -59,9 +60,13 @@ public final class HistoryCheck {
   /** The histories that are neither confirmed nor lost, with their cursors. */
   private final Map<History, Cursor> unconfirmed = new LinkedHashMap<>();
 
-  record Query(List<Timeline.Position> positions) {}
+  record Query(List<Cursor> cursors) {}
 
-  record Answer(List<Timeline.Position> lostPositions) {}
+  /** One verdict for each cursor of the query. */
+  record Answer(List<Verdict> verdicts) {}
+
+  /** {@code cutoffMillis} is null unless the cursor's history is lost. */
+  record Verdict(@Nullable Long cutoffMillis) {}
 
   /** Decodes the cursors of {@code plan}. Any thread may call it. */
   HistoryCheck(DataContext context, PushPlan plan) {
@@ -111,23 +116,23 @@ public final class HistoryCheck {
 
   /** {@code histories} are of one team. They stay unconfirmed if the call fails. */
   private CompletableFuture<Boolean> askLeader(List<History> histories) {
-    Query query =
-        new Query(histories.stream().map(history -> getCursor(history).timeline()).toList());
+    Query query = new Query(histories.stream().map(this::getCursor).toList());
     return context
         .view
         .resolveTeam(histories.getFirst().team())
         .thenCompose(
             team ->
                 team.isEmpty()
-                    ? completedFuture(new Answer(query.positions))
+                    ? completedFuture(
+                        new Answer(Collections.nCopies(histories.size(), new Verdict(0L))))
                     : context.router.callLeader(team.get().partition(), FIND_LOST, query))
         .thenApply(
             answer -> {
-              Set<Timeline.Position> lostPositions = Set.copyOf(answer.lostPositions);
+              Iterator<Verdict> verdicts = answer.verdicts.iterator();
               for (History history : histories) {
-                Cursor cursor = getCursor(history);
-                if (lostPositions.contains(cursor.timeline())) {
-                  cutoffs.put(history, Objects.requireNonNullElse(cursor.timeMillis(), 0L));
+                Long cutoffMillis = verdicts.next().cutoffMillis;
+                if (cutoffMillis != null) {
+                  cutoffs.put(history, cutoffMillis);
                 }
                 unconfirmed.remove(history);
               }
