@@ -8,18 +8,13 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.epochsync.bench.fault.HistoryEntry.Assignment;
 import io.epochsync.bench.fault.HistoryEntry.Device;
 import io.epochsync.bench.fault.HistoryEntry.DeviceRevocation;
-import io.epochsync.bench.fault.HistoryEntry.HeldDecision;
 import io.epochsync.bench.fault.HistoryEntry.Membership;
-import io.epochsync.bench.fault.HistoryEntry.Outcome;
 import io.epochsync.bench.fault.HistoryEntry.PatientRead;
 import io.epochsync.bench.fault.HistoryEntry.Purge;
 import io.epochsync.bench.fault.HistoryEntry.Truncation;
 import io.epochsync.bench.net.Request;
 import io.epochsync.bench.net.Response;
 import io.epochsync.client.wire.Problem;
-import io.epochsync.client.wire.ResponseDecoder;
-import io.epochsync.protocol.Mutation;
-import io.epochsync.protocol.MutationResult;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -31,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -51,7 +47,7 @@ final class AdminLoad {
   private final Map<String, Request> supersededRequests = new ConcurrentHashMap<>();
 
   /** A final answer. A refusal has the {@code end} {@link HistoryEntry#NEVER}. */
-  private record Answer(long start, long end, JsonNode body) {
+  record Answer(long start, long end, JsonNode body) {
     boolean isRefusal() {
       return end == HistoryEntry.NEVER;
     }
@@ -150,48 +146,6 @@ final class AdminLoad {
     sendCall(createRequest(HttpMethod.POST, "erasure-sweeps", Map.of()));
   }
 
-  void decideHeldWrite(Mutation mutation, boolean isRelease) {
-    String path =
-        "patients/"
-            + mutation.patient()
-            + "/held/"
-            + mutation.key()
-            + (isRelease ? "/release" : "/discard");
-    recordAnswer(
-        () -> sendDecision(path),
-        answer ->
-            new HeldDecision(
-                answer.start,
-                caller.getMicros(),
-                mutation.key(),
-                isRelease,
-                decodeDecision(answer)));
-  }
-
-  /** Answers each conflict of a release by overwriting at the version that the refusal states. */
-  private Answer sendDecision(String path) {
-    Answer first = sendCall(createRequest(HttpMethod.POST, path, Map.of()), 404, 409);
-    Answer last = first;
-    while (last.isRefusal() && last.body.has("conflicts")) {
-
-      Map<String, ?> body = Map.of("onConflict", "overwrite", "version", last.body.path("version"));
-      last = sendCall(createRequest(HttpMethod.POST, path, body), 404, 409);
-    }
-    return new Answer(first.start, last.end, last.body);
-  }
-
-  private static Outcome decodeDecision(Answer answer) {
-    if (answer.body.isMissingNode()) {
-      return Outcome.UNKNOWN;
-    }
-    return answer.isRefusal()
-        ? new Outcome(MutationResult.Reason.PURGED, 0, false)
-        : Outcome.of(
-            ResponseDecoder.decodePushResults(
-                    ClusterCaller.formatJson(Map.of("results", List.of(answer.body))), 1)
-                .getFirst());
-  }
-
   void readPatient(String patient) {
     Answer answer = sendCall(createRequest(HttpMethod.GET, "patients/" + patient, Map.of()), 404);
     caller.recordEntry(
@@ -231,7 +185,7 @@ final class AdminLoad {
     }
   }
 
-  private Request createRequest(HttpMethod method, String path, Map<String, ?> body) {
+  Request createRequest(HttpMethod method, String path, Map<String, ?> body) {
     return Request.createJson(
         method,
         "/v1/admin/" + path,
@@ -239,22 +193,25 @@ final class AdminLoad {
         body.isEmpty() ? new byte[0] : ClusterCaller.formatJson(body));
   }
 
-  private void recordCall(
+  void recordCall(
       Request request, Function<Answer, HistoryEntry> entryFactory, int... refusalStatuses) {
-    recordAnswer(() -> sendCall(request, refusalStatuses), entryFactory);
+    observeCall(
+        () -> sendCall(request, refusalStatuses),
+        answer -> caller.recordEntry(entryFactory.apply(answer)));
   }
 
-  /** Records a call also if it gets no final answer, because it can still take effect. */
-  private void recordAnswer(Supplier<Answer> call, Function<Answer, HistoryEntry> entryFactory) {
+  /** Runs {@code recorder} also without a final answer, because the call can still take effect. */
+  Answer observeCall(Supplier<Answer> call, Consumer<Answer> recorder) {
     Answer answer = new Answer(caller.getMicros(), HistoryEntry.NEVER, MissingNode.getInstance());
     try {
       answer = call.get();
+      return answer;
     } finally {
-      caller.recordEntry(entryFactory.apply(answer));
+      recorder.accept(answer);
     }
   }
 
-  private Answer sendCall(Request request, int... refusalStatuses) {
+  Answer sendCall(Request request, int... refusalStatuses) {
     long start = caller.getMicros();
     Response response = caller.sendCall(request);
     Problem problem = response.problem();

@@ -3,6 +3,7 @@ package io.epochsync.bench.fault;
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
 import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
+import io.epochsync.bench.fault.HistoryEntry.Review;
 import io.epochsync.protocol.MutationResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +33,12 @@ public final class History {
     Map<String, Long> counts = new TreeMap<>();
     entriesByType.forEach(
         (type, group) -> counts.put("entry " + type.getSimpleName(), (long) group.size()));
+    streamEntries(Review.class)
+        .filter(review -> review.group().size() > 1)
+        .forEach(_ -> counts.merge("review of several writes", 1L, Long::sum));
+    streamEntries(ReceivedPage.class)
+        .filter(page -> !page.hasToken())
+        .forEach(_ -> counts.merge("page without a token", 1L, Long::sum));
     Stream.concat(
             streamEntries(PushAttempt.class)
                 .flatMap(push -> push.outcomes().stream())

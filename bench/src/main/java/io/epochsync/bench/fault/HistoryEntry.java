@@ -18,8 +18,12 @@ sealed interface HistoryEntry {
 
   record Device(String user, String id) {}
 
-  /** A mutation. Each one stores its key in {@link #KEY_FIELD}, which identifies its change. */
-  record KeyedWrite(String key, String patient, List<RecordEdit> edits) {
+  /**
+   * A mutation. Each one stores its key in {@link #KEY_FIELD}, which identifies its change.
+   *
+   * @param after the keys of the writes that it depends on
+   */
+  record KeyedWrite(String key, String patient, List<RecordEdit> edits, List<String> after) {
     static final String CHART = "chart";
     static final String KEY_FIELD = "lastKey";
   }
@@ -47,9 +51,24 @@ sealed interface HistoryEntry {
       List<Outcome> outcomes)
       implements HistoryEntry {}
 
-  /** An administrator's release or discard of a held write, with all its attempts. */
+  /**
+   * An administrator's release or discard of a held write, with all its attempts. The writes of one
+   * release have the same {@code start} and {@code end}.
+   */
   record HeldDecision(long start, long end, String key, boolean isRelease, Outcome outcome)
       implements HistoryEntry {}
+
+  /**
+   * An administrator's read of a held or discarded write.
+   *
+   * @param edits its operations, or an empty list for status 404
+   * @param group the keys of the held writes that must be released together with it
+   */
+  record Review(long start, long end, String key, List<RecordEdit> edits, List<String> group)
+      implements HistoryEntry {}
+
+  /** The purge of a discarded write by its key. */
+  record WritePurge(long start, long end, String key) implements HistoryEntry {}
 
   record Assignment(long start, long end, String patient, List<String> teams)
       implements HistoryEntry {}
@@ -69,6 +88,7 @@ sealed interface HistoryEntry {
    *
    * @param start the start of the request, which the pages of a stream share
    * @param isThrottled whether the page may have waited in a slow reader's receive buffer
+   * @param hasToken false if only the cursor authenticated the request
    */
   record ReceivedPage(
       long start,
@@ -77,6 +97,7 @@ sealed interface HistoryEntry {
       Device device,
       String team,
       boolean isThrottled,
+      boolean hasToken,
       List<PageEvent> events,
       boolean hasMore)
       implements HistoryEntry {
@@ -90,6 +111,10 @@ sealed interface HistoryEntry {
 
   /** Status 403 for a pull without a cursor. */
   record RefusedPull(long start, long end, Device device, String team) implements HistoryEntry {}
+
+  /** Status 401 for a pull with a cursor but no token, which means that nothing was removed. */
+  record PullWithoutRemovals(long start, long end, String url, Device device, String team)
+      implements HistoryEntry {}
 
   /** An administrator's read. Status 404 is recorded as the version {@link #NOT_FOUND}. */
   record PatientRead(long start, long end, String patient, long version, List<RecordEdit> records)

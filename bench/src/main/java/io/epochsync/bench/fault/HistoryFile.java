@@ -52,6 +52,7 @@ final class HistoryFile implements AutoCloseable {
                     devices.computeIfAbsent(page.device(), device -> device),
                     page.team().intern(),
                     page.isThrottled(),
+                    page.hasToken(),
                     page.events().stream()
                         .map(event -> events.computeIfAbsent(event, _ -> event))
                         .toList(),

@@ -43,6 +43,7 @@ public final class HistoryRecorder {
   private final ClusterCaller caller;
   private final Population population;
   private final AdminLoad admin;
+  private final ReviewLoad reviews;
   private final Function<Device, String> tokens;
   private final List<PullLoad> pulls = new ArrayList<>();
   private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
@@ -84,6 +85,7 @@ public final class HistoryRecorder {
     this.caller = caller;
     population = new Population(tabletCount);
     admin = new AdminLoad(caller, population, issuer.createAdminToken("fault-test"));
+    reviews = new ReviewLoad(caller, admin);
     Map<Device, String> issuedTokens = new ConcurrentHashMap<>();
     tokens =
         device ->
@@ -125,6 +127,9 @@ public final class HistoryRecorder {
       tasks.forEach(CompletableFuture::join);
     }
     pulls.forEach(pull -> tasks.add(caller.startTask(pull::finishCatchUp)));
+    listPatients()
+        .forEach(
+            patient -> tasks.add(caller.startTask(() -> reviews.reviewDiscardedWrites(patient))));
     tasks.add(
         caller.startTask(
             () -> {
@@ -169,7 +174,7 @@ public final class HistoryRecorder {
   }
 
   private void startTablet(int tablet) {
-    PushLoad pushes = new PushLoad(caller, population, admin, tokens);
+    PushLoad pushes = new PushLoad(caller, population, reviews, tokens);
     startLoop(PUSH_INTERVAL_MILLIS, () -> pushes.pushRandomMutations(population.getDevice(tablet)));
     for (String team : Population.TEAMS) {
       PullLoad pull =
@@ -180,7 +185,7 @@ public final class HistoryRecorder {
   }
 
   private void startProbes(String team) {
-    PushLoad pushes = new PushLoad(caller, population, admin, tokens);
+    PushLoad pushes = new PushLoad(caller, population, reviews, tokens);
     startLoop(WRITE_PROBE_INTERVAL_MILLIS, () -> pushes.pushProbe(getProbeDevice(team), team));
     startLoop(
         REVOKE_PROBE_INTERVAL_MILLIS,
@@ -209,6 +214,9 @@ public final class HistoryRecorder {
     startLoop(ACCESS_INTERVAL_MILLIS, admin::purgeData);
     startLoop(ACCESS_INTERVAL_MILLIS, admin::revokeDevice);
     startLoop(READ_INTERVAL_MILLIS, () -> admin.readPatient(drawElement(listPatients())));
+    startLoop(
+        READ_INTERVAL_MILLIS,
+        () -> reviews.reviewRandomDiscardedWrite(drawElement(listPatients())));
     startLoop(TRUNCATION_INTERVAL_MILLIS, admin::truncateFeeds);
     startLoop(SWEEP_INTERVAL_MILLIS, admin::startErasureSweep);
   }

@@ -83,11 +83,11 @@ record PageEvent(
 
   /** Returns the member {@code operations} or {@code records} of {@code parent}. */
   static List<RecordEdit> parseEdits(JsonNode parent) {
-    return parent
-        .path(parent.has("records") ? "records" : "operations")
-        .valueStream()
-        .map(PageEvent::parseEdit)
-        .toList();
+    return parseEditList(parent.path(parent.has("records") ? "records" : "operations"));
+  }
+
+  static List<RecordEdit> parseEditList(JsonNode edits) {
+    return edits.valueStream().map(PageEvent::parseEdit).toList();
   }
 
   boolean hasRecordData() {

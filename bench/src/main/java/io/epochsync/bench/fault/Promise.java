@@ -14,6 +14,12 @@ public enum Promise implements WireName {
   WRITE_AUTHORITY,
   /** A held write stays stored until it is decided or purged. */
   HELD_WRITES_KEPT,
+  /** A write is applied only after every write in its {@code after}. */
+  DEPENDENCY_ORDER,
+  /** A release applies all held dependents of its writes, with consecutive versions. */
+  WHOLE_GROUPS,
+  /** A discarded write stays readable, with its operations, until it is purged. */
+  DISCARDED_WRITES_KEPT,
   /** A delivered change equals its write, apart from purged records. */
   EXACT_CHANGES,
   /** A state equals the result of all writes up to its version, so no field is reverted. */
@@ -24,6 +30,8 @@ public enum Promise implements WireName {
   COMPLETE_CATCH_UP,
   /** A tablet gets its removals before any data. */
   REMOVALS_FIRST,
+  /** A pull without a token gets no record data, and names no gained patient. */
+  ONLY_REMOVALS_WITHOUT_TOKEN,
   /** No response that was built after a revoke or purge was acknowledged contains its data. */
   NO_LEAKS,
   /** No page that was built earlier arrives with such data after the acknowledgement. */

@@ -1,12 +1,15 @@
 package io.epochsync.bench.fault;
 
 import io.epochsync.bench.fault.HistoryEntry.Completion;
+import io.epochsync.bench.fault.HistoryEntry.Device;
 import io.epochsync.bench.fault.HistoryEntry.FailedCall;
+import io.epochsync.bench.fault.HistoryEntry.PullWithoutRemovals;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** Checks a history against every {@link Promise}, using only what clients sent and received. */
 public final class PromiseChecker {
@@ -23,17 +26,20 @@ public final class PromiseChecker {
     WriteModel writes = new WriteModel(history);
     StateChecks states = new StateChecks(access, writes, findings);
     new WriteChecks(access, writes, findings).checkHistory(history);
+    new HeldWriteChecks(access, writes, findings).checkHistory(history);
     new VisibilityChecks(access, writes, findings, deliveryBound).checkHistory(history);
     Map<List<?>, TabletReplay> tablets = new HashMap<>();
-    history
-        .streamEntries(ReceivedPage.class)
-        .forEach(
-            page ->
-                tablets
-                    .computeIfAbsent(
-                        List.of(page.device(), page.team()),
-                        _ -> new TabletReplay(access, writes, states, findings))
-                    .applyPage(page));
+    BiFunction<Device, String, TabletReplay> tabletGetter =
+        (device, team) ->
+            tablets.computeIfAbsent(
+                List.of(device, team), _ -> new TabletReplay(access, writes, states, findings));
+    for (HistoryEntry entry : history.getEntries()) {
+      if (entry instanceof ReceivedPage page) {
+        tabletGetter.apply(page.device(), page.team()).applyPage(page);
+      } else if (entry instanceof PullWithoutRemovals pull) {
+        tabletGetter.apply(pull.device(), pull.team()).checkNothingRemoved(pull);
+      }
+    }
     states.checkHistory(history);
     checkRecovery(history, findings);
     return findings;

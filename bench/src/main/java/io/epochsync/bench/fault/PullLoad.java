@@ -5,6 +5,7 @@ import static io.epochsync.bench.fault.ClusterCaller.drawInt;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.bench.fault.HistoryEntry.Device;
+import io.epochsync.bench.fault.HistoryEntry.PullWithoutRemovals;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
 import io.epochsync.bench.fault.HistoryEntry.RefusedPull;
 import io.epochsync.bench.net.ConnectionPool;
@@ -13,6 +14,7 @@ import io.epochsync.bench.net.Link;
 import io.epochsync.bench.net.Request;
 import io.epochsync.bench.net.Response;
 import io.epochsync.bench.workload.Workload;
+import io.epochsync.client.store.Identity;
 import io.epochsync.client.wire.PageReader;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
@@ -88,8 +90,11 @@ final class PullLoad {
       CompletableFuture.delayedExecutor(drawInt(MAX_SESSION_MILLIS), TimeUnit.MILLISECONDS)
           .execute(pool::close);
       String url = caller.drawUrl();
+      if (drawInt(3) == 0) {
+        pullRemovalsWithoutToken(pool, url, mode);
+      }
       while (!pool.isClosed()) {
-        Problem problem = pullPages(pool, url, mode);
+        Problem problem = pullPages(pool, url, mode, true);
         if (problem != null && !problem.replicas().isEmpty()) {
           url = caller.drawUrl();
         } else if (problem != null || !hasMore) {
@@ -103,7 +108,7 @@ final class PullLoad {
   void finishCatchUp() {
     try (ConnectionPool pool = new ConnectionPool(connector, Link.createUnconstrained(), 1)) {
       while (true) {
-        Problem problem = pullPages(pool, caller.drawUrl(), Mode.BINARY);
+        Problem problem = pullPages(pool, caller.drawUrl(), Mode.BINARY, true);
         if (problem == null ? !hasMore : !problem.isTransient()) {
           return;
         }
@@ -113,8 +118,16 @@ final class PullLoad {
     }
   }
 
-  private @Nullable Problem pullPages(ConnectionPool pool, String url, Mode mode) {
-    if (!device.equals(currentDevice.get())) {
+  private void pullRemovalsWithoutToken(ConnectionPool pool, String url, Mode mode) {
+    Problem problem = null;
+    while (cursor != null && problem == null) {
+      problem = pullPages(pool, url, mode, false);
+    }
+  }
+
+  private @Nullable Problem pullPages(
+      ConnectionPool pool, String url, Mode mode, boolean hasToken) {
+    if (hasToken && !device.equals(currentDevice.get())) {
       device = currentDevice.get();
       cursor = null;
     }
@@ -129,9 +142,10 @@ final class PullLoad {
                     device,
                     team,
                     mode == Mode.THROTTLED_FOLLOW,
+                    hasToken,
                     events,
                     hasMore));
-    Request request = createRequest(mode, recorder);
+    Request request = createRequest(mode, hasToken, recorder);
     Response response = pool.exchange(url, request);
     Problem problem = response.problem();
     if (problem == null) {
@@ -140,13 +154,16 @@ final class PullLoad {
       }
     } else if (problem.status() == 403 && cursor == null) {
       caller.recordEntry(new RefusedPull(start, response.receivedMicros(), device, team));
+    } else if (problem.status() == 401 && !hasToken) {
+      caller.recordEntry(
+          new PullWithoutRemovals(start, response.receivedMicros(), url, device, team));
     } else if (!problem.isTransient()) {
       throw new IllegalStateException("a pull of " + team + " from " + url + " got " + problem);
     }
     return problem;
   }
 
-  private Request createRequest(Mode mode, Consumer<List<PageEvent>> recorder) {
+  private Request createRequest(Mode mode, boolean hasToken, Consumer<List<PageEvent>> recorder) {
     PullRequest pull =
         new PullRequest(
             team,
@@ -159,9 +176,9 @@ final class PullLoad {
     return new Request(
         HttpMethod.POST,
         RequestEncoder.getPullPath(team),
-        tokens.apply(device),
+        hasToken ? tokens.apply(device) : "",
         Request.JSON,
-        RequestEncoder.encodePull(pull),
+        RequestEncoder.encodePull(pull, hasToken ? null : new Identity(device.user(), device.id())),
         mode == Mode.JSON || mode == Mode.LONG_POLL
             ? null
             : input -> readBinaryPages(reader, input, recorder));

@@ -12,6 +12,7 @@ import io.epochsync.bench.net.Response;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -22,7 +23,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,18 +43,23 @@ final class PushLoad {
 
   private final ClusterCaller caller;
   private final Population population;
-  private final AdminLoad admin;
+  private final ReviewLoad reviews;
   private final Function<Device, String> tokens;
   private final Queue<Runnable> repeats = new ArrayDeque<>();
+
+  /** The entry of {@code after} that names the latest write of a device to a patient. */
+  private final Map<DeviceAndPatient, Dependency> latestWrites = new HashMap<>();
+
+  private record DeviceAndPatient(Device device, String patient) {}
 
   PushLoad(
       ClusterCaller caller,
       Population population,
-      AdminLoad admin,
+      ReviewLoad reviews,
       Function<Device, String> tokens) {
     this.caller = caller;
     this.population = population;
-    this.admin = admin;
+    this.reviews = reviews;
     this.tokens = tokens;
   }
 
@@ -64,13 +72,17 @@ final class PushLoad {
     int maxCount =
         drawInt(PUSHES_PER_BULK_PUSH) == 0 ? MAX_MUTATIONS_PER_BULK_PUSH : MAX_MUTATIONS_PER_PUSH;
     List<Mutation> mutations =
-        Stream.generate(() -> drawMutation(device, firstSlot + drawInt(2)))
+        Stream.generate(() -> drawDependency(device, drawMutation(device, firstSlot + drawInt(2))))
             .limit(1L + drawInt(maxCount))
             .toList();
     List<Outcome> outcomes = pushMutations(device, mutations);
+    for (int index = 0; index < mutations.size(); index++) {
+      Mutation mutation = mutations.get(index);
+      setLatestWrite(device, mutation, outcomes.get(index).version());
+    }
     MutationResult.Reason reason = outcomes.getFirst().reason();
     if (reason != null && reason.getStatus() == MutationResult.Status.HELD && drawInt(2) == 0) {
-      admin.decideHeldWrite(mutations.getFirst(), drawInt(3) > 0);
+      reviews.decideHeldWrite(mutations.getFirst().patient(), mutations.getFirst().key());
     }
     if (drawInt(4) == 0) {
       repeats.add(() -> pushMutations(device, mutations));
@@ -83,6 +95,19 @@ final class PushLoad {
   void pushProbe(Device device, String team) {
     pushMutations(
         device, List.of(createMutation(device, Population.PROBE_PREFIX + team, team, List.of())));
+  }
+
+  /** Makes a third of the mutations depend on the device's previous write to their chart. */
+  private Mutation drawDependency(Device device, Mutation mutation) {
+    Dependency previous = setLatestWrite(device, mutation, Dependency.UNACKNOWLEDGED);
+    return previous != null && drawInt(3) == 0 ? mutation.withAfter(List.of(previous)) : mutation;
+  }
+
+  /** Returns the entry that {@code mutation} replaces. */
+  private @Nullable Dependency setLatestWrite(Device device, Mutation mutation, long version) {
+    return latestWrites.put(
+        new DeviceAndPatient(device, mutation.patient()),
+        new Dependency(mutation.key(), version, List.of(), List.of()));
   }
 
   private Mutation drawMutation(Device device, int slot) {
@@ -146,7 +171,11 @@ final class PushLoad {
                     new KeyedWrite(
                         mutation.key(),
                         mutation.patient(),
-                        RecordEdit.listEdits(mutation.operations())))
+                        RecordEdit.listEdits(mutation.operations()),
+                        Stream.ofNullable(mutation.after())
+                            .flatMap(List::stream)
+                            .map(Dependency::key)
+                            .toList()))
             .toList();
     Response finalResponse =
         caller.sendCall(

@@ -2,6 +2,7 @@ package io.epochsync.bench.fault;
 
 import io.epochsync.bench.fault.AccessModel.Interval;
 import io.epochsync.bench.fault.HistoryEntry.PatientRead;
+import io.epochsync.bench.fault.HistoryEntry.PullWithoutRemovals;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,6 +72,20 @@ final class TabletReplay {
       checkCompleteCatchUp(page);
       currentSince = page.start();
     }
+  }
+
+  void checkNothingRemoved(PullWithoutRemovals pull) {
+    checkRemovalsFirst(
+        new ReceivedPage(
+            pull.start(),
+            pull.end(),
+            pull.url(),
+            pull.device(),
+            pull.team(),
+            false,
+            false,
+            List.of(),
+            true));
   }
 
   private void removeData(String patient, String record) {

@@ -25,6 +25,7 @@ record VisibilityChecks(
         .forEach(
             page -> {
               checkNoLeaks(page);
+              checkOnlyRemovalsWithoutToken(page);
               checkFence(page, stallEndsByStart);
             });
     history.streamEntries(PatientRead.class).forEach(this::checkNoLeaksInRead);
@@ -41,6 +42,16 @@ record VisibilityChecks(
       }
     }
     checkVisibleSince(Promise.NO_LEAKS, page, earliestBuildTime);
+  }
+
+  private void checkOnlyRemovalsWithoutToken(ReceivedPage page) {
+    if (!page.hasToken()
+        && page.events().stream()
+            .anyMatch(
+                event -> event.type() != PageEvent.Type.REMOVE && !event.patient().isEmpty())) {
+      findings.addViolation(
+          Promise.ONLY_REMOVALS_WITHOUT_TOKEN, page.describeRequest() + " has " + page.events());
+    }
   }
 
   /** Returns the disjoint intervals in which the recorder was stalled, as ends by start. */

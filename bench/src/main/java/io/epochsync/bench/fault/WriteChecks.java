@@ -99,7 +99,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
 
   private void checkHeldWritesKept(Completion completion) {
     for (WriteTrace trace : writes.getTraces()) {
-      if (trace.hasStatus(MutationResult.Status.HELD)
+      if (trace.wasHeld()
           && trace.decision == null
           && !access.mayBePurged(trace.write.patient(), "", HistoryEntry.NEVER)
           && !completion.heldKeys().contains(trace.write.key())) {
@@ -113,7 +113,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
         || (trace.firstAcknowledgement == HistoryEntry.NEVER && !trace.mayBeAppliedSilently())) {
       return false;
     }
-    if (trace.hasStatus(MutationResult.Status.HELD)) {
+    if (trace.wasHeld()) {
       return trace.mayBeReleased();
     }
     Interval interval = new Interval(trace.firstStart, trace.firstAcknowledgement);
@@ -149,10 +149,20 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
       case RECORD_DELETED, RECORD_NOT_FOUND ->
           trace.write.edits().stream()
               .anyMatch(edit -> !edit.isDelete() && !edit.record().equals(KeyedWrite.CHART));
-      case KEY_EXPIRED, CONFLICT, KEY_REUSED, INVALID, TOO_LARGE, WRITE_PURGED -> false;
-      // No write states a base version or a dependency.
-      case DEPENDS_ON_HELD, BASE_LOST, DEPENDENCY_LOST -> false;
+      case WRITE_PURGED -> trace.mayBePurgedByKey(reply.end());
+      case DEPENDS_ON_HELD ->
+          writes.listDependencies(trace).stream()
+              .anyMatch(dependency -> mayBeUnapplied(dependency, trace.firstStart));
+      case KEY_EXPIRED, CONFLICT, KEY_REUSED, INVALID, TOO_LARGE -> false;
+      // No fault of a minority of disks loses an acknowledged write.
+      case BASE_LOST, DEPENDENCY_LOST -> false;
     };
+  }
+
+  /** A write is sent before its dependents, so it is applied first unless an attempt failed. */
+  private static boolean mayBeUnapplied(WriteTrace dependency, long time) {
+    return dependency.firstAcknowledgement > time
+        && dependency.replies.stream().anyMatch(reply -> reply.outcome().reason() != null);
   }
 
   private boolean mayLackAccess(WriteTrace trace, Interval interval) {

@@ -8,6 +8,8 @@ import io.epochsync.bench.fault.HistoryEntry.KeyedWrite;
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
 import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
+import io.epochsync.bench.fault.HistoryEntry.Review;
+import io.epochsync.bench.fault.HistoryEntry.WritePurge;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,7 +41,12 @@ final class WriteModel {
 
     long firstStart = HistoryEntry.NEVER;
     long firstAcknowledgement = HistoryEntry.NEVER;
+
+    /** The end of the first response that showed it as held, to its author or in a review. */
+    long firstHold = HistoryEntry.NEVER;
+
     @Nullable HeldDecision decision;
+    @Nullable WritePurge purge;
 
     WriteTrace(KeyedWrite write, Device device) {
       this.write = write;
@@ -52,15 +59,29 @@ final class WriteModel {
           .anyMatch(reason -> reason != null && reason.getStatus() == status);
     }
 
+    boolean wasHeld() {
+      return firstHold != HistoryEntry.NEVER;
+    }
+
+    boolean mayBeDiscarded(long time) {
+      return decision != null && !decision.isRelease() && decision.start() <= time;
+    }
+
+    boolean mayBePurgedByKey(long time) {
+      return purge != null && purge.start() <= time;
+    }
+
+    boolean isPurgedByKey(long time) {
+      return purge != null && purge.end() < time;
+    }
+
     boolean mayBeReleased() {
       return decision != null && decision.isRelease();
     }
 
     /** Returns whether it can have been applied without an acknowledgement. */
     boolean mayBeAppliedSilently() {
-      return hasStatus(MutationResult.Status.HELD)
-          ? mayBeReleased()
-          : hasStatus(MutationResult.Status.RETRY);
+      return wasHeld() ? mayBeReleased() : hasStatus(MutationResult.Status.RETRY);
     }
 
     @Override
@@ -89,6 +110,8 @@ final class WriteModel {
   WriteModel(History history) {
     history.streamEntries(PushAttempt.class).forEach(this::addAttempt);
     history.streamEntries(HeldDecision.class).forEach(this::addDecision);
+    history.streamEntries(Review.class).forEach(this::addReview);
+    history.streamEntries(WritePurge.class).forEach(purge -> getTrace(purge.key()).purge = purge);
     history
         .streamEntries(ReceivedPage.class)
         .flatMap(page -> page.events().stream())
@@ -100,6 +123,14 @@ final class WriteModel {
 
   Collection<WriteTrace> getTraces() {
     return traces.values();
+  }
+
+  WriteTrace getTrace(String key) {
+    return requireNonNull(traces.get(key), () -> "the history has no push of key " + key);
+  }
+
+  List<WriteTrace> listDependencies(WriteTrace trace) {
+    return trace.write.after().stream().map(this::getTrace).toList();
   }
 
   PatientLog getLog(String patient) {
@@ -127,17 +158,28 @@ final class WriteModel {
   }
 
   private void addDecision(HeldDecision decision) {
-    WriteTrace trace = requireNonNull(traces.get(decision.key()), "a decision has no push");
+    WriteTrace trace = getTrace(decision.key());
     trace.decision = decision;
     addReply(trace, new Reply(decision.start(), decision.end(), decision.outcome()));
+  }
+
+  /** The attempt of a push that held a write of the group can have lost its response. */
+  private void addReview(Review review) {
+    for (String key : review.group()) {
+      WriteTrace trace = getTrace(key);
+      trace.firstHold = Math.min(trace.firstHold, review.end());
+    }
   }
 
   private static void addReply(WriteTrace trace, Reply reply) {
     trace.replies.add(reply);
     trace.firstStart = Math.min(trace.firstStart, reply.start);
-    if (reply.outcome.reason() == null) {
+    MutationResult.Reason reason = reply.outcome.reason();
+    if (reason == null) {
       trace.versions.add(reply.outcome.version());
       trace.firstAcknowledgement = Math.min(trace.firstAcknowledgement, reply.end);
+    } else if (reason.getStatus() == MutationResult.Status.HELD) {
+      trace.firstHold = Math.min(trace.firstHold, reply.end);
     }
   }
 

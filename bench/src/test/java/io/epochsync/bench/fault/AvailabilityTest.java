@@ -42,7 +42,7 @@ final class AvailabilityTest {
   }
 
   private void addProbes() {
-    script.addAppliedPush(new KeyedWrite("key", PROBE, List.of()), 1);
+    script.addAppliedPush(new KeyedWrite("key", PROBE, List.of(), List.of()), 1);
     script.addCall((start, end) -> new Membership(start, end, PROBE, ScriptedHistory.TEAM, false));
   }
 }

@@ -19,10 +19,12 @@ import io.epochsync.bench.fault.HistoryEntry.HeldDecision;
 import io.epochsync.bench.fault.HistoryEntry.KeyedWrite;
 import io.epochsync.bench.fault.HistoryEntry.Membership;
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
+import io.epochsync.bench.fault.HistoryEntry.PullWithoutRemovals;
 import io.epochsync.bench.fault.HistoryEntry.Purge;
 import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
 import io.epochsync.bench.fault.HistoryEntry.RefusedPull;
 import io.epochsync.bench.fault.HistoryEntry.Truncation;
+import io.epochsync.bench.fault.HistoryEntry.WritePurge;
 import io.epochsync.protocol.MutationResult.Reason;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +53,8 @@ final class PromiseCheckerTest {
   private static final KeyedWrite FIRST = createWrite("first", VISIT);
   private static final KeyedWrite SECOND = createWrite("second", VISIT);
   private static final KeyedWrite THIRD = createWrite("third");
+  private static final KeyedWrite DEPENDENT =
+      ScriptedHistory.createDependentWrite("dependent", SECOND);
 
   private final ScriptedHistory script = new ScriptedHistory();
   private final Set<String> heldKeys = new HashSet<>();
@@ -201,6 +206,106 @@ final class PromiseCheckerTest {
     assertViolations(Promise.HELD_WRITES_KEPT);
     heldKeys.add(SECOND.key());
     assertViolations();
+  }
+
+  @Test
+  void findsAWriteAppliedWithoutItsDependency() {
+    addHeldPush(SECOND, Reason.RECORD_DELETED);
+    script.addAppliedPush(DEPENDENT, 2);
+    assertViolations(Promise.DEPENDENCY_ORDER);
+  }
+
+  @Test
+  void findsAWriteHeldBehindAnAppliedDependency() {
+    script.addAppliedPush(SECOND, 2);
+    addHeldPush(DEPENDENT, Reason.DEPENDS_ON_HELD);
+    assertViolations(Promise.WRITE_AUTHORITY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,3,", "3,2,DEPENDENCY_ORDER", "2,4,WHOLE_GROUPS"})
+  void acceptsAReleaseOnlyWithConsecutiveVersionsInOrder(
+      int version, int dependentVersion, @Nullable Promise expected) {
+    addHeldPush(SECOND, Reason.RECORD_DELETED);
+    addHeldPush(DEPENDENT, Reason.DEPENDS_ON_HELD);
+    script.addRelease(Map.of(SECOND, version, DEPENDENT, dependentVersion));
+    assertViolations(Stream.ofNullable(expected).toArray(Promise[]::new));
+  }
+
+  @Test
+  void findsAReleaseOfAPartOfAGroup() {
+    addHeldPush(SECOND, Reason.RECORD_DELETED);
+    addHeldPush(DEPENDENT, Reason.DEPENDS_ON_HELD);
+    script.addRelease(Map.of(SECOND, 2));
+    assertViolations(Promise.WHOLE_GROUPS);
+  }
+
+  @Test
+  void findsAReleasedDependentOfADiscardedWrite() {
+    addHeldPush(SECOND, Reason.RECORD_DELETED);
+    addHeldPush(DEPENDENT, Reason.DEPENDS_ON_HELD);
+    script.addDiscard(SECOND);
+    script.addRelease(Map.of(DEPENDENT, 2));
+    assertViolations(Promise.DEPENDENCY_ORDER);
+  }
+
+  @Test
+  void findsAHeldWriteThatLacksAnOperation() {
+    addHeldPush(SECOND, Reason.RECORD_DELETED);
+    script.addReview(SECOND, createWrite("second").edits());
+    assertViolations(Promise.HELD_WRITES_KEPT);
+  }
+
+  @Test
+  void findsAnUnreadableDiscardedWrite() {
+    addHeldPush(SECOND, Reason.RECORD_DELETED);
+    script.addDiscard(SECOND);
+    script.addReview(SECOND, SECOND.edits());
+    assertViolations();
+    script.addReview(SECOND, List.of());
+    assertViolations(Promise.DISCARDED_WRITES_KEPT);
+  }
+
+  @Test
+  void findsAReviewOfAWriteThatWasPurgedByItsKey() {
+    addHeldPush(SECOND, Reason.RECORD_DELETED);
+    script.addDiscard(SECOND);
+    script.addCall((start, end) -> new WritePurge(start, end, SECOND.key()));
+    script.addReview(SECOND, List.of());
+    script.addRefusedPush(SECOND, Reason.WRITE_PURGED);
+    assertViolations();
+    script.addReview(SECOND, SECOND.edits());
+    assertViolations(Promise.NO_LEAKS);
+  }
+
+  @Test
+  void findsAPurgedRecordInAReview() {
+    addHeldPush(SECOND, Reason.RECORD_DELETED);
+    addRemoval(Removal.RECORD_PURGE);
+    script.addReview(SECOND, createWrite("second").edits());
+    assertViolations();
+    script.addReview(SECOND, SECOND.edits());
+    assertViolations(Promise.NO_LEAKS);
+  }
+
+  @Test
+  void findsDataInAPullWithoutAToken() {
+    script.addAppliedPush(SECOND, 2);
+    addRemoval(Removal.RECORD_PURGE);
+    script.addPullWithoutToken(createRemoval("purged", PATIENT, VISIT.record()));
+    assertViolations();
+    script.addPullWithoutToken(createChange(2, createWrite("second")));
+    assertViolations(Promise.ONLY_REMOVALS_WITHOUT_TOKEN);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void findsARemovalThatAPullWithoutATokenOmits(Removal removal) {
+    script.addCall((start, end) -> new PullWithoutRemovals(start, end, "url", DEVICE, TEAM));
+    assertViolations();
+    addRemoval(removal);
+    script.addCall((start, end) -> new PullWithoutRemovals(start, end, "url", DEVICE, TEAM));
+    assertViolations(Promise.REMOVALS_FIRST);
   }
 
   @Test
@@ -403,6 +508,11 @@ final class PromiseCheckerTest {
     Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) / 2));
     assertThatThrownBy(() -> History.readFile(file))
         .hasMessageContaining("cannot read the history");
+  }
+
+  private void addHeldPush(KeyedWrite write, Reason reason) {
+    script.addRefusedPush(write, reason);
+    heldKeys.add(write.key());
   }
 
   private void addRemoval(Removal removal) {

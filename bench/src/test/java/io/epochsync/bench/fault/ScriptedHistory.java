@@ -1,11 +1,13 @@
 package io.epochsync.bench.fault;
 
 import io.epochsync.bench.fault.HistoryEntry.Device;
+import io.epochsync.bench.fault.HistoryEntry.HeldDecision;
 import io.epochsync.bench.fault.HistoryEntry.KeyedWrite;
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
 import io.epochsync.bench.fault.HistoryEntry.PatientRead;
 import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
+import io.epochsync.bench.fault.HistoryEntry.Review;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +32,11 @@ final class ScriptedHistory {
             false,
             Map.of(KeyedWrite.KEY_FIELD, '"' + key + '"', key, "1"),
             List.of()));
-    return new KeyedWrite(key, PATIENT, edits);
+    return new KeyedWrite(key, PATIENT, edits, List.of());
+  }
+
+  static KeyedWrite createDependentWrite(String key, KeyedWrite dependency) {
+    return new KeyedWrite(key, PATIENT, createWrite(key).edits(), List.of(dependency.key()));
   }
 
   static PageEvent createChange(long version, KeyedWrite write) {
@@ -92,7 +98,41 @@ final class ScriptedHistory {
   void addStreamPage(long start, boolean isThrottled, PageEvent... events) {
     entries.add(
         new ReceivedPage(
-            start, advanceMillis(1), "url", DEVICE, TEAM, isThrottled, List.of(events), false));
+            start,
+            advanceMillis(1),
+            "url",
+            DEVICE,
+            TEAM,
+            isThrottled,
+            true,
+            List.of(events),
+            false));
+  }
+
+  void addPullWithoutToken(PageEvent... events) {
+    addCall(
+        (start, end) ->
+            new ReceivedPage(start, end, "url", DEVICE, TEAM, false, false, List.of(events), true));
+  }
+
+  /** Adds one release, which gives each write of {@code versions} its version. */
+  void addRelease(Map<KeyedWrite, Integer> versions) {
+    long start = advanceMillis(1);
+    long end = advanceMillis(1);
+    versions.forEach(
+        (write, version) ->
+            entries.add(
+                new HeldDecision(
+                    start, end, write.key(), true, new Outcome(null, version, false))));
+  }
+
+  void addDiscard(KeyedWrite write) {
+    Outcome outcome = new Outcome(MutationResult.Reason.DISCARDED, 0, false);
+    addCall((start, end) -> new HeldDecision(start, end, write.key(), false, outcome));
+  }
+
+  void addReview(KeyedWrite write, List<RecordEdit> edits) {
+    addCall((start, end) -> new Review(start, end, write.key(), edits, List.of()));
   }
 
   void addRead(long version, KeyedWrite... writes) {

@@ -84,6 +84,9 @@ final class FaultHistoryIT {
             "violations: 0",
             "result duplicate",
             "result unavailable",
+            "result depends_on_held",
+            "review of several writes",
+            "page without a token",
             "event change",
             "event remove purged",
             "event resync access_gained")
