@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Opens and accepts {@link Connection}s on the state thread, with mutual TLS if it is set up. */
+/** Opens and accepts {@link Connection}s for the event loop, with mutual TLS if it is set up. */
 final class Sockets {
   /** The bytes that may wait for one connection. The frame that passes the limit is still taken. */
   static final int MAX_QUEUED_BYTES = 64 << 20;
@@ -45,7 +45,7 @@ final class Sockets {
   Channel listen(InetSocketAddress address, Consumer<Connection> acceptor) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(loop.getIoLoop())
+            .group(loop.getSocketLoops())
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
@@ -57,7 +57,8 @@ final class Sockets {
                         handler.engine().setNeedClientAuth(true);
                         channel.pipeline().addLast(handler);
                       }
-                      acceptor.accept(new Connection(channel));
+                      Connection connection = new Connection(loop, channel, Handshake.MAX_BYTES);
+                      loop.executeInput(() -> acceptor.accept(connection));
                     }))
             .bind(address)
             .awaitUninterruptibly();
@@ -103,7 +104,7 @@ final class Sockets {
   private void connectResolved(InetSocketAddress address, CompletableFuture<Connection> result) {
     ChannelFuture connected =
         new Bootstrap()
-            .group(loop.getIoLoop())
+            .group(loop.getSocketLoops())
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .disableResolver()
@@ -126,9 +127,11 @@ final class Sockets {
     connected.addListener(
         _ -> {
           if (connected.isSuccess()) {
-            result.complete(new Connection(connected.channel()));
+            Connection connection =
+                new Connection(loop, connected.channel(), FrameDecoder.MAX_BYTES);
+            loop.executeInput(() -> result.complete(connection));
           } else {
-            result.completeExceptionally(connected.cause());
+            loop.executeInput(() -> result.completeExceptionally(connected.cause()));
           }
         });
   }
