@@ -1,43 +1,42 @@
 package io.epochsync.consensus.netty;
 
+import io.epochsync.consensus.log.MalformedRecordException;
+import io.epochsync.consensus.runtime.Checksums;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One socket that carries frames. An invalid frame closes it. Created on the socket thread, which
- * passes its frames and its end to the event loop in order. Owned by the event loop.
+ * One socket that carries frames: a length, the CRC32C of the content, and the content. An invalid
+ * frame closes it. Owned by the event loop.
  */
-final class Connection {
-  /** The socket is not read while more bytes than this wait for the event loop. */
-  private static final long MAX_QUEUED_INPUT_BYTES = 1 << 20;
+final class Connection extends ByteToMessageDecoder {
+  private static final int HEADER_BYTES = 8;
 
-  private final NettyEventLoop loop;
   private final Channel channel;
-  private final AtomicLong queuedInputBytes = new AtomicLong();
-  private final List<Consumer<Optional<Throwable>>> closeListeners = new ArrayList<>();
   private Consumer<byte[]> frameHandler = _ -> {};
   private int maxFrameBytes;
   private @Nullable Throwable failure;
-  private boolean isClosed;
 
-  Connection(NettyEventLoop loop, Channel channel, int maxFirstFrameBytes) {
-    this.loop = loop;
+  Connection(Channel channel) {
     this.channel = channel;
-    channel.pipeline().addLast(new FrameDecoder(maxFirstFrameBytes), new InputHandler());
-    // TLS closes the socket before it reports the cause.
-    channel
-        .closeFuture()
-        .addListener(_ -> channel.eventLoop().execute(() -> loop.executeInput(this::close)));
+    channel.pipeline().addLast(this);
+  }
+
+  static ByteBuf encodeFrame(byte[] content, int length) {
+    return ByteBufAllocator.DEFAULT
+        .directBuffer(HEADER_BYTES + length)
+        .writeInt(length)
+        .writeInt(Checksums.computeCrc32c(content, 0, length))
+        .writeBytes(content, 0, length);
   }
 
   Channel getChannel() {
@@ -50,90 +49,67 @@ final class Connection {
     frameHandler = handler;
   }
 
-  /**
-   * Calls {@code listener} once the connection is closed, with the error that closed it, if any.
-   */
+  /** Calls {@code listener} once the socket is closed, with the error that closed it, if any. */
   void addCloseListener(Consumer<Optional<Throwable>> listener) {
-    if (isClosed) {
-      listener.accept(Optional.ofNullable(failure));
-    } else {
-      closeListeners.add(listener);
-    }
+    channel.closeFuture().addListener(_ -> listener.accept(Optional.ofNullable(failure)));
   }
 
   void send(byte[] content) {
-    send(FrameDecoder.encodeFrame(content, content.length));
+    send(encodeFrame(content, content.length));
   }
 
   void send(ByteBuf frame) {
     channel.writeAndFlush(frame, channel.voidPromise());
   }
 
-  /** Drops all further input, and closes the socket without waiting for TLS to flush. */
+  /** Closes the socket at once, without waiting for TLS to flush. */
   void close() {
-    if (isClosed) {
-      return;
-    }
-    isClosed = true;
-    closeSocket();
-    closeListeners.forEach(this::addCloseListener);
-    closeListeners.clear();
-  }
-
-  private void closeSocket() {
     ChannelHandlerContext first = channel.pipeline().firstContext();
     if (first != null) {
       first.close();
     }
   }
 
-  private void fail(Throwable cause) {
-    if (!isClosed) {
+  void fail(Throwable cause) {
+    if (failure == null) {
       failure = cause;
-      close();
     }
+    close();
   }
 
-  private void receiveFrame(byte[] content) {
-    long queuedBytes = queuedInputBytes.getAndAdd(-content.length);
-    if (queuedBytes > MAX_QUEUED_INPUT_BYTES
-        && queuedBytes - content.length <= MAX_QUEUED_INPUT_BYTES) {
-      channel.eventLoop().execute(this::updateAutoRead);
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(
+        cause instanceof DecoderException
+            ? Objects.requireNonNullElse(cause.getCause(), cause)
+            : cause);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    if (!channel.isOpen()) {
+      input.skipBytes(input.readableBytes());
     }
-    if (!isClosed) {
-      try {
-        FrameDecoder.requireLength(content.length, maxFrameBytes);
-        frameHandler.accept(content);
-      } catch (RuntimeException error) {
-        fail(error);
+    if (input.readableBytes() < HEADER_BYTES) {
+      return;
+    }
+    int length = input.getInt(input.readerIndex());
+    if (length < 0 || length > maxFrameBytes) {
+      throw new MalformedRecordException(
+          "a frame of "
+              + length
+              + " bytes exceeds the limit of "
+              + maxFrameBytes
+              + "; check that both nodes use the same TLS setting");
+    }
+    if (input.readableBytes() - HEADER_BYTES >= length) {
+      int checksum = input.skipBytes(Integer.BYTES).readInt();
+      byte[] content = new byte[length];
+      input.readBytes(content);
+      if (checksum != Checksums.computeCrc32c(content, 0, length)) {
+        throw new MalformedRecordException("the checksum of a frame does not match");
       }
-    }
-  }
-
-  /** Runs on the socket thread. */
-  private void updateAutoRead() {
-    channel.config().setAutoRead(queuedInputBytes.get() <= MAX_QUEUED_INPUT_BYTES);
-  }
-
-  /** Runs on the socket thread. */
-  private final class InputHandler extends ChannelInboundHandlerAdapter {
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-      byte[] content = (byte[]) message;
-      queuedInputBytes.addAndGet(content.length);
-      updateAutoRead();
-      loop.executeInput(() -> receiveFrame(content));
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-      Throwable cause =
-          error instanceof DecoderException
-              ? Objects.requireNonNullElse(error.getCause(), error)
-              : error;
-      loop.executeInput(() -> fail(cause));
-      // The input after an invalid frame must not be buffered until the loop closes the socket.
-      closeSocket();
+      frameHandler.accept(content);
     }
   }
 }

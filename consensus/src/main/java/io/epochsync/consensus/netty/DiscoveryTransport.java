@@ -50,7 +50,7 @@ final class DiscoveryTransport {
                   fail.accept(
                       failure.map(Throwable::getMessage).orElse("the peer closed the connection")));
           connection.setFrameHandler(
-              FrameDecoder.MAX_BYTES,
+              Network.MAX_FRAME_BYTES + 1,
               frame -> {
                 byte[] content = Arrays.copyOfRange(frame, 1, frame.length);
                 if (frame[0] != 0) {

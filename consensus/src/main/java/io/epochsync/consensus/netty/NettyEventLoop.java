@@ -1,10 +1,8 @@
 package io.epochsync.consensus.netty;
 
 import io.epochsync.consensus.runtime.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.ManualIoEventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
@@ -23,12 +21,10 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * The production {@link EventLoop}. One iteration of the state thread handles the peers' input,
- * runs timers and urgent continuations, runs queued tasks and then bulk tasks for one time slice
- * each, and flushes. A backlog of tasks therefore delays neither heartbeats nor commits.
- *
- * <p>The state thread limits a busy node, so another thread does the peer sockets' TLS and system
- * calls. See journal/state-thread.md.
+ * The production {@link EventLoop}. The state thread also owns the peer sockets, so a message needs
+ * no hand-off between threads. One iteration reads the sockets, runs timers and urgent
+ * continuations, runs queued tasks and then bulk tasks for one time slice each, and flushes. A
+ * backlog of tasks therefore delays neither heartbeats nor commits.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -44,7 +40,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final int PACED_TASKS_PER_WINDOW = 150;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private final Queue<Runnable> inputTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> bulkTasks = new ConcurrentLinkedQueue<>();
@@ -55,9 +50,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final WorkerPools workers;
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
-  private final EventLoopGroup socketLoops =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("peer", true), createIoHandlers());
   private volatile boolean isPaced;
   private long windowStartNanos = System.nanoTime();
   private int windowTaskCount;
@@ -73,11 +65,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     this.workers = new WorkerPools(workerCount);
     this.thread = new DefaultThreadFactory("state").newThread(this::runIterations);
     this.ioLoop =
-        new ManualIoEventLoop(thread, createIoHandlers()) {
+        new ManualIoEventLoop(
+            thread, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
           @Override
           protected boolean canBlock() {
             return tasks.isEmpty()
-                && inputTasks.isEmpty()
                 && urgentTasks.isEmpty()
                 && bulkTasks.isEmpty()
                 && afterBatchTasks.isEmpty();
@@ -88,7 +80,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    enqueueTask(tasks, task);
+    if (!isStopped.get()) {
+      tasks.add(task);
+      if (!isPaced) {
+        ioLoop.wakeup();
+      }
+    }
   }
 
   @Override
@@ -165,13 +162,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  EventLoopGroup getSocketLoops() {
-    return socketLoops;
-  }
-
-  /** Queues an event of a peer socket for the next iteration. Any thread may call this method. */
-  void executeInput(Runnable task) {
-    enqueueTask(inputTasks, task);
+  IoEventLoop getIoLoop() {
+    return ioLoop;
   }
 
   /** Runs {@code task} unless the node has stopped, and halts the node if it throws. */
@@ -182,19 +174,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       }
     } catch (Throwable e) {
       halt(e);
-    }
-  }
-
-  private static IoHandlerFactory createIoHandlers() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-  }
-
-  private void enqueueTask(Queue<Runnable> queue, Runnable task) {
-    if (!isStopped.get()) {
-      queue.add(task);
-      if (!isPaced) {
-        ioLoop.wakeup();
-      }
     }
   }
 
@@ -212,7 +191,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     while (!isStopped.get()) {
       runOrHalt(iteration);
     }
-    socketLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
     ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     while (!ioLoop.isTerminated()) {
       ioLoop.runNow();
@@ -225,9 +203,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       ioLoop.runNow(SLICE_NANOS);
     } else {
       ioLoop.run(0, SLICE_NANOS);
-    }
-    for (int count = inputTasks.size(); count > 0; count--) {
-      runOrHalt(inputTasks.remove());
     }
     runSlice(urgentTasks, TASK_SLICE_NANOS);
     windowTaskCount += runSlice(tasks, TASK_SLICE_NANOS);

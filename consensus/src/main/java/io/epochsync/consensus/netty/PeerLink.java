@@ -46,11 +46,11 @@ final class PeerLink {
 
   void send(byte[] frame, int length) {
     if (connections.isEmpty() && queuedBytes < Sockets.MAX_QUEUED_BYTES) {
-      queuedFrames.add(FrameDecoder.encodeFrame(frame, length));
+      queuedFrames.add(Connection.encodeFrame(frame, length));
       queuedBytes += length;
       scheduleDial();
     } else if (!connections.isEmpty() && connections.getFirst().getChannel().isWritable()) {
-      connections.getFirst().send(FrameDecoder.encodeFrame(frame, length));
+      connections.getFirst().send(Connection.encodeFrame(frame, length));
     } else {
       scheduleFailureReport();
     }

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Opens and accepts {@link Connection}s for the event loop, with mutual TLS if it is set up. */
+/** Opens and accepts {@link Connection}s on the state thread, with mutual TLS if it is set up. */
 final class Sockets {
   /** The bytes that may wait for one connection. The frame that passes the limit is still taken. */
   static final int MAX_QUEUED_BYTES = 64 << 20;
@@ -45,7 +45,7 @@ final class Sockets {
   Channel listen(InetSocketAddress address, Consumer<Connection> acceptor) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(loop.getSocketLoops())
+            .group(loop.getIoLoop())
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
@@ -57,8 +57,7 @@ final class Sockets {
                         handler.engine().setNeedClientAuth(true);
                         channel.pipeline().addLast(handler);
                       }
-                      Connection connection = new Connection(loop, channel, Handshake.MAX_BYTES);
-                      loop.executeInput(() -> acceptor.accept(connection));
+                      acceptor.accept(new Connection(channel));
                     }))
             .bind(address)
             .awaitUninterruptibly();
@@ -104,7 +103,7 @@ final class Sockets {
   private void connectResolved(InetSocketAddress address, CompletableFuture<Connection> result) {
     ChannelFuture connected =
         new Bootstrap()
-            .group(loop.getSocketLoops())
+            .group(loop.getIoLoop())
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .disableResolver()
@@ -127,11 +126,9 @@ final class Sockets {
     connected.addListener(
         _ -> {
           if (connected.isSuccess()) {
-            Connection connection =
-                new Connection(loop, connected.channel(), FrameDecoder.MAX_BYTES);
-            loop.executeInput(() -> result.complete(connection));
+            result.complete(new Connection(connected.channel()));
           } else {
-            loop.executeInput(() -> result.completeExceptionally(connected.cause()));
+            result.completeExceptionally(connected.cause());
           }
         });
   }

@@ -218,7 +218,7 @@ final class NettyNetworkTest {
   }
 
   private static byte[] encodeFrame(byte[] content) {
-    ByteBuf frame = FrameDecoder.encodeFrame(content, content.length);
+    ByteBuf frame = Connection.encodeFrame(content, content.length);
     byte[] bytes = ByteBufUtil.getBytes(frame);
     frame.release();
     return bytes;
