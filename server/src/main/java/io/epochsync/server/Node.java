@@ -1,5 +1,6 @@
 package io.epochsync.server;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.MemoryPool;
@@ -25,6 +26,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +50,10 @@ public final class Node implements AutoCloseable {
   private final NodeConfig config;
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+  /** It has two threads, because a collection blocks its thread until marking ends. */
+  private final ScheduledExecutorService checkExecutor =
+      Executors.newScheduledThreadPool(2, new DefaultThreadFactory("tuning", true));
 
   /** In the order in which they are closed. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -124,21 +130,21 @@ public final class Node implements AutoCloseable {
   }
 
   private void startPeriodicChecks(ResourceMonitor monitor, MemoryPool memory) {
-    // A collection blocks its thread until marking ends.
-    ScheduledExecutorService executor =
-        Executors.newScheduledThreadPool(2, new DefaultThreadFactory("tuning", true));
-    addResource(executor::shutdownNow);
-    HeapReserve.scheduleChecks(executor);
-    Runnable sampling =
+    addResource(checkExecutor::shutdownNow);
+    HeapReserve.scheduleChecks(checkExecutor);
+    schedulePeriodically(
         () ->
             monitor.recordSample(
-                ResourceMonitor.Sample.readCurrent(config.dataDirectory(), memory));
-    var _ = executor.scheduleWithFixedDelay(sampling, 0, 500, TimeUnit.MILLISECONDS);
+                ResourceMonitor.Sample.readCurrent(config.dataDirectory(), memory)));
     if (CoreReservation.isSupported()) {
       var _ =
-          executor.scheduleWithFixedDelay(
+          checkExecutor.scheduleWithFixedDelay(
               new CoreReservation(config)::updateAffinities, 1, 1, TimeUnit.SECONDS);
     }
+  }
+
+  private void schedulePeriodically(Runnable sampling) {
+    var _ = checkExecutor.scheduleWithFixedDelay(sampling, 0, 500, TimeUnit.MILLISECONDS);
   }
 
   /** Two processes on one directory would corrupt the write-ahead log. */
@@ -175,6 +181,8 @@ public final class Node implements AutoCloseable {
                 : RocksStoreProvider.open(storeDirectory));
     NettyEventLoop loop = new NettyEventLoop(config.threads().getWorkerCount(), this::haltProcess);
     addResource(loop);
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    schedulePeriodically(() -> loop.setCpuLoad(system.getCpuLoad()));
     NettyNetwork network =
         NettyNetwork.bind(
             loop, config.peer().listen().toSocketAddress(), tls, NodeRuntime.RELEASE_LEVELS);

@@ -48,7 +48,9 @@ public final class DataContext {
   /** Each node starts at least 40 waiting purges per second, however slow they are. */
   private static final long MAX_PURGE_HOLD_MILLIS = 25;
 
-  private static final int MAX_BUILDING_PAGES = 16;
+  /** Keeps the workers busy for an iteration of a saturated state thread, which starts the next. */
+  private static final int MAX_BUILDING_PAGES = 64;
+
   private static final int MAX_WAITING_PAGES = 200_000;
 
   public final EventLoop loop;

@@ -333,9 +333,10 @@ public final class WriteAheadLog {
     if (batch == openBatch) {
       openBatch = null;
     }
+    // A sync causes two rounds of frames: the entries and their acknowledgements.
+    long intervalMillis = Math.max(PACED_SYNC_MILLIS, 2 * loop.getBatchingMillis());
     nextWriteMillis =
-        loop.getMonotonicMillis()
-            + (batch.logs().size() >= PACED_GROUP_COUNT ? PACED_SYNC_MILLIS : 0);
+        loop.getMonotonicMillis() + (batch.logs().size() >= PACED_GROUP_COUNT ? intervalMillis : 0);
     SegmentFormat.sealBatch(batch.buffer(), batch.location());
     runOrHalt(
         EventLoop.Priority.LOG_WRITE,

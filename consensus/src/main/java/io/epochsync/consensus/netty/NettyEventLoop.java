@@ -35,7 +35,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * The least duration of an iteration while the CPU is contended. Other threads evict the state
    * thread's code and data from the cache, so an iteration costs far more than one of its tasks.
    */
-  private static final long PACED_ITERATION_MICROS = 1_000;
+  private static final long MIN_PACED_ITERATION_MILLIS = 1;
+
+  /** Batching starts at this share of the machine's CPU time. See journal/state-thread.md. */
+  private static final double MIN_BATCHING_CPU_LOAD = 0.5;
+
+  private static final double MAX_BATCHING_CPU_LOAD = 0.75;
+  private static final long MAX_BATCHING_MILLIS = 5;
 
   private static final int PACED_TASKS_PER_WINDOW = 150;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -51,6 +57,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
   private volatile boolean isPaced;
+  private volatile long pacedBatchingMillis;
   private long windowStartNanos = System.nanoTime();
   private int windowTaskCount;
 
@@ -127,6 +134,23 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public long getBatchingMillis() {
+    return isPaced ? pacedBatchingMillis : 0;
+  }
+
+  /** Sets the busy share of the machine's CPU time. Any thread may call this method. */
+  public void setCpuLoad(double cpuLoad) {
+    pacedBatchingMillis = computeBatchingMillis(cpuLoad);
+  }
+
+  /** Returns 0 for a {@code cpuLoad} that is unknown, which is negative or NaN. */
+  static long computeBatchingMillis(double cpuLoad) {
+    double fraction =
+        (cpuLoad - MIN_BATCHING_CPU_LOAD) / (MAX_BATCHING_CPU_LOAD - MIN_BATCHING_CPU_LOAD);
+    return Math.clamp(Math.round(fraction * MAX_BATCHING_MILLIS), 0, MAX_BATCHING_MILLIS);
+  }
+
+  @Override
   public long getMonotonicMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
@@ -198,7 +222,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private void runIteration() {
-    long deadlineNanos = System.nanoTime() + TimeUnit.MICROSECONDS.toNanos(PACED_ITERATION_MICROS);
+    long deadlineNanos =
+        System.nanoTime()
+            + TimeUnit.MILLISECONDS.toNanos(
+                Math.max(MIN_PACED_ITERATION_MILLIS, pacedBatchingMillis));
     if (isPaced) {
       ioLoop.runNow(SLICE_NANOS);
     } else {

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Packs the messages of one loop iteration into one frame per peer, and implements {@link PeerRpc}
- * on those frames. Owned by the event loop.
+ * on those frames. A busy node sends them at most once in {@link EventLoop#getBatchingMillis}.
+ * Owned by the event loop.
  */
 public final class Messenger implements PeerRpc, Network.Receiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(Messenger.class);
@@ -45,7 +46,9 @@ public final class Messenger implements PeerRpc, Network.Receiver {
   private final Set<Integer> blockedNodes = new HashSet<>();
   private final Runnable flushTask = this::flush;
   private long nextCallId;
+  private long nextSendMillis = Long.MIN_VALUE;
   private boolean isFlushScheduled;
+  private boolean isFlushDelayed;
 
   /** The Raft side of a node. */
   public interface Listener {
@@ -72,7 +75,7 @@ public final class Messenger implements PeerRpc, Network.Receiver {
     this.nextCallId = loop.getRandom().nextLong();
   }
 
-  /** Sends {@code message} at the end of this loop iteration. */
+  /** Sends {@code message} with the next frame for {@code node}. */
   public void send(int node, PeerMessage message) {
     if (node == localNode) {
       loop.execute(() -> dispatch(localNode, message));
@@ -208,6 +211,28 @@ public final class Messenger implements PeerRpc, Network.Receiver {
   private void flush() {
     listener.beforeFlush();
     isFlushScheduled = false;
+    long nowMillis = loop.getMonotonicMillis();
+    if (nowMillis < nextSendMillis) {
+      scheduleDelayedFlush(nextSendMillis - nowMillis);
+    } else if (!openFrames.isEmpty()) {
+      nextSendMillis = nowMillis + loop.getBatchingMillis();
+      sendOpenFrames();
+    }
+  }
+
+  private void scheduleDelayedFlush(long delayMillis) {
+    if (!isFlushDelayed) {
+      isFlushDelayed = true;
+      loop.schedule(
+          delayMillis,
+          () -> {
+            isFlushDelayed = false;
+            scheduleFlush();
+          });
+    }
+  }
+
+  private void sendOpenFrames() {
     while (!openFrames.isEmpty()) {
       Map.Entry<Integer, ByteBuf> entry = openFrames.pollFirstEntry();
       sendFrame(entry.getKey(), entry.getValue());

@@ -59,6 +59,14 @@ public interface EventLoop {
    */
   <T> void runInBackground(Priority priority, Supplier<T> job, Consumer<T> continuation);
 
+  /**
+   * Returns how long a message or a log record may wait to share a system call with later ones. It
+   * is 0 unless the node is busy. Call it on the loop.
+   */
+  default long getBatchingMillis() {
+    return 0;
+  }
+
   /** Returns the monotonic clock. Any thread may call this method. */
   long getMonotonicMillis();
 

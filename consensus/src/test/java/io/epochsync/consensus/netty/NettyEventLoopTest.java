@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,21 @@ final class NettyEventLoopTest {
   @AfterEach
   void closeLoop() {
     loop.close();
+  }
+
+  @Test
+  void batchingGrowsWithCpuLoad() {
+    assertThat(
+            DoubleStream.of(Double.NaN, -1, 0.5, 0.6, 0.75, 1)
+                .mapToLong(NettyEventLoop::computeBatchingMillis))
+        .containsExactly(0L, 0L, 0L, 2L, 5L, 5L);
+  }
+
+  @Test
+  void loopWithFewTasksDoesNotBatchOnBusyMachine() {
+    loop.setCpuLoad(1);
+    assertThat(CompletableFuture.supplyAsync(loop::getBatchingMillis, loop::execute).join())
+        .isZero();
   }
 
   @Test

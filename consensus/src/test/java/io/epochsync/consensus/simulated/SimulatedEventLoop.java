@@ -28,6 +28,7 @@ public final class SimulatedEventLoop implements EventLoop {
   private final Queue<Runnable> bulkTasks = new ArrayDeque<>();
   private final Map<Priority, JobQueue> jobQueues = new EnumMap<>(Priority.class);
   private long bulkDelayMicros;
+  private long batchingMillis;
   private boolean isBatchScheduled;
   private boolean isPaused;
   private boolean isTerminated;
@@ -79,6 +80,15 @@ public final class SimulatedEventLoop implements EventLoop {
               T result = job.get();
               return () -> continuation.accept(result);
             });
+  }
+
+  @Override
+  public long getBatchingMillis() {
+    return batchingMillis;
+  }
+
+  public void setBatchingMillis(long millis) {
+    batchingMillis = millis;
   }
 
   @Override

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * stalled readers do not delay others.
  */
 final class EgressWindow {
-  private static final long WINDOW_BYTES = 512 << 10;
+  private static final long WINDOW_BYTES = 1 << 20;
   private static final long NEARBY_ROUND_TRIP_MICROS = 8_000;
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 

@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class HttpServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 65_535;
 
+  /** Below the state thread, which every request needs, and above the workers. */
+  private static final int IO_THREAD_PRIORITY = Thread.NORM_PRIORITY - 1;
+
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   private final ServerContext context;
@@ -97,7 +100,9 @@ public final class HttpServer implements AutoCloseable {
     int threadCount = config.threads().getHttpCount();
     eventLoops =
         new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory("http"), EpollIoHandler.newFactory());
+            threadCount,
+            new DefaultThreadFactory("http", IO_THREAD_PRIORITY),
+            EpollIoHandler.newFactory());
     for (EventExecutor loop : eventLoops) {
       IoThread thread =
           new IoThread(loop, memory.getGrantedBytes(MemoryGrant.RESPONSES) / threadCount);
