@@ -12,6 +12,9 @@ final class BulkLimit {
   /** About 10,000 ordinary writes. More only lengthens commits, because the CPU is the limit. */
   static final long MAX_BYTES = 1 << 20;
 
+  /** The maximum beside live writes. A saturated node commits this much in about 150 ms. */
+  static final long MAX_SHARED_BYTES = 320 << 10;
+
   /** The target for the median latency of live pushes. */
   private static final long TARGET_DELAY_MILLIS = 25;
 
@@ -67,6 +70,6 @@ final class BulkLimit {
     boolean shouldGrow =
         drainMillis > 0 && (!areLivePushesSlow || waitMillis + drainMillis > TARGET_WAIT_MILLIS);
     limitBytes =
-        Math.clamp(shouldGrow ? limitBytes * STEP : limitBytes / STEP, MIN_BYTES, MAX_BYTES);
+        Math.clamp(shouldGrow ? limitBytes * STEP : limitBytes / STEP, MIN_BYTES, MAX_SHARED_BYTES);
   }
 }
