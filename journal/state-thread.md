@@ -35,11 +35,12 @@ and their figures are interpolated from progress lines, which overstates p99 by 
 | 4 | As 3 without the core, a slice of 1 ms, and batching (below) | 13.0; 34.0 | 26.5 |
 | 5 | As 4, with a thread for the peer sockets | 14.0; 36.5 | 27.5 |
 | 6 | As 5, without batching, and workers at niceness 14 | 15.0; over 38 | 35.5 |
-| 7 | As 4, workers at niceness 14, and [moved readers](reader-balancing.md) | 15.5; 29.5 | 27.0 |
+| 7 | As 4, workers at niceness 14, and [moved readers](moving-readers.md) | 15.5; 29.5 | 27.0 |
 | 8 | As 7, with batching by CPU load and none in HTTP, HTTP at niceness 5 and workers at 11 | 13.4; 27.6 | 26.5 |
 | 9 | As 8, with at most 320 KiB of bulk writes instead of 1 MiB | 12.5; 28.6 | |
 
-Live write p99 was 3.2, 2.2 and 0.9 s in rows 1, 8 and 9, and revoke p99 5.0, 4.2 and 1.8 s, so the smaller limit stays.
+Live write p99 was 3.2, 2.2 and 0.9 s in rows 1, 8 and 9, and revoke p99 5.0, 4.2 and 1.8 s, so the smaller limit stays. As a fixed
+maximum, it failed the test of a backlog behind commits of 100 ms, so it applies only while live writes take over 150 ms.
 Row 2's five changes were measured only together, and so was the egress window. Without traps, the compiler took 2.7 instead of 4.4 cores in
 the first 15 s (rows 3 and 1).
 

@@ -12,8 +12,11 @@ final class BulkLimit {
   /** About 10,000 ordinary writes. More only lengthens commits, because the CPU is the limit. */
   static final long MAX_BYTES = 1 << 20;
 
-  /** The maximum beside live writes. A saturated node commits this much in about 150 ms. */
-  static final long MAX_SHARED_BYTES = 320 << 10;
+  /** A long backlog can always have this much, which a saturated node commits in about 150 ms. */
+  static final long BACKLOG_BYTES = 320 << 10;
+
+  /** A long backlog gets more only while the median latency of live pushes is below this. */
+  private static final long MAX_DELAY_MILLIS = 150;
 
   /** The target for the median latency of live pushes. */
   private static final long TARGET_DELAY_MILLIS = 25;
@@ -33,6 +36,8 @@ final class BulkLimit {
   private long lastLivePushMillis = Long.MIN_VALUE / 2;
   private int fastCount;
   private int slowCount;
+  private int excessiveCount;
+  private boolean isDelayExcessive;
   private boolean areLivePushesSlow;
   private boolean hasLivePushes;
 
@@ -47,6 +52,7 @@ final class BulkLimit {
   void recordLivePush(long nowMillis, long delayMillis) {
     lastLivePushMillis = nowMillis;
     hasLivePushes = true;
+    excessiveCount += delayMillis > MAX_DELAY_MILLIS ? 1 : 0;
     if (delayMillis > TARGET_DELAY_MILLIS) {
       slowCount++;
     } else {
@@ -64,12 +70,15 @@ final class BulkLimit {
     hasLivePushes = nowMillis - lastLivePushMillis < LIVE_PUSH_MEMORY_MILLIS;
     if (fastCount + slowCount > 0) {
       areLivePushesSlow = slowCount > fastCount;
+      isDelayExcessive = 2 * excessiveCount > fastCount + slowCount;
+      excessiveCount = 0;
       fastCount = 0;
       slowCount = 0;
     }
     boolean shouldGrow =
         drainMillis > 0 && (!areLivePushesSlow || waitMillis + drainMillis > TARGET_WAIT_MILLIS);
+    double maxBytes = isDelayExcessive ? Math.max(BACKLOG_BYTES, limitBytes / STEP) : MAX_BYTES;
     limitBytes =
-        Math.clamp(shouldGrow ? limitBytes * STEP : limitBytes / STEP, MIN_BYTES, MAX_SHARED_BYTES);
+        Math.clamp(shouldGrow ? limitBytes * STEP : limitBytes / STEP, MIN_BYTES, maxBytes);
   }
 }

@@ -45,6 +45,19 @@ final class BulkLimitTest {
     assertThat(drainBacklog(30 << 20, _ -> 100)).isLessThan(10_000);
   }
 
+  @Test
+  void longBacklogKeepsItsShareWhileLiveWritesAreVerySlow() {
+    for (int step = 0; step < 60; step++) {
+      nowMillis += STEP_MILLIS;
+      limit.recordLivePush(nowMillis, step < 30 ? 100 : 400);
+      limit.adjustLimit(nowMillis, 0, 20_000);
+      if (step == 29) {
+        assertThat(limit.getBytes()).isEqualTo(BulkLimit.MAX_BYTES);
+      }
+    }
+    assertThat(limit.getBytes()).isEqualTo(BulkLimit.BACKLOG_BYTES);
+  }
+
   /** Returns the duration. {@code commitMillis} maps the limit to the latency of any write. */
   private long drainBacklog(long backlogBytes, LongUnaryOperator commitMillis) {
     long startMillis = nowMillis;

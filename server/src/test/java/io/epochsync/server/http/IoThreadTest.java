@@ -20,7 +20,7 @@ final class IoThreadTest {
 
   @Test
   void slicesGrowOnlyIntoTheFreePartOfTheEgressWindow() {
-    thread.egress.recordWrite(new EmbeddedChannel(), new SocketWriter(), 312 << 10);
+    thread.egress.recordWrite(new EmbeddedChannel(), new SocketWriter(), 824 << 10);
     assertThat(thread.getSliceLimit(Long.MAX_VALUE)).isEqualTo(200 << 10);
   }
 
