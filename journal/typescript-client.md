@@ -137,12 +137,15 @@ would re-encrypt the store at each removal, and would still leave the plain text
 Release 0.2.0 set a flag in `localStorage` when a removal could not be committed. Chromium writes that to the same full
 disk, seconds later. A flag that is set for as long as the client is open or pulling would work, but every closed tab
 would then hide all patients from a nurse who is offline. So the clear state is written in advance, and setting the
-marker deletes it: a Cache Storage entry, which is a file of its own, or the one byte of a sparse file.
+marker deletes it: it truncates a file.
 
-With Chromium's profile on a tmpfs that was kept full, the removed patient stayed hidden in 4 of 4 restarts: after a
+The browser's first such marker was a Cache Storage entry. With Chromium's profile on a tmpfs that was kept full, the removed patient stayed hidden in 4 of 4 restarts: after a
 normal exit and after `SIGKILL`, each with and without freeing space first. On that disk an IndexedDB commit did not fail
 but blocked until the timeout. Chromium does not sync the deletion, so a power loss before the file system's next commit
-can undo it. That was not tested.
+can undo it. A copy of the block device of a full ext4 file system, taken right after setting both kinds of marker, had the
+cache entry again, while a file of the origin private file system stayed empty. That file has replaced the entry. It needs a
+worker, because only a synchronous access handle truncates in place and syncs. Chromium cannot open the file on a disk that is full
+at the start, but it could not open IndexedDB there either.
 
 ## Forms and dependencies
 

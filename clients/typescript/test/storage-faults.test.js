@@ -157,7 +157,7 @@ describe('IndexedDB in Chromium', () => {
   after(() => close?.());
 
   it('hides all teams after a restart with an uncommitted removal, without adding data', async () => {
-    const teamCounts = await page.evaluate(async (binary) => {
+    const counts = await page.evaluate(async (binary) => {
       const { bundle } = globalThis;
       let body = bundle.decodeBase64(binary);
       const openClient = (store) =>
@@ -174,17 +174,49 @@ describe('IndexedDB in Chromium', () => {
       let client = await openClient(store);
       await client.sync();
       const removedPatients = await client.listPatients();
-      const teamCounts = [(await client.listTeams()).length];
-      const { put } = Cache.prototype;
-      Cache.prototype.put = store.commit = () => Promise.reject(new Error('disk full'));
+      const teamCountBefore = (await client.listTeams()).length;
+      store.commit = () => Promise.reject(new Error('disk full'));
       body = bundle.encodePage({ cursor: 'removed', removedPatients });
       await client.sync().catch(() => client.close());
       localStorage.clear();
-      Cache.prototype.put = put;
+      const directory = await navigator.storage.getDirectory();
+      const marker = await directory.getFileHandle('epochsync-removals%3Afull');
+      const markerBytes = (await marker.getFile()).size;
       client = await openClient(await bundle.openIndexedDbStore('full'));
-      return [...teamCounts, (await client.listTeams()).length];
+      return { teamCountBefore, markerBytes, teamCountAfter: (await client.listTeams()).length };
     }, FIRST_PAGE.binary);
-    assert.deepEqual(teamCounts, [1, 0]);
+    assert.deepEqual(counts, { teamCountBefore: 1, markerBytes: 0, teamCountAfter: 0 });
+  });
+
+  it('syncs the truncation of its marker before it reports the marker as set', async () => {
+    const calls = await page.evaluate(async () => {
+      const { Blob } = globalThis;
+      const spy = `for (const name of ['truncate', 'flush']) {
+        const method = FileSystemSyncAccessHandle.prototype[name];
+        FileSystemSyncAccessHandle.prototype[name] = function (...values) {
+          calls.push(name);
+          return method.apply(this, values);
+        };
+      }
+      const calls = [];
+      const { postMessage: send } = MessagePort.prototype;
+      MessagePort.prototype.postMessage = function (response) {
+        new BroadcastChannel('calls').postMessage(calls);
+        send.call(this, response);
+      };`;
+      globalThis.Blob = class extends Blob {
+        constructor(parts, options) {
+          super([spy, ...parts], options);
+        }
+      };
+      const store = await globalThis.bundle.openIndexedDbStore('synced');
+      globalThis.Blob = Blob;
+      const channel = new BroadcastChannel('calls');
+      const report = new Promise((resolve) => (channel.onmessage = ({ data }) => resolve(data)));
+      await store.removalMarker.write(true);
+      return report.finally(() => channel.close());
+    });
+    assert.deepEqual(calls, ['truncate', 'flush']);
   });
 
   it('reopens a closed connection', async () => {

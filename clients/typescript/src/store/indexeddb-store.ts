@@ -1,10 +1,6 @@
 import { StoreError } from '../errors.js';
-import {
-  awaitResource,
-  createCacheMarker,
-  hasWebLocks,
-  tryAcquireLock,
-} from './browser-resources.js';
+import { MarkerWorker } from './browser-marker.js';
+import { awaitResource, hasWebLocks, tryAcquireLock } from './browser-resources.js';
 import type { ReleaseLock } from './browser-resources.js';
 import { TABLES } from './store.js';
 import type { RemovalMarker, Store, WriteBatch } from './store.js';
@@ -25,23 +21,29 @@ export async function openIndexedDbStore(name: string): Promise<Store> {
   if (!releaseLock) {
     throw new Error(`store ${name} is already open in this or another tab`);
   }
+  let markers: MarkerWorker | undefined;
   try {
-    return new IndexedDbStore(createCacheMarker(name), await openDatabase(name), releaseLock);
+    markers = new MarkerWorker();
+    return new IndexedDbStore(markers, await openDatabase(name), releaseLock);
   } catch (error) {
+    await markers?.close();
     await releaseLock();
     throw error;
   }
 }
 
 class IndexedDbStore implements Store {
+  readonly removalMarker: RemovalMarker;
   private hasReadMetadata = false;
   private isClosed = false;
 
   constructor(
-    readonly removalMarker: RemovalMarker,
+    private readonly markers: MarkerWorker,
     private database: IDBDatabase,
     private readonly releaseLock: ReleaseLock,
-  ) {}
+  ) {
+    this.removalMarker = markers.createMarker(`epochsync-removals:${database.name}`);
+  }
 
   async readMetadata(): Promise<Map<string, string>> {
     // The client reads the metadata again only after a failure, which a new connection can cure.
@@ -104,6 +106,7 @@ class IndexedDbStore implements Store {
   async close(): Promise<void> {
     this.isClosed = true;
     this.database.close();
+    await this.markers.close();
     await this.releaseLock();
   }
 
