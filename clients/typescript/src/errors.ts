@@ -1,4 +1,4 @@
-import type { Owner } from './protocol/identity.js';
+import type { ForeignIdentity, Owner } from './protocol/identity.js';
 
 /** A response or a stored row does not have the expected format. */
 export class MalformedDataError extends Error {
@@ -92,7 +92,7 @@ export class IdentityError extends Error {
   /** @param owner undefined if only the cursors of a migrated store know their user */
   constructor(
     readonly owner: Owner | undefined,
-    otherIdentity: Owner | undefined,
+    otherIdentity: Owner | ForeignIdentity | undefined,
   ) {
     super(
       `the store belongs to ${owner ? formatIdentity(owner) : 'the user of its cursors'}, but the client got ${otherIdentity ? formatIdentity(otherIdentity) : 'a token without a user'}`,
@@ -164,6 +164,10 @@ export function isTransient(error: unknown): boolean {
   );
 }
 
-function formatIdentity({ user, device }: Owner): string {
+function formatIdentity(identity: Owner | ForeignIdentity): string {
+  if (identity === 'unknown') {
+    return 'a token of another identity before its restart';
+  }
+  const { user, device } = identity;
   return device === undefined ? `user ${user}` : `user ${user} on device ${device ?? '(none)'}`;
 }

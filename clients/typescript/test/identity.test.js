@@ -192,3 +192,30 @@ it('pushes the queue of a migrated store without cursors only for a named user',
   await (await device.open({ user: 'nurse' })).sync();
   assert.equal(listPushTokens(device).length, 1);
 });
+
+it('keeps a refusal that it could not commit after a restart, until the token of the owner', async (context) => {
+  const device = createDevice(context);
+  const store = await openSqliteStore(device.path);
+  const client = await openClient(context, device.handlers, {
+    getToken: () => createUnsignedToken(device.claims),
+    store,
+  });
+  await client.sync();
+  store.commit = () => Promise.reject(new Error('disk full'));
+  device.claims = OTHER_USER;
+  await assert.rejects(client.sync());
+  await client.close();
+
+  const getToken = () => Promise.reject(new Error('offline'));
+  for (let restartCount = 0; restartCount < 2; restartCount++) {
+    await device.open({ getToken });
+    await assert.rejects(device.client.listWrites(), { name: 'IdentityError' });
+    await assert.rejects(device.client.write(createEdit(PATIENT, 'visit', {})), {
+      name: 'IdentityError',
+    });
+  }
+
+  device.claims = OWNER;
+  await (await device.open()).listWrites();
+  assert.ok(await (await device.open({ getToken })).getPatient(PATIENT));
+});

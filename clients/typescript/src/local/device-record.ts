@@ -1,5 +1,5 @@
 import { IdentityError } from '../errors.js';
-import type { Identity, Owner } from '../protocol/identity.js';
+import type { ForeignIdentity, Identity, Owner } from '../protocol/identity.js';
 import { createKey, getKeyMillis } from '../protocol/keys.js';
 import type { WriteBatch } from '../store/store.js';
 
@@ -17,7 +17,7 @@ export class DeviceRecord {
   storeId: string | undefined;
   owner: Owner | undefined;
   /** The identity of the last token, if that was not the owner's. */
-  foreignIdentity: Identity | undefined;
+  foreignIdentity: ForeignIdentity | undefined;
   lastKeyMillis: number;
 
   /** @param storedKeys the keys in the queue, which are all that a store of release 0.1.0 has */
@@ -63,12 +63,20 @@ export class DeviceRecord {
     this.setForeignIdentity(this.isOwner(identity) ? undefined : identity);
   }
 
-  setForeignIdentity(identity: Identity | undefined): void {
+  setForeignIdentity(identity: ForeignIdentity | undefined): void {
     if (identity ?? this.foreignIdentity) {
       this.foreignIdentity = identity;
       this.batch.metadata.set(FOREIGN_IDENTITY_KEY, identity ? JSON.stringify(identity) : null);
-      this.batch.hidesData ||= identity !== undefined;
     }
+  }
+
+  /** Refuses access because of a token whose identity an earlier process could not store. */
+  refuseUnknownIdentity(): void {
+    this.setForeignIdentity(this.foreignIdentity ?? 'unknown');
+  }
+
+  hasUncommittedRefusal(): boolean {
+    return Boolean(this.batch.metadata.get(FOREIGN_IDENTITY_KEY));
   }
 
   /** Throws an `IdentityError` if the store has an owner other than `identity`. */

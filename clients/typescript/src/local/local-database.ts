@@ -3,7 +3,7 @@ import type { Listeners } from '../listeners.js';
 import { Semaphore } from '../semaphore.js';
 import { GuardedMarker } from '../store/guarded-marker.js';
 import { GuardedStore } from '../store/guarded-store.js';
-import type { Store } from '../store/store.js';
+import type { Marker, Store } from '../store/store.js';
 import { LocalState } from './local-state.js';
 import type { VisibilityPolicy } from './local-state.js';
 import { addFormatVersion, checkFormatVersion } from './store-format.js';
@@ -25,7 +25,8 @@ export type DeferrableAction = (state: LocalState) => void;
 export class LocalDatabase {
   private readonly mutex = new Semaphore(1);
   private readonly store: GuardedStore;
-  private readonly marker: GuardedMarker;
+  private readonly removalMarker: GuardedMarker;
+  private readonly identityMarker: GuardedMarker;
   /** The store's metadata as of the last successful read or commit. */
   private metadata = new Map<string, string>();
   private state: LocalState | undefined;
@@ -39,9 +40,12 @@ export class LocalDatabase {
     private readonly listeners: Listeners,
   ) {
     this.store = new GuardedStore(store, policy.storeTimeoutMillis);
-    this.marker = new GuardedMarker(store.removalMarker, policy.storeTimeoutMillis, (error) =>
-      listeners.emit('error', error),
-    );
+    const guardMarker = (name: string, marker: Marker | undefined): GuardedMarker =>
+      new GuardedMarker(name, marker, policy.storeTimeoutMillis, (error) =>
+        listeners.emit('error', error),
+      );
+    this.removalMarker = guardMarker('removal', store.removalMarker);
+    this.identityMarker = guardMarker('identity', store.identityMarker);
   }
 
   /**
@@ -56,8 +60,11 @@ export class LocalDatabase {
       if (owner) {
         device.checkOwner(owner);
       }
-      if (await this.marker.readInitialValue()) {
+      if (await this.removalMarker.readInitialValue()) {
         this.deferredActions.push((state) => state.hideTeams(state.replica.teams.keys()));
+      }
+      if (await this.identityMarker.readInitialValue()) {
+        this.deferredActions.push((state) => state.device.refuseUnknownIdentity());
       }
       this.state = this.createState();
       const storeId = crypto.randomUUID();
@@ -191,8 +198,11 @@ export class LocalDatabase {
         if (!state.batch.isEmpty()) {
           this.deferredActions.push(fallback);
         }
+        if (state.device.hasUncommittedRefusal()) {
+          await this.identityMarker.set();
+        }
         if (state.batch.erasesData || state.batch.hidesData) {
-          await this.marker.set();
+          await this.removalMarker.set();
         }
       }
       this.notifyListeners(state);
@@ -218,7 +228,8 @@ export class LocalDatabase {
     this.state = state;
     this.needsReload = false;
     this.deferredActions = [];
-    await this.marker.clear();
+    await this.removalMarker.clear();
+    await this.identityMarker.clear();
     this.notifyListeners(state);
     return result;
   }

@@ -10,6 +10,9 @@ export interface Identity {
 /** The identity of a store. `device` is absent while only the application has named the user. */
 export type Owner = Pick<Identity, 'user'> & Partial<Identity>;
 
+/** The identity of a token that is not the owner's. It is `unknown` if it could not be stored. */
+export type ForeignIdentity = Identity | 'unknown';
+
 /** Returns the identity that `token` claims, or undefined if it is not a JWT with `sub`. */
 export function parseIdentity(token: string): Identity | undefined {
   let payload: string;

@@ -1,5 +1,5 @@
 import { awaitResource } from './browser-resources.js';
-import type { RemovalMarker } from './store.js';
+import type { Marker } from './store.js';
 
 /** Setting a marker frees these bytes, which can let the store commit. */
 const MARKER_BYTES = 256 << 10;
@@ -86,7 +86,7 @@ export class MarkerWorker {
   });
 
   /** Returns the marker in the file `name`. */
-  createMarker(name: string): RemovalMarker {
+  createMarker(name: string): Marker {
     const fileName = encodeURIComponent(name);
     // Release 0.2.0 kept the marker in localStorage, which a worker lacks.
     const storage = globalThis.localStorage as Storage | undefined;

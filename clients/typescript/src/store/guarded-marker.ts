@@ -1,13 +1,14 @@
 import { StoreError } from '../errors.js';
 import { awaitWithTimeout, runAsPromise } from '../promises.js';
-import type { RemovalMarker } from './store.js';
+import type { Marker } from './store.js';
 
 /** Gives each call of a store's marker a timeout. A marker that fails counts as set. */
 export class GuardedMarker {
   private isClear = false;
 
   constructor(
-    private readonly marker: RemovalMarker | undefined,
+    private readonly name: string,
+    private readonly marker: Marker | undefined,
     private readonly timeoutMillis: number,
     private readonly reportError: (error: StoreError) => void,
   ) {}
@@ -35,7 +36,7 @@ export class GuardedMarker {
   }
 
   /** Returns whether `call` succeeded. */
-  private async runCall(call: (marker: RemovalMarker) => Promise<void>): Promise<boolean> {
+  private async runCall(call: (marker: Marker) => Promise<void>): Promise<boolean> {
     const { marker, timeoutMillis } = this;
     try {
       await awaitWithTimeout(
@@ -46,7 +47,7 @@ export class GuardedMarker {
       return true;
     } catch (cause) {
       this.reportError(
-        new StoreError('failed', `the removal marker failed: ${String(cause)}`, { cause }),
+        new StoreError('failed', `the ${this.name} marker failed: ${String(cause)}`, { cause }),
       );
       return false;
     }

@@ -3,7 +3,7 @@ import { MarkerWorker } from './browser-marker.js';
 import { awaitResource, hasWebLocks, tryAcquireLock } from './browser-resources.js';
 import type { ReleaseLock } from './browser-resources.js';
 import { TABLES } from './store.js';
-import type { RemovalMarker, Store, WriteBatch } from './store.js';
+import type { Marker, Store, WriteBatch } from './store.js';
 
 const SCHEMA_VERSION = 1;
 
@@ -33,7 +33,8 @@ export async function openIndexedDbStore(name: string): Promise<Store> {
 }
 
 class IndexedDbStore implements Store {
-  readonly removalMarker: RemovalMarker;
+  readonly removalMarker: Marker;
+  readonly identityMarker: Marker;
   private hasReadMetadata = false;
   private isClosed = false;
 
@@ -43,6 +44,7 @@ class IndexedDbStore implements Store {
     private readonly releaseLock: ReleaseLock,
   ) {
     this.removalMarker = markers.createMarker(`epochsync-removals:${database.name}`);
+    this.identityMarker = markers.createMarker(`epochsync-identity:${database.name}`);
   }
 
   async readMetadata(): Promise<Map<string, string>> {

@@ -5,7 +5,7 @@ import { DiskSpace } from './disk-space.js';
 import { SqliteTables } from './sqlite-tables.js';
 import { createFileMarker, restrictFileModes } from './store-files.js';
 import { WriteBatch } from './store.js';
-import type { RemovalMarker, Store } from './store.js';
+import type { Marker, Store } from './store.js';
 
 /** The delay after a rewrite or the creation of the reserve has failed. */
 const MAINTENANCE_RETRY_MILLIS = 10_000;
@@ -42,7 +42,8 @@ export function openSqliteStore(path: string): Promise<Store> {
 }
 
 class SqliteStore implements Store {
-  readonly removalMarker: RemovalMarker | undefined;
+  readonly removalMarker: Marker | undefined;
+  readonly identityMarker: Marker | undefined;
   private readonly tables: SqliteTables;
   private readonly disk: DiskSpace | undefined;
   private nextMaintenanceMillis = 0;
@@ -52,7 +53,8 @@ class SqliteStore implements Store {
   constructor(private readonly database: Database.Database) {
     if (!database.memory) {
       this.disk = new DiskSpace(database.name);
-      this.removalMarker = createFileMarker(database.name);
+      this.removalMarker = createFileMarker(database.name, 'removals');
+      this.identityMarker = createFileMarker(database.name, 'identity');
     }
     // temp_store keeps statement journals out of the temporary directory.
     database.exec(`

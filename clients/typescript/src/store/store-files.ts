@@ -1,7 +1,7 @@
 import { chmodSync, closeSync, fsyncSync, ftruncateSync, openSync, statSync } from 'node:fs';
 import { dirname, resolve } from 'node:path';
 import { runAsPromise } from '../promises.js';
-import type { RemovalMarker } from './store.js';
+import type { Marker } from './store.js';
 
 export const OWNER_ONLY_MODE = 0o600;
 
@@ -23,11 +23,11 @@ export function restrictFileModes(databasePath: string): void {
 }
 
 /**
- * Returns a marker that is the length of the file `PATH-removals`: 0 if it is set, and otherwise 1.
+ * Returns a marker that is the length of the file `PATH-SUFFIX`: 0 if it is set, and otherwise 1.
  * The file is sparse, so neither length needs a block.
  */
-export function createFileMarker(databasePath: string): RemovalMarker {
-  const path = `${resolve(databasePath)}-removals`;
+export function createFileMarker(databasePath: string, suffix: string): Marker {
+  const path = `${resolve(databasePath)}-${suffix}`;
   const writeLength = (isSet: boolean): void => {
     const flags = statSync(path, { throwIfNoEntry: false }) ? 'r+' : 'w';
     syncFile(path, flags, (descriptor) => ftruncateSync(descriptor, isSet ? 0 : 1));

@@ -25,10 +25,10 @@ export class WriteBatch {
 }
 
 /**
- * A durable flag for uncommitted removals. It is written in advance, so that setting it only
+ * A durable flag for an uncommitted change. It is written in advance, so that setting it only
  * deletes something and works on a full disk.
  */
-export interface RemovalMarker {
+export interface Marker {
   /** Returns undefined if the marker has never been written. */
   read(): Promise<boolean | undefined>;
   write(isSet: boolean): Promise<void>;
@@ -41,7 +41,10 @@ export interface RemovalMarker {
  */
 export interface Store {
   /** Without it, data whose removal could not be committed is visible again after a restart. */
-  readonly removalMarker?: RemovalMarker | undefined;
+  readonly removalMarker?: Marker | undefined;
+
+  /** Without it, a restart ends a refusal of another identity that could not be committed. */
+  readonly identityMarker?: Marker | undefined;
 
   readMetadata(): Promise<Map<string, string>>;
 

@@ -1,6 +1,7 @@
 package io.epochsync.client;
 
 import io.epochsync.client.store.Identity;
+import io.epochsync.client.store.Storage;
 import io.epochsync.client.wire.Problem;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,8 +22,20 @@ final class Ownership {
   /** Why access is refused, or null if it is permitted. */
   private @Nullable Problem mismatch;
 
+  private boolean isMarkerSet;
+
   Ownership(SyncContext context) {
     this.context = context;
+  }
+
+  /** Continues the refusal of an earlier process. Call it before any other method. */
+  void loadMismatch() {
+    isMarkerSet = context.storage.hasMarker(Storage.Marker.FOREIGN_IDENTITY);
+    if (isMarkerSet) {
+      mismatch =
+          Problem.ofLocalFailure(
+              Problem.IDENTITY_MISMATCH, "the last token before the restart was not the owner's");
+    }
   }
 
   @Nullable Identity getOwner() {
@@ -92,6 +105,7 @@ final class Ownership {
       context.notifyPatientsChanged(patients);
     }
     mismatch = problem;
+    updateMarker();
   }
 
   /**
@@ -110,6 +124,16 @@ final class Ownership {
   void reset() {
     unsavedOwner = null;
     mismatch = null;
+    updateMarker();
     requireConfiguredUser();
+  }
+
+  /** If this fails, the next token repeats it. */
+  private void updateMarker() {
+    boolean isNeeded = mismatch != null;
+    if (isNeeded != isMarkerSet
+        && context.storage.trySetMarker(Storage.Marker.FOREIGN_IDENTITY, isNeeded)) {
+      isMarkerSet = isNeeded;
+    }
   }
 }

@@ -56,6 +56,7 @@ public final class SyncClient implements AutoCloseable {
     SyncContext context = new SyncContext(config, storage, runtime);
     synchronized (context) {
       try {
+        context.ownership.loadMismatch();
         context.ownership.requireConfiguredUser();
         return new SyncClient(context);
       } catch (RuntimeException e) {

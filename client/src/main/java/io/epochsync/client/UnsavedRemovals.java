@@ -49,7 +49,7 @@ final class UnsavedRemovals {
   UnsavedRemovals(Storage storage, LocalStore store) {
     this.storage = storage;
     this.store = store;
-    isMarkerSet = storage.hasRemovalMarker();
+    isMarkerSet = storage.hasMarker(Storage.Marker.UNSAVED_REMOVALS);
     if (isMarkerSet) {
       unverifiedTeams.addAll(store.listTeams());
     }
@@ -187,7 +187,8 @@ final class UnsavedRemovals {
 
   private void updateMarker() {
     boolean isNeeded = !isEmpty() || !unverifiedTeams.isEmpty();
-    if (isNeeded != isMarkerSet && storage.trySetRemovalMarker(isNeeded)) {
+    if (isNeeded != isMarkerSet
+        && storage.trySetMarker(Storage.Marker.UNSAVED_REMOVALS, isNeeded)) {
       isMarkerSet = isNeeded;
     }
   }

@@ -51,6 +51,7 @@ public final class ApplyBenchmark {
       } finally {
         Files.delete(file);
         Files.deleteIfExists(Path.of(file + "-unsaved-removals"));
+        Files.deleteIfExists(Path.of(file + "-foreign-identity"));
       }
     }
     results.printRows();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Operation;
@@ -40,7 +41,7 @@ final class FullDiskTest extends ScriptedClientTest {
     scheduler.advance(62_000);
     assertThat(storage.load().copies()).hasSize(1);
     assertThat(storage.load().purges()).hasSize(2);
-    assertThat(storage.hasRemovalMarker()).isFalse();
+    assertThat(storage.hasMarker(Storage.Marker.UNSAVED_REMOVALS)).isFalse();
   }
 
   @Test
@@ -70,7 +71,7 @@ final class FullDiskTest extends ScriptedClientTest {
       openClient();
       assertThat(client.getPatient("p1")).isEmpty();
     }
-    assertThat(storage.hasRemovalMarker()).isFalse();
+    assertThat(storage.hasMarker(Storage.Marker.UNSAVED_REMOVALS)).isFalse();
     storePatients(0);
     assertThat(client.getPatient("p1")).isPresent();
   }

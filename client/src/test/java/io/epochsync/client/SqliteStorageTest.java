@@ -235,8 +235,8 @@ final class SqliteStorageTest {
   @Test
   void setsRemovalMarkerWithoutNewFileOrBytes() throws IOException {
     List<Path> expectedFiles = listFiles();
-    assertThat(client.context.storage.hasRemovalMarker()).isFalse();
-    assertThat(client.context.storage.trySetRemovalMarker(true)).isTrue();
+    assertThat(client.context.storage.hasMarker(Storage.Marker.UNSAVED_REMOVALS)).isFalse();
+    assertThat(client.context.storage.trySetMarker(Storage.Marker.UNSAVED_REMOVALS, true)).isTrue();
     assertThat(listFiles()).containsExactlyInAnyOrderElementsOf(expectedFiles);
     assertThat(directory.resolve("client #1?.db-unsaved-removals")).isEmptyFile();
     client.close();
@@ -247,7 +247,7 @@ final class SqliteStorageTest {
   @Test
   void onlyOwnerCanReadFiles() throws IOException {
     assertThat(listFiles())
-        .hasSize(3)
+        .hasSize(4)
         .allSatisfy(
             file ->
                 assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests tokens of another identity, and a token supplier that fails. */
 final class TokenTest extends ScriptedClientTest {
@@ -110,6 +112,35 @@ final class TokenTest extends ScriptedClientTest {
     assertThatThrownBy(this::getPulse).isInstanceOf(SyncException.class);
     assertThat(getPulse()).isEqualTo("60");
     assertThat(client.listWrites()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, Integer.MAX_VALUE})
+  void refusesAccessAfterRestartUntilOwnersTokenReturns(int maxRowChanges) {
+    String ownerToken = token;
+    startFollowing();
+    transport.getOpen(PULL).fetchToken();
+    disk.maxRowChanges = maxRowChanges;
+    token = createToken("nurse-2", "tablet-1");
+    transport.getOpen(PULL).fetchToken();
+    client.close();
+    disk.maxRowChanges = Integer.MAX_VALUE;
+    scheduler.blocksTasks = true;
+    openClient();
+    assertThatThrownBy(this::getPulse).hasMessageContaining("access refused");
+    assertThatThrownBy(() -> writePulse(72)).hasMessageContaining("access refused");
+
+    client.close();
+    scheduler.blocksTasks = false;
+    token = ownerToken;
+    openClient();
+    assertThatThrownBy(this::getPulse).hasMessageContaining("access refused");
+    assertThat(getPulse()).isEqualTo("60");
+
+    client.close();
+    scheduler.blocksTasks = true;
+    openClient();
+    assertThat(getPulse()).isEqualTo("60");
   }
 
   @Test

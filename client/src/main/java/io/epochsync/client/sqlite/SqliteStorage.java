@@ -31,7 +31,7 @@ public final class SqliteStorage implements Storage {
 
   private final SqlConnection connection;
 
-  private final RemovalMarker removalMarker;
+  private final Path file;
 
   /** Below {@link Schema#VERSION} until a migration succeeds, which each transaction attempts. */
   private int schemaVersion;
@@ -43,8 +43,7 @@ public final class SqliteStorage implements Storage {
 
   private SqliteStorage(Path file, Duration lockTimeout) {
     connection = new SqlConnection(file, lockTimeout);
-    removalMarker =
-        new RemovalMarker(file.resolveSibling(file.getFileName() + "-unsaved-removals"));
+    this.file = file;
   }
 
   /**
@@ -77,8 +76,10 @@ public final class SqliteStorage implements Storage {
     connection.execute("PRAGMA secure_delete = ON");
     // The first transaction takes the exclusive lock, even if it writes nothing.
     runTransaction(() -> schemaVersion = Schema.readVersion(connection));
-    if (!removalMarker.isSet()) {
-      removalMarker.trySet(false);
+    for (Marker marker : Marker.values()) {
+      if (!hasMarker(marker)) {
+        trySetMarker(marker, false);
+      }
     }
     try {
       migrateSchema();
@@ -227,13 +228,18 @@ public final class SqliteStorage implements Storage {
   }
 
   @Override
-  public boolean trySetRemovalMarker(boolean isSet) {
-    return removalMarker.trySet(isSet);
+  public boolean trySetMarker(Marker marker, boolean isSet) {
+    return getMarkerFile(marker).trySet(isSet);
   }
 
   @Override
-  public boolean hasRemovalMarker() {
-    return removalMarker.isSet();
+  public boolean hasMarker(Marker marker) {
+    return getMarkerFile(marker).isSet();
+  }
+
+  private MarkerFile getMarkerFile(Marker marker) {
+    String suffix = marker == Marker.UNSAVED_REMOVALS ? "-unsaved-removals" : "-foreign-identity";
+    return new MarkerFile(file.resolveSibling(file.getFileName() + suffix));
   }
 
   @Override

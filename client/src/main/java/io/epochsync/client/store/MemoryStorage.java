@@ -4,9 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,7 @@ public final class MemoryStorage implements Storage {
   private final Map<Long, LocalWrite> writes = new LinkedHashMap<>();
   private final Deque<Runnable> undoLog = new ArrayDeque<>();
   private MetadataRow metadata = MetadataRow.INITIAL;
-  private boolean hasRemovalMarker;
+  private final Set<Marker> markers = EnumSet.noneOf(Marker.class);
 
   @Override
   public Contents load() {
@@ -120,14 +122,18 @@ public final class MemoryStorage implements Storage {
   }
 
   @Override
-  public boolean trySetRemovalMarker(boolean isSet) {
-    hasRemovalMarker = isSet;
+  public boolean trySetMarker(Marker marker, boolean isSet) {
+    if (isSet) {
+      markers.add(marker);
+    } else {
+      markers.remove(marker);
+    }
     return true;
   }
 
   @Override
-  public boolean hasRemovalMarker() {
-    return hasRemovalMarker;
+  public boolean hasMarker(Marker marker) {
+    return markers.contains(marker);
   }
 
   @Override

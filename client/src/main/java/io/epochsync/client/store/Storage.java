@@ -52,6 +52,15 @@ public interface Storage extends AutoCloseable {
     public static final MetadataRow INITIAL = new MetadataRow(null, 0, false, null);
   }
 
+  /** A flag that can be set while transactions fail. */
+  enum Marker {
+    /** Some removals are not in the rows. */
+    UNSAVED_REMOVALS,
+
+    /** The latest token was not the owner's. */
+    FOREIGN_IDENTITY
+  }
+
   /** Every row except the segments. */
   record Contents(
       MetadataRow metadata,
@@ -100,9 +109,9 @@ public interface Storage extends AutoCloseable {
    * Sets or clears a flag that survives a power loss, and returns whether that succeeded. It is not
    * part of a transaction, and must need no free space.
    */
-  boolean trySetRemovalMarker(boolean isSet);
+  boolean trySetMarker(Marker marker, boolean isSet);
 
-  boolean hasRemovalMarker();
+  boolean hasMarker(Marker marker);
 
   /** Records, as part of the transaction, that deleted data must be erased from the files. */
   void requestErasure();

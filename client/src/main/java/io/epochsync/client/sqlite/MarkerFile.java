@@ -9,7 +9,7 @@ import java.nio.file.Path;
  * A durable flag that can be set on a full disk. Its file is written in advance with one byte, and
  * is set by truncation, which needs no free block, inode or directory entry.
  */
-record RemovalMarker(Path file) {
+record MarkerFile(Path file) {
   boolean isSet() {
     return Files.exists(file) && file.toFile().length() == 0;
   }
