@@ -93,6 +93,10 @@ public record Mutation(
   }
 
   public Mutation withAfter(List<Dependency> replacement) {
+    return withBasis(history, replacement);
+  }
+
+  public Mutation withBasis(@Nullable History newHistory, @Nullable List<Dependency> newAfter) {
     return new Mutation(
         key,
         patient,
@@ -101,8 +105,8 @@ public record Mutation(
         team,
         holdOnConflict,
         createPatient,
-        history,
-        replacement,
+        newHistory,
+        newAfter,
         restoreCutoffMillis);
   }
 

@@ -27,16 +27,7 @@ final class OfflineQueue {
             List.of(mutation.patient(), operation.record()), _ -> new ArrayList<>());
     List<Dependency> after = listDependencies(operation, earlierWrites);
     earlierWrites.add(mutation);
-    return new Mutation(
-        mutation.key(),
-        mutation.patient(),
-        mutation.operations(),
-        mutation.baseVersion(),
-        mutation.team(),
-        mutation.holdOnConflict(),
-        mutation.createPatient(),
-        history,
-        after);
+    return mutation.withBasis(history, after);
   }
 
   /** Lists the record's last write, its last deletion and the last write of each written field. */

@@ -108,17 +108,7 @@ public record LocalWrite(
   }
 
   public LocalWrite withHistory(Mutation.History history) {
-    return withMutation(
-        new Mutation(
-            mutation.key(),
-            mutation.patient(),
-            mutation.operations(),
-            mutation.baseVersion(),
-            mutation.team(),
-            mutation.holdOnConflict(),
-            mutation.createPatient(),
-            history,
-            mutation.after()));
+    return withMutation(mutation.withBasis(history, mutation.after()));
   }
 
   public LocalWrite withAfter(List<Dependency> after) {
