@@ -160,7 +160,7 @@ final class MessageCodec {
       case RaftMessage.Probe probe -> writeType(output, BodyType.PROBE).writeLong(probe.roundId());
       case RaftMessage.ProbeResponse response -> {
         writeType(output, BodyType.PROBE_RESPONSE).writeLong(response.roundId());
-        response.last().write(writeType(output, response.standing()));
+        response.last().write(writeType(output, response.probeStatus()));
         output.writeLong(response.commitIndex());
         Encoding.writeMembers(output, response.initialVoters());
         response.committedConfiguration().write(output);
@@ -191,7 +191,7 @@ final class MessageCodec {
       case PROBE_RESPONSE ->
           new RaftMessage.ProbeResponse(
               input.readLong(),
-              Encoding.readEnum(input, RaftMessage.Standing.values()),
+              Encoding.readEnum(input, RaftMessage.ProbeStatus.values()),
               LogPosition.read(input),
               input.readLong(),
               Encoding.readMembers(input),

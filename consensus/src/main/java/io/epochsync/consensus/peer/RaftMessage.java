@@ -64,7 +64,7 @@ public sealed interface RaftMessage {
    */
   record ProbeResponse(
       long roundId,
-      Standing standing,
+      ProbeStatus probeStatus,
       LogPosition last,
       long commitIndex,
       List<Member> initialVoters,
@@ -74,7 +74,7 @@ public sealed interface RaftMessage {
       implements RaftMessage {}
 
   /** How far the sender of a {@link ProbeResponse} can be trusted. Ordinals are on the wire. */
-  enum Standing {
+  enum ProbeStatus {
     /** The node has no replica of the group, or only its tombstone. */
     ABSENT,
     /** The replica is not running, or has not caught up since its start. */

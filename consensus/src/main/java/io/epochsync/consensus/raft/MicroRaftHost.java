@@ -323,7 +323,7 @@ public final class MicroRaftHost implements RaftHost {
       RaftMessage response =
           new RaftMessage.ProbeResponse(
               roundId,
-              RaftMessage.Standing.ABSENT,
+              RaftMessage.ProbeStatus.ABSENT,
               LogPosition.ZERO,
               0,
               List.of(),
@@ -338,8 +338,8 @@ public final class MicroRaftHost implements RaftHost {
       return;
     }
     Replica replica = replicas.get(group);
-    RaftMessage.Standing inactiveStanding =
-        log.isDeleted() ? RaftMessage.Standing.ABSENT : RaftMessage.Standing.RECOVERING;
+    RaftMessage.ProbeStatus inactiveStatus =
+        log.isDeleted() ? RaftMessage.ProbeStatus.ABSENT : RaftMessage.ProbeStatus.RECOVERING;
     context
         .sender()
         .sendAfterSync(
@@ -347,7 +347,7 @@ public final class MicroRaftHost implements RaftHost {
             sender,
             ProbeRound.describeLog(
                 roundId,
-                replica == null ? inactiveStanding : replica.getStanding(),
+                replica == null ? inactiveStatus : replica.getProbeStatus(),
                 log,
                 getLostNodes()));
   }

@@ -4,7 +4,7 @@ import io.epochsync.consensus.Member;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.log.LogPosition;
 import io.epochsync.consensus.peer.RaftMessage.ProbeResponse;
-import io.epochsync.consensus.peer.RaftMessage.Standing;
+import io.epochsync.consensus.peer.RaftMessage.ProbeStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -40,14 +40,14 @@ final class ProbeRound {
     addAnswer(
         log.getMember(),
         log.getCurrentTerm(),
-        describeLog(id, Standing.RECOVERING, log, lostNodes));
+        describeLog(id, ProbeStatus.RECOVERING, log, lostNodes));
   }
 
   static ProbeResponse describeLog(
-      long roundId, Standing standing, GroupLog log, List<Integer> lostNodes) {
+      long roundId, ProbeStatus probeStatus, GroupLog log, List<Integer> lostNodes) {
     return new ProbeResponse(
         roundId,
-        standing,
+        probeStatus,
         log.getLastPosition(),
         log.getCommitIndex(),
         log.getInitialVoters(),
@@ -95,7 +95,7 @@ final class ProbeRound {
   /** Returns the nodes of the remaining voters that have not answered from a log of their own. */
   List<Integer> getAwaitedNodes() {
     return getVoters().stream()
-        .filter(voter -> getStanding(voter) == Standing.ABSENT && !isLost(voter))
+        .filter(voter -> getProbeStatus(voter) == ProbeStatus.ABSENT && !isLost(voter))
         .map(Member::node)
         .toList();
   }
@@ -113,11 +113,11 @@ final class ProbeRound {
       return false;
     }
     return latestVoters.stream()
-            .allMatch(voter -> getStanding(voter) != Standing.ABSENT || isLost(voter))
+            .allMatch(voter -> getProbeStatus(voter) != ProbeStatus.ABSENT || isLost(voter))
         || intersectsEveryQuorum(
             voter ->
                 !latestVoters.contains(voter)
-                    || (!voter.equals(member) && getStanding(voter) != Standing.ABSENT));
+                    || (!voter.equals(member) && getProbeStatus(voter) != ProbeStatus.ABSENT));
   }
 
   /**
@@ -126,10 +126,11 @@ final class ProbeRound {
    */
   boolean hasCurrentQuorum() {
     int term = getHighestTerm();
-    return intersectsEveryQuorum(voter -> getStanding(voter).compareTo(Standing.CURRENT) >= 0)
+    return intersectsEveryQuorum(voter -> getProbeStatus(voter).compareTo(ProbeStatus.CURRENT) >= 0)
         && answers.values().stream()
             .anyMatch(
-                answer -> answer.term() == term && answer.response().standing() == Standing.LEADER);
+                answer ->
+                    answer.term() == term && answer.response().probeStatus() == ProbeStatus.LEADER);
   }
 
   int getHighestTerm() {
@@ -142,7 +143,8 @@ final class ProbeRound {
     return answers.values().stream()
         .filter(
             answer ->
-                voters.contains(answer.sender()) && answer.response().standing() != Standing.ABSENT)
+                voters.contains(answer.sender())
+                    && answer.response().probeStatus() != ProbeStatus.ABSENT)
         .map(answer -> answer.response().last())
         .max(Comparator.naturalOrder())
         .orElse(LogPosition.ZERO);
@@ -158,10 +160,10 @@ final class ProbeRound {
     return lostMemberNodes.contains(voter.node());
   }
 
-  private Standing getStanding(Member voter) {
+  private ProbeStatus getProbeStatus(Member voter) {
     Answer answer = answers.get(voter.node());
     return answer != null && answer.sender().equals(voter)
-        ? answer.response().standing()
-        : Standing.ABSENT;
+        ? answer.response().probeStatus()
+        : ProbeStatus.ABSENT;
   }
 }

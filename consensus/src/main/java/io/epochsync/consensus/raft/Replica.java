@@ -241,13 +241,13 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
     return leadership == null ? List.of() : leadership.getLinks();
   }
 
-  RaftMessage.Standing getStanding() {
+  RaftMessage.ProbeStatus getProbeStatus() {
     if (!isServing()) {
-      return RaftMessage.Standing.RECOVERING;
+      return RaftMessage.ProbeStatus.RECOVERING;
     }
     return lastLedTerm == log.getCurrentTerm()
-        ? RaftMessage.Standing.LEADER
-        : RaftMessage.Standing.CURRENT;
+        ? RaftMessage.ProbeStatus.LEADER
+        : RaftMessage.ProbeStatus.CURRENT;
   }
 
   void start() {

@@ -67,7 +67,7 @@ final class MessageCodecTest {
             new RaftMessage.Probe(values.createLong()),
             new RaftMessage.ProbeResponse(
                 values.createLong(),
-                RaftMessage.Standing.CURRENT,
+                RaftMessage.ProbeStatus.CURRENT,
                 values.createPosition(),
                 values.createLong(),
                 values.createMembers(),

@@ -166,7 +166,7 @@ public final class ClusterFormation {
     Optional<String> obstacle =
         founders.size() < probes.size() || lowestSeedId != config.nodeId()
             ? Optional.of(describeCreator() + describeFailures(probes))
-            : InitialState.findObstacle(config, founders);
+            : InitialState.findConfigurationError(config, founders);
     obstacle.ifPresentOrElse(
         this::scheduleRound,
         () -> {

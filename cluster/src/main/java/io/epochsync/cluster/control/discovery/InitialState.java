@@ -23,7 +23,8 @@ final class InitialState {
   private InitialState() {}
 
   /** Returns why the node with {@code config} cannot create a cluster of {@code founders}. */
-  static Optional<String> findObstacle(ClusterNodeConfig config, List<Announcement> founders) {
+  static Optional<String> findConfigurationError(
+      ClusterNodeConfig config, List<Announcement> founders) {
     int featureLevel = selectFeatureLevel(founders);
     Set<Integer> nodeIds = new HashSet<>();
     for (Announcement founder : founders) {

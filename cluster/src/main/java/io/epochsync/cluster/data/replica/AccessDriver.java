@@ -64,7 +64,7 @@ public final class AccessDriver {
   }
 
   void finishRequest(long requestId, AccessOutcome outcome) {
-    settle(requestId, future -> future.complete(outcome));
+    completeRequest(requestId, future -> future.complete(outcome));
   }
 
   void close(UnavailableException failure) {
@@ -148,10 +148,11 @@ public final class AccessDriver {
   }
 
   private void failRequest(long requestId, Throwable failure) {
-    settle(requestId, future -> future.completeExceptionally(failure));
+    completeRequest(requestId, future -> future.completeExceptionally(failure));
   }
 
-  private void settle(long requestId, Consumer<CompletableFuture<AccessOutcome>> completion) {
+  private void completeRequest(
+      long requestId, Consumer<CompletableFuture<AccessOutcome>> completion) {
     Waiter waiter = waiters.remove(requestId);
     if (waiter != null) {
       waiter.timeout.cancel();

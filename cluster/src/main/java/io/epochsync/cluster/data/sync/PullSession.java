@@ -245,7 +245,7 @@ final class PullSession implements GatedTransmission.Sender {
     }
     if (plan.isEmpty() && context.loop.getMonotonicMillis() < quietUntilMillis) {
       position = new StartPosition.At(plan.cursor());
-      waitForNews();
+      awaitEvents();
       return;
     }
     if (!plan.isResync() && !hasExpired) {
@@ -420,7 +420,7 @@ final class PullSession implements GatedTransmission.Sender {
     }
   }
 
-  private void waitForNews() {
+  private void awaitEvents() {
     replica.watchers.add(teamName, waiter);
     if (quietTimer == null) {
       long delayMillis =

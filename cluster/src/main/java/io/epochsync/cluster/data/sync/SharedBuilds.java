@@ -207,7 +207,7 @@ public final class SharedBuilds {
   /** Returns whether {@code build} is outdated, or is missing although the cache has room. */
   public boolean isWorthPreparing(SharedBuild<?> build) {
     SharedBuild.Stamped<?> value = findAny(build);
-    return value == null ? hasRoom() : value.stamp() < build.getRequiredStamp();
+    return value == null ? hasCapacity() : value.stamp() < build.getRequiredStamp();
   }
 
   void discardBuild(SharedBuild<?> build) {
@@ -230,7 +230,7 @@ public final class SharedBuilds {
 
       @Override
       public void offerValue(SharedBuild<byte[]> build, SharedBuild.Stamped<byte[]> value) {
-        if (findAny(build) != null || (replica.isLeader() && hasRoom())) {
+        if (findAny(build) != null || (replica.isLeader() && hasCapacity())) {
           put(replica.partition, build, value);
         }
       }
@@ -265,7 +265,7 @@ public final class SharedBuilds {
     }
   }
 
-  private boolean hasRoom() {
+  private boolean hasCapacity() {
     return longLived.byteCount < longLived.budgetBytes * 7 / 8;
   }
 
