@@ -28,7 +28,7 @@ Three nodes and the generator shared 3 cores of a busy machine. The causes are f
 | Shape | Slowest unrelated write | Cause |
 | --- | --- | --- |
 | `patient_teams` | 845 to 1,600 ms | No long step. Probably 64 copies of 1 MiB queue ahead of live writes. |
-| `held_count` | 464 to 1,053 ms | A handoff adopts 100,000 summaries in one step, and a release applies 5,000 writes in one. |
+| `held_count` | 464 to 1,053 ms | A handoff adopts 100,000 summaries in one step, and a release applies 5,000 writes in one. A later profile had steps of 0.3 to 0.4 s on each replica. Those of a handoff mostly sort the writes: to prefetch, to count and to send them. Removing the first two sorts showed no gain (1,432 against 960 ms, one run each on a busy machine), and was dropped. A release is planned twice, to prefetch and to apply. |
 | `held_bytes` | 297 to 561 ms | Each fold encodes all held writes into one array, which causes full collections. |
 | `purge_records` | 145 to 337 ms | The leader inspects and purges 10,000 records in one step of 180 ms. |
 | `keys`, `batch_length` | 132 to 504 ms; 102 to 273 ms | Not established. |
