@@ -1,5 +1,6 @@
 package io.epochsync.simulation.check;
 
+import io.epochsync.cluster.api.SyncService;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.PullRequest;
@@ -43,8 +44,9 @@ public final class Checkers {
   }
 
   /** Returns the checker of a pull that starts now. */
-  public ResponseChecker createPullChecker(Author reader, PullRequest request) {
-    return new PullChecker(this, statesByCursor, reader, request);
+  public ResponseChecker createPullChecker(
+      Author reader, PullRequest request, SyncService.PageEncoding encoding) {
+    return new PullChecker(this, statesByCursor, reader, request, encoding);
   }
 
   /** Returns the checker of an administrator's read that starts now. */

@@ -1,6 +1,7 @@
 package io.epochsync.simulation.check;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.SyncService;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -21,6 +22,7 @@ final class PullChecker implements ResponseChecker {
   private final String team;
   private final Author reader;
   private final long requestTime;
+  private final boolean acceptsChanges;
   private String cursor;
   private String nextCursor;
   private ReaderState state;
@@ -29,7 +31,9 @@ final class PullChecker implements ResponseChecker {
       Checkers checkers,
       Map<String, ReaderState> statesByCursor,
       Author reader,
-      PullRequest request) {
+      PullRequest request,
+      SyncService.PageEncoding encoding) {
+    acceptsChanges = encoding != SyncService.PageEncoding.BINARY_STATES;
     this.checkers = checkers;
     this.statesByCursor = statesByCursor;
     this.reader = reader;
@@ -50,6 +54,10 @@ final class PullChecker implements ResponseChecker {
       // The changes that the reader is told to skip are on the wire too.
       for (Event event : FrameCodec.decodeEvents(new Frame(frame.type(), 0, frame.payload()))) {
         hasData |= addData(event, fence);
+        require(
+            acceptsChanges || !(event instanceof Event.Change),
+            "I1: a client that cannot decode blocks gets a change",
+            event);
         require(
             !hasData
                 || !(event instanceof Event.RemovePatient || event instanceof Event.RemoveRecord),
@@ -145,7 +153,7 @@ final class PullChecker implements ResponseChecker {
           case INITIAL_SYNC -> cursor == null;
           case MEMBERSHIP_CHANGED ->
               access.getPeriod(team, reader.user()).mayHaveEndedSince(state.resyncTime);
-          case TOMBSTONE_HORIZON_PASSED -> access.isTruncationStarted();
+          case TOMBSTONE_HORIZON_PASSED -> access.isTruncationStarted() || !acceptsChanges;
           case ACCESS_GAINED -> !state.versions.containsKey(resync.patient());
           case CURSOR_INVALID, HISTORY_CHANGED -> false;
         };

@@ -192,7 +192,7 @@ public final class SimulatedCluster {
       SimulatedSocket.Receiver receiver) {
     return openSocket(
         node,
-        checkers.createPullChecker(reader, request),
+        checkers.createPullChecker(reader, request, encoding),
         receiver,
         (process, socket) ->
             process.getSyncService().pull(createCaller(reader), request, encoding, socket));

@@ -71,12 +71,15 @@ final class HeldWriteReviewer {
                         .anyMatch(
                             key ->
                                 writes.mayBeFullyPurged(key)
-                                    || writes.needsCopy(key)
-                                    || writes.listGroup(key).stream()
-                                        .anyMatch(writes::mayBeFullyPurged)),
+                                    || (!isDiscard && mayRefuseRelease(key))),
                     "I6: a decision on held writes is refused without a purge or a missing dependency",
                     keys,
                     failure));
+  }
+
+  private boolean mayRefuseRelease(String key) {
+    return writes.needsCopy(key)
+        || writes.listGroup(key).stream().anyMatch(writes::mayBeFullyPurged);
   }
 
   private CompletableFuture<?> discardWrite(Mutation write) {

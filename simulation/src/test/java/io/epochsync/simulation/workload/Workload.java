@@ -221,8 +221,7 @@ public final class Workload {
             .startPull(
                 selectNode(),
                 drawPageBytes(),
-                choices.selectElement(
-                    List.of(SyncService.PageEncoding.JSON, SyncService.PageEncoding.BINARY)),
+                choices.selectElement(List.of(SyncService.PageEncoding.values())),
                 choices.drawBoolean(0.2))
             .socket();
     varySpeed(socket);
