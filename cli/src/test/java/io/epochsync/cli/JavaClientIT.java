@@ -122,7 +122,12 @@ final class JavaClientIT {
     syncClients(first, second, first);
     assertThat(readRecords(first).get("chart"))
         .isEqualTo(Map.of("dose", "1.00", "pulse", "72", "weight", "80", "alert", "null"));
-    assertThat(readRecords(second)).isEqualTo(readRecords(first));
+    // The rest of a ViewVersion identifies its store's cursor and writes.
+    assertThat(second.getPatient(patient).orElseThrow())
+        .usingRecursiveComparison()
+        .withEqualsForType(
+            (actual, expected) -> actual.getNumber() == expected.getNumber(), ViewVersion.class)
+        .isEqualTo(first.getPatient(patient).orElseThrow());
     assertThat(resolvedWrites.getLast().result().conflicts())
         .containsExactly(new MutationResult.Conflict("chart", "pulse"));
   }
