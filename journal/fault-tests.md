@@ -165,3 +165,53 @@ A reading of the changes since `abcbf3c` came first, and found no violation of a
 
 The load has no storm of long pulls, and nothing shows that it reached the redirection of a hot team's readers, the
 deferral of resyncs or slices above 128 KiB.
+
+## Independent check of release 0.3.0
+
+Someone who wrote none of the changes since 0.2.0 compared the test with the documents. Its load had no `after`, released
+only single writes, never read a discarded write and always pulled with a token, so it could not see the new rules fail.
+
+| Promise | Load | Check |
+| --- | --- | --- |
+| A write is applied only after those in its `after` | A third of the mutations name their tablet's previous write to the patient, by version or by key. | `dependency_order`. `write_authority` refuses `depends_on_held` without a cause. |
+| A group is released whole | A release first tries the group's first write alone, and also tries groups that must be copied. | `whole_groups`, `dependency_order` |
+| A discarded write stays readable until it is purged | Discarded writes are read throughout and at the end. One in 20 is purged by its key. | `discarded_writes_kept`. `no_leaks` now covers reviews. |
+| A pull without a token gets all removals and nothing else | A third of the sessions start with such pulls. | `only_removals_without_token`. `removals_first` also checks each 401. |
+
+The load still has no `baseVersion`, copy or restore. Conflicts are checked by the simulation and the write test.
+
+All runs were on one machine, with three nodes on loopback and 4 to 6 cores that they shared with the load.
+
+| Run | Heap | Faults | Checked | Violations |
+| --- | --- | --- | --- | --- |
+| History, 70 s, 32 tablets | 384 MiB | A kill, a pause, a kill of all nodes | 7,292 applied writes, 96 reviews of several writes | 0 |
+| History, 200 s, 32 tablets | 384 MiB | 3 kills, 5 pauses, 2 restarts, 3 kills of all nodes | 26,093 applied writes, 566 such reviews, 1,396 pulls without a token | 0 |
+| `every-fault.yaml` | 1,664 MiB | A crash, a pause, an isolation, a restart | 6.35 million changes | 0 |
+| `every-fault.yaml` | 384 MiB | The same | 6.45 million changes | 0 |
+
+Sweeps flush the segments in a history. No counter was read to confirm that memory pressure did too. A `kill -9` keeps
+unsynced writes, so these runs say nothing about power losses. 950 seeds of the simulation passed.
+
+### Changes to existing tests
+
+| Change | Verdict |
+| --- | --- |
+| The simulation's direct readers left out the encoding for released clients, which then had one test. | Loosened. They use every encoding again, and such a reader must get no change. |
+| The simulation excused any refused decision on a write with a missing dependency. | Loosened for discards, which must succeed. Restored. |
+| `JavaClientIT` compared two clients' records instead of their whole views. | Loosened. Restored, except for the parts of a version that identify its store. |
+| A marker is one word. | As strict. The new deliberate bug `no-block-scrub` fails I11 at seed 2. |
+| The conflicts of a refused release are not compared while a purge may have emptied one of its writes. | Accepted: the writes of a group now conflict with each other, and the model cannot tell what a running purge has erased. |
+| `RandomHistoryTest`, `DivergenceTest`, `RollingUpgradeTest`, `AuthorizationTest`, the benchmark's conflict model, two deleted client fixtures | They follow a changed contract or storage format. |
+
+With the changed checkers, the simulation finds each of the 14 deliberate bugs that were tried, within 14 seeds.
+
+### Review of the code
+
+A reading of segments and their recovery, joined pushes, the leader's undecoded proposals, a mirror's check under its
+lease, moved readers and keepalives found no loss or leak of record data. Two things remain:
+
+- A cursor is bound to its user but not to its device, and a pull without a token only claims a device. The holder of a
+  revoked device's cursor can therefore name another device, and goes on getting the IDs in the team's removals. New cursors
+  could include the device, but that changes the cursor format, and the cursors that are already issued would stay unbound.
+- The leader applies a proposal whose mutations can have `team`, `createPatient` and `history`, which the log omits. No
+  code that applies an entry reads them today. Code that did would make the leader diverge from its followers.
