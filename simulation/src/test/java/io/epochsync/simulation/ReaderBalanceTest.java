@@ -25,7 +25,7 @@ final class ReaderBalanceTest {
   private static final int CHANGE_COUNT = 1_200;
 
   /** A build that does not end stops counting after 500 ms, so these occupy the queue for 60 s. */
-  private static final int BLOCKING_READER_COUNT = 2_000;
+  private static final int BLOCKING_READER_COUNT = 8_000;
 
   private final Scenario scenario = new Scenario(1);
   private final DirectReader blocker = new DirectReader(scenario.cluster, Scenario.NURSE, "south");
