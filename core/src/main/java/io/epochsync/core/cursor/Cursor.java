@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     0.2.0
  * @param ancestors fingerprints of terms before that of {@code timeline}, which locate the
  *     divergence if a restore loses that whole term; null in a cursor of release 0.2.0
+ * @param device the device of the token under which the cursor was issued; null in a cursor of
+ *     release 0.2.0, and in a page's plan
  */
 public record Cursor(
     Timeline.Position timeline,
@@ -26,7 +28,8 @@ public record Cursor(
     @Nullable Scan scan,
     @Nullable PartialState partialState,
     @Nullable Long timeMillis,
-    @Nullable List<Long> ancestors) {
+    @Nullable List<Long> ancestors,
+    @Nullable String device) {
   /**
    * The progress of a resync, which sends patients in ID order.
    *
@@ -54,6 +57,22 @@ public record Cursor(
         scan,
         state,
         timeMillis,
-        ancestors);
+        ancestors,
+        device);
+  }
+
+  public Cursor withDevice(@Nullable String newDevice) {
+    return new Cursor(
+        timeline,
+        membershipEpoch,
+        accessEpoch,
+        gainEpoch,
+        offset,
+        horizon,
+        scan,
+        partialState,
+        timeMillis,
+        ancestors,
+        newDevice);
   }
 }

@@ -96,7 +96,8 @@ public record CursorExplanation(
         cursor.scan(),
         cursor.partialState(),
         cursor.timeMillis(),
-        cursor.ancestors());
+        cursor.ancestors(),
+        cursor.device());
   }
 
   private static NextPull describePull(

@@ -390,7 +390,8 @@ public final class PagePlanner {
         scan,
         partialState,
         partition.getAppliedMillis(),
-        partition.getTimelineAncestors());
+        partition.getTimelineAncestors(),
+        null);
   }
 
   private PagePlan createPlan(boolean hasMore, long changeCount) {

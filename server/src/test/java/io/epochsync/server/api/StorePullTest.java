@@ -46,6 +46,19 @@ class StorePullTest {
   }
 
   @Test
+  void cursorOfARevokedDeviceGetsNoRemovalsUnderAnotherDeviceId() throws Exception {
+    TestPatient patient = new TestPatient(node);
+    patient.importChart();
+    String cursor = pullAsNurse(patient, "{}").get("cursor").asText();
+    node.callAsAdmin("DELETE /v1/admin/users/" + patient.id + "-nurse/devices/tablet", "");
+    patient.purge("'scope':'records','records':['chart']");
+
+    HttpResponse<String> response = pullWithoutToken(patient, "nurse", "phone", cursor);
+    assertThat(response.statusCode()).isEqualTo(401);
+    assertThat(response.body()).contains("a cursor that names device phone");
+  }
+
+  @Test
   void listingShowsEachStoreWithItsClient() throws Exception {
     TestPatient patient = new TestPatient(node);
     pullAsNurse(patient, "{\"store\":\"a\"}");
@@ -71,9 +84,14 @@ class StorePullTest {
 
   private HttpResponse<String> pullWithoutToken(TestPatient patient, String role, String cursor)
       throws Exception {
+    return pullWithoutToken(patient, role, "tablet", cursor);
+  }
+
+  private HttpResponse<String> pullWithoutToken(
+      TestPatient patient, String role, String device, String cursor) throws Exception {
     String body =
-        "{'cursor':'%s','user':'%s-%s','device':'tablet','waitSeconds':60}"
-            .formatted(cursor, patient.id, role);
+        "{'cursor':'%s','user':'%s-%s','device':'%s','waitSeconds':60}"
+            .formatted(cursor, patient.id, role, device);
     return node.sendRequest(
         "POST /v1/teams/" + patient.id + "/pull", body.replace('\'', '"'), null);
   }

@@ -21,6 +21,7 @@ import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
@@ -60,6 +61,10 @@ final class PullSession implements GatedTransmission.Sender {
   private final Pull pull;
   private final Author reader;
   private final String teamName;
+
+  /** The device that the token names, or else the cursor. Null if neither does. */
+  private final @Nullable String authenticatedDevice;
+
   private final long startMillis;
   private final boolean isFollowing;
   private final Runnable waiter = this::advance;
@@ -100,6 +105,10 @@ final class PullSession implements GatedTransmission.Sender {
     this.position = position;
     state = replica.getState();
     reader = new Author(pull.caller().user(), pull.caller().device());
+    authenticatedDevice =
+        !pull.caller().hasToken() && position instanceof StartPosition.At(Cursor cursor)
+            ? cursor.device()
+            : reader.device();
     teamName = pull.request().team();
     this.balancer = balancer;
     readerKey = new ReaderBalancer.ReaderKey(teamName, reader.user(), reader.device());
@@ -309,7 +318,9 @@ final class PullSession implements GatedTransmission.Sender {
   private List<Frame> endPage(List<Frame> frames, Cursor cursor, boolean hasMore) {
     return Lists.append(
         frames,
-        FrameCodec.encodePageEnd(context.cursors.encode(cursor, teamName, reader.user()), hasMore));
+        FrameCodec.encodePageEnd(
+            context.cursors.encode(cursor.withDevice(authenticatedDevice), teamName, reader.user()),
+            hasMore));
   }
 
   private void enqueueBuild(Team team, PagePlan plan, PageBuilder builder) {
@@ -369,8 +380,22 @@ final class PullSession implements GatedTransmission.Sender {
       pull.deny(context, denial, position);
       return null;
     }
+    if (!isDeviceAuthenticated(requireNonNull(team))) {
+      pull.fail(
+          new ApiException(
+              ErrorCode.UNAUTHENTICATED,
+              "a pull without a token needs a cursor that names device " + reader.device()));
+      return null;
+    }
     hasExpired |= pull.hasExpired(context);
     return team;
+  }
+
+  /** A cursor that names no device can be that of any revoked device of its user. */
+  private boolean isDeviceAuthenticated(Team team) {
+    return authenticatedDevice == null
+        ? requireNonNull(team.findMember(reader.user())).revokedDevices().isEmpty()
+        : authenticatedDevice.equals(reader.device());
   }
 
   /** Plans again, because the team can change while the page waits for its turn. */
