@@ -208,10 +208,10 @@ With the changed checkers, the simulation finds each of the 14 deliberate bugs t
 ### Review of the code
 
 A reading of segments and their recovery, joined pushes, the leader's undecoded proposals, a mirror's check under its
-lease, moved readers and keepalives found no loss or leak of record data. Two things remain:
+lease, moved readers and keepalives found no loss or leak of record data, and two other things:
 
-- A cursor is bound to its user but not to its device, and a pull without a token only claims a device. The holder of a
-  revoked device's cursor can therefore name another device, and goes on getting the IDs in the team's removals. New cursors
-  could include the device, but that changes the cursor format, and the cursors that are already issued would stay unbound.
+- A cursor was bound to its user but not to its device, and a pull without a token only claims a device. The holder of a
+  revoked device's cursor could name another device, and go on getting the IDs in the team's removals. A cursor now names its
+  device. Putting the device into the HMAC's context instead would have invalidated every issued cursor.
 - The leader applies a proposal whose mutations can have `team`, `createPatient` and `history`, which the log omits. No
   code that applies an entry reads them today. Code that did would make the leader diverge from its followers.
