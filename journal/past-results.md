@@ -1,0 +1,105 @@
+# Results of earlier releases
+
+[docs/performance.md](../docs/performance.md) and [docs/peers.md](../docs/peers.md) have the figures of 0.3.0.
+[push-cost.md](push-cost.md#the-storm-against-release-010) has the storm of 0.2.0.
+
+## 0.3.0 against the releases
+
+Each comparison alternated three runs of `8a15ea3` with three of a release, on a virtual machine with 32 AMD EPYC cores and no other job.
+Every run that reported had zero violations. A dash is a run that reached its time limit and left no output.
+
+`shift-change.yaml` at scale 0.03, with TLS and 2 cores per server:
+
+| | `8a15ea3` | 0.1.0 |
+| --- | --- | --- |
+| Catch-up p99, s | 1.54, 1.08, 1.13 | -, 1.06, 1.10 |
+| Catch-up maximum, s | 4.0, 3.4, 3.9 | -, 2.6, 2.8 |
+| Live write p99, ms | 55, 50, 47 | -, 59, 51 |
+| Revoke p99, ms | 47, 35, 11 | -, 17, 33 |
+| Server CPU, s | 23.5, 17.7, 21.5 | -, 16.3, 15.1 |
+| Bytes on the wire, GB | 1.14 | 1.45 |
+| Largest peak disk use, GB | 2.9, 2.3, 2.6 | -, 3.7, 3.7 |
+
+The limit was 160 s, and the first run of `8a15ea3` reached it after printing its report.
+
+The write loads of `peers.yaml`, with `--set storm_tablet_count=4000` to shorten the read rounds:
+
+| Per server CPU-second | `8a15ea3` | 0.2.0 |
+| --- | --- | --- |
+| Queued writes | 25,400, -, 29,300 | 27,900, 28,500, 32,800 |
+| Single writes | 9,560, -, 7,390 | 9,840, 9,380, 9,270 |
+
+The limit was 190 s. In the run that reached it, the virtual cores waited 586 s for the host's, and in the last pair 66 and 84 s.
+Three of the four measured rounds of queued writes took 2.8 to 4.0 CPU-seconds at `8a15ea3`, and the other one 12.2 or 14.8.
+Rounds of 0.2.0 took 2.9 to 8.8. The expensive round was not profiled.
+
+## The storm of 0.1.0 at scale 0.125
+
+### With a server killed at the peak
+
+`workloads/server-lost.yaml` kills one of the three servers after 3 s. Three runs of `7d5e42a`, shortly before release 0.1.0, on an idle machine had zero violations:
+
+| | Required | Goal | Runs |
+| --- | --- | --- | --- |
+| Catch-up p99, s | 18 | 9 | 11.9, 12.0, 11.3 |
+| Live write p99, ms | | | 705, 110, 136 |
+| Revoke p99, ms | | | 416, 113, 605 |
+| Purge p99, ms | | | 2,753, 2,126, 301 |
+
+## Memory, disk and restarts of 0.2.0
+
+These are single runs of 0.2.0 with TLS and 3 replicas, at scale 0.125 unless a row gives its own size. The rows on heaps ran on machines with 8 cores.
+
+| | Required | Measured |
+| --- | --- | --- |
+| Resident memory in the storm, with a heap of 3 GiB | 4 GiB | 3.76 GiB, with no full collection |
+| The same for `steady-state.yaml` | 4 GiB | **Stopped** after 57 of 153 million writes and up to 81 full collections |
+| Patients with heaps of 1 GiB | 6 million | 6 million with one small record each: imported in 173 s, then 50,000 writes and 32 checked pulls, in 1.6 GiB |
+| `kill -9` until the node is ready, on 2 cores under live writes | 15 s | 8.5 s |
+| Disk of a server after the storm | 6 GB | **6.6 GB** |
+| Slowest unrelated write in [`epochsync extreme`](../docs/benchmark.md#extreme-shapes) | 250 ms | At most 188 ms in 16 shapes. **`patient_teams` 1,015, `held_count` 539, `held_bytes` 367 and `patient_bytes` 276 ms** |
+
+## Other workloads on 0.1.0
+
+These are single checked runs of release 0.1.0 at the same scale and on the same number of cores, with zero violations.
+The servers were started separately (`--urls`), and the generator had 6 cores. The first `full-resync` had timing probes.
+
+| Workload | GB | Catch-up p50, s | p99, s | Live write p99, ms | Revoke, purge p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| `visit-bursts` | 7.6 | 3.3 | 6.7 | 65 | 119, 85 |
+| `large-payloads` | 6.7 | 5.2 | 8.5 | 75 | 82, 113 |
+| `concentrated-storm` | 11.2 | 5.8 | **12.2** | 92 | 137, 188 |
+| `hot-teams` | 15.3 | 8.0 | **14.5** | **123** | 189, 283 |
+| `field-links` | 6.4 | 5.4 | **17.9** | 71 | 128, 228 |
+| `full-resync` | 72.5 | 43.3 | 79.2 | 55 | 90, 128 |
+| The same, second run | 72.5 | 38.1 | 79.6 | 52 | 96, 110 |
+| The same, third run | 72.6 | 49.2 | 84.7 | 60 | 117, 172 |
+| `overload` (3x) | 22.5 | 26.5 | 38.7 | 8,065 | 738, 655 |
+
+The bold figures miss the reference storm's requirement. `concentrated-storm` and `hot-teams` send 1.8 and 2.4 times its bytes. `field-links` is mostly limited
+by its 5 Mbit/s links: a tenth of the load on the same servers still takes 13.7 s.
+
+Under 3x overload, no server ran out of memory, and queued writes were accepted at 70,100/s, 12% below that release's rate on an idle machine. The generator's own lag, 1.0 s at p99, is part of that
+run's catch-up times.
+
+## Profile of 0.1.0
+
+In a profile of the storm on release 0.1.0, the state thread has 31% of the samples, the I/O thread 27%, the workers 15%, the JIT compiler 12% and the
+collector 5%. What the roofline leaves out is mostly the fixed cost of small commands: live writes, and the forwards and mirror deliveries of
+shared patients.
+
+## Peers of 0.1.0
+
+The median and range of three runs of release 0.1.0. The servers had 6 cores and the generator 26, on an otherwise idle virtual AMD EPYC
+machine. The peers are PostgreSQL 18.6 and nginx 1.22.1. Each ratio uses the peer's best variant in that run.
+
+| Per server CPU-second | epochsync | Peer | Ratio | Required | Goal |
+| --- | --- | --- | --- | --- | --- |
+| Changes just after a wave; PostgreSQL | 7.9 million (7.6-8.8) | 0.88 million (0.83-0.92) | 8.9x (8.3-10.7) | 10x: **missed** | 20x |
+| Bytes from a warm cache; nginx | 794 MB (764-934) | 759 MB (704-786) | 1.13x (1.01-1.19) | 0.6x: met | 0.9x: met |
+| Single-write pushes; PostgreSQL inserts | 8,330 (7,160-9,390) | 4,520 (4,370-4,750) | 1.9x (1.5-2.1) | 2x: **missed** | 4x |
+| Writes in pushes of about 100 | 31,400 (31,100-31,800) | | | 30,000: met | 60,000 |
+
+epochsync runs with TLS, tokens and 3 fsynced replicas, whose CPU time all counts. Each run checked 1.18 billion
+delivered changes and found no violation. PostgreSQL has no TLS, replica or application server, and nginx checks no
+access. [The journal](peers.md) has the profiles of the misses.
