@@ -215,3 +215,13 @@ lease, moved readers and keepalives found no loss or leak of record data, and tw
   device. Putting the device into the HMAC's context instead would have invalidated every issued cursor.
 - The leader applies a proposal whose mutations can have `team`, `createPatient` and `history`, which the log omits. No
   code that applies an entry reads them today. Code that did would make the leader diverge from its followers.
+
+## Separate machines, 0.3.0
+
+Each run drew its faults at random, about 3 s apart. The history had 5 nodes with 384 MiB heaps. `every-fault.yaml` ran beside it on 3
+other nodes with 1 GiB heaps, with these faults in place of its own. Every partition hit both clusters.
+
+| Commit | Power losses, history; benchmark | Partitions | Pauses, history | History | `every-fault.yaml` |
+| --- | --- | --- | --- | --- | --- |
+| Before cursors named their device | 18; 8 | 12 | 6 | 0 violations, 45,239 applied writes | 0 violations in 9.8 million changes |
+| `20a7eff` | 12; 5 | 16 | 6 | 0 violations, 50,098 applied writes | 0 violations in 9.6 million changes |
