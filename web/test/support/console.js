@@ -35,9 +35,8 @@ export async function signIn(token) {
 }
 
 export async function pullPage(cursor, waitSeconds = 0) {
-  return (
-    await cluster.sendRequest('POST', '/v1/teams/north/pull', { cursor, waitSeconds }, deviceToken)
-  ).cursor;
+  const body = { cursor, waitSeconds, store: 'store-1' };
+  return (await cluster.sendRequest('POST', '/v1/teams/north/pull', body, deviceToken)).cursor;
 }
 
 /** Pushes an edit of p2, which the tablet has lost, for each key of `editsByKey`. */
