@@ -115,7 +115,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public <T> void runInBackground(Priority priority, Supplier<T> job, Consumer<T> continuation) {
     Queue<Runnable> queue =
         switch (priority) {
-          case URGENT, BULK_WRITE, LOG_WRITE, LOG_READ -> urgentTasks;
+          case URGENT, LOG_WRITE, LOG_READ -> urgentTasks;
           case READ, BULK_READ, MAINTENANCE -> bulkTasks;
         };
     workers.execute(

@@ -50,8 +50,7 @@ final class WorkerPools {
 
   void execute(Priority priority, Runnable job) {
     switch (priority) {
-      case URGENT, BULK_WRITE, READ, BULK_READ ->
-          workers.execute(new RankedJob(priority, nextSequence++, job));
+      case URGENT, READ, BULK_READ -> workers.execute(new RankedJob(priority, nextSequence++, job));
       case MAINTENANCE -> maintenance.execute(job);
       case LOG_WRITE -> logWriter.execute(job);
       case LOG_READ -> logReader.execute(job);

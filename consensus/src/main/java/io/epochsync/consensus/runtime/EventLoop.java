@@ -13,8 +13,6 @@ public interface EventLoop {
   enum Priority {
     /** Jobs that a write or a removal waits for. */
     URGENT,
-    /** Jobs that a bulk write waits for. It holds part of the node's limit meanwhile. */
-    BULK_WRITE,
     /** Jobs that a page of changes waits for. */
     READ,
     /** Jobs that a resync waits for. */
