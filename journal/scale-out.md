@@ -158,3 +158,95 @@ These are extrapolations from the measured costs.
 - Egress: 510 GB in 30 s is 17 GB/s, the static limit of 35 such servers.
 - Disk: 2 TB with three replicas, which a sweep rewrites if purges touched all of it.
 - 20,000 teams are a tenth of the controller's limit.
+
+## Results of release 0.1.0
+
+Each is a single run with TLS, three replicas and zero violations. Generators had 42 to 56 cores for each 48 server cores, and
+their event loops lagged by up to 0.8 s at p99.
+
+### The reference storm on 48 cores
+
+`shift-change.yaml` at scale 1 on 12 servers with 4 cores and a 12 GiB heap each, 48 partitions and default settings. Each storm ran in
+the processes that had loaded the data.
+
+| | Target | All servers | One machine destroyed at 3 s |
+| --- | --- | --- | --- |
+| Commit | | `4e2fd2d` | `7581be3` |
+| Catch-up p50, s | | 23.5 | 30.8 |
+| Catch-up p99, s | 30; 45 with a lost server | **51.3** | **68.0** |
+| Live write p50 in the storm, ms | | 38 | 72 |
+| Live write p99 in the storm, ms | 100 | 1,555 | 6,382 |
+| Revoke; purge p99 in the storm, ms | 1,000 | 941; 941 | 30,949; 30,687 |
+| CPU per server in the storm, s | | 141 to 184 | up to 197 |
+| Peak resident memory per server, GB | | 13.9 to 14.0 | 14.1 to 14.3 |
+| Peak disk per server, GB | | 16.6 to 17.8 | 16.3 to 17.5 |
+
+The runs below precede `4e2fd2d`.
+
+A storm accepts 4.3 million queued writes and delivers 1.41 billion changes in 51 GB. On `7581be3`, a busy server sent 85 to 150 MB/s; at
+the static limit, all bytes would take 8.7 s. The limit is CPU: the live load and the reassignment wave alone keep about three
+of four cores busy. Without a storm, live writes on `7581be3` had a p50 of 20 to 25 ms and a p99 of 65 to 96 ms in each 5 s.
+
+A killed process resets its connections. When a machine disappears silently, a request in progress on it waits for the
+client's timeout, which sets the revoke and purge p99 of the second run. The generator waits 30 s, and the Java client 20 s plus
+its allowance for the upload.
+
+### Servers in proportion to the load
+
+The same workload on `538bd65`, with a tenth of the backlog's write rates and `duration_seconds: 30`. Each server has 4 cores, a
+12 GiB heap, 4 partitions to lead and default settings.
+
+| Scale | Servers | Storm tablets | Catch-up p50, s | p99, s | Queued writes/s | Live write p99, s | Revoke p99, s | CPU per server, s | Memory, GB | Disk, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.25 | 3 | 10,000 | 12.2 | 25.4 | 47,000 | 1.5 | 2.3 | 63 to 71 | 14.0 | 7.3 |
+| 1 | 12 | 40,000 | 13.9 | 33.1 | 165,000 | 1.7 | 1.3 | 78 to 108 | 14.1 | 7.6 |
+| 3 | 36 | 120,000 | 15.6 | 51.9 | 348,000 | 6.1 | 2.7 | 98 to 140 | 14.1 | 8.0 |
+
+Memory and disk are the highest of any server. The largest p99 is 2.05 times the smallest; the target is 1.5. The medians differ by
+a factor of 1.28. The slowest servers set the p99: in the first 20 s at scale 3, most sent 60 to 85 MB/s, and three sent 15 to 26.
+
+### Runs on older builds
+
+These precede the columnar blocks and the current admission of pushes. The following run limited each node to 20,000 wake-ups/s
+instead of 40,000. The growth run queued forwarded pushes at their leader and loaded patient indexes on one thread.
+
+#### All tablets following
+
+`all-following.yaml` with `record_count: 9000000`: 380,000 tablets follow 25,000 writes/s on 30 servers with 4 cores.
+
+| | Target | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Acknowledgement to tablet, changes | p99 of 2,000 ms | 301 | 1,169 |
+| Acknowledgement to tablet, removals | p99 of 2,000 ms | 0 | 764 |
+| Live write | | 62 | 391 |
+
+Each server used 1.7 to 2.0 cores, 5.9 GB of memory with a 5 GiB heap, and at most 0.5 GB of disk.
+
+#### 200 servers
+
+`shift-change.yaml` at scale 1 on 200 one-core servers with 1,024 partitions and 9 generators. Tablets were offline
+for 8 to 14 hours of a backlog of 300 writes/s.
+
+| Records | Fault | Catch-up p50, s | p99, s | Maximum, s | Live write p99, s | CPU per server, s | Memory, GB | Disk, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 90 million | none | 10.2 | 24.9 | 96.9 | 8.1 | 10 to 39 | 2.6 | 1.4 |
+| 18 million | 10 servers killed and restarted | 13.3 | 68.0 | 86.5 | 21.3 | 9 to 54 | 2.5 | 0.3 |
+
+The ten servers were killed about 2 s into the storm and again after 37 to 57 s, one of them a third time. The cluster
+had settled by the end of the run.
+
+Throughput is not linear in cores: the first run accepted 126,000 queued writes/s, fewer than 12 servers with 4 cores.
+
+#### Growing and losing a server
+
+Six servers with 2 cores, 48 partitions, 9 million records and 2,500 writes/s, with a replacement timeout of 30 s. Six
+more were started, and later the machine of the controller's leader was destroyed. No admin command was used.
+
+| Period | Until settled, s | Replicas per server afterwards | Live write p99 in each 5 s, ms |
+| --- | --- | --- | --- |
+| 6 servers | | 24 | 38 to 59 |
+| Moving 72 replicas | 46 | 12 | 71 to 299 |
+| 12 servers | | 12 | 28 to 57 |
+| One destroyed | 43 | 12, and 16 in its zone | 23 to 59, from 35 s after the loss |
+
+For the first 35 s, more than 1% of the writes were sent to the lost machine and waited for timeouts.

@@ -71,6 +71,21 @@ and applies only to a node with many tasks. Pacing the HTTP loops saved 0.35 of 
 | `SCHED_IDLE` for workers | No better than niceness, and `/metrics` timed out. Any other process on the machine would stop them. |
 | Plain X25519 instead of the hybrid key exchange | Not tried. The hybrid's share is under 2% of the samples, and patient data stays sensitive for decades. |
 
+## Full size
+
+Each ran straight after loading, with 12 GiB heaps, and had zero violations.
+
+| # | Build, seed | Catch-up p50; p99, s | Push step p99, s | Live write p99, s | Revoke p99, s | Server CPU, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | `f9d42ff`, 701 | 15.2; 42.1 | 34.7 | 0.83 | 3.1 | 2,125 |
+| B | `9bdea91`, 702 | 16.7; 49.7 | 42.8 | 1.01 | 3.3 | 2,280 |
+
+B gave the loads of a bulk write priority over page builds, and returned them to the state thread as urgent tasks. The guess was that
+a push which waits behind pages holds the node's limit for nothing. It showed no gain, so `92c388f` removes it.
+
+In the wave, checkpoints and compaction took 6.0 cores in A and 6.9 in B, against the requirement of 1.5. Segments made a checkpoint
+cheaper, but that has not removed this cost at full size. The collector took about 1.5 cores in A's storm, against 1.
+
 ## Left
 
 The state thread still limits the push step, which is most of the catch-up time. A node that leads 6 of the 64 partitions instead of 5
