@@ -77,7 +77,7 @@ Each ran straight after loading, with 12 GiB heaps, and had zero violations.
 
 | # | Build, seed | Catch-up p50; p99, s | Push step p99, s | Live write p99, s | Revoke p99, s | Server CPU, s |
 | --- | --- | --- | --- | --- | --- | --- |
-| A | `f9d42ff`, 701 | 15.2; 42.1 | 34.7 | 0.83 | 3.1 | 2,125 |
+| A | Shortly before `f9d42ff`, 701 | 15.2; 42.1 | 34.7 | 0.83 | 3.1 | 2,125 |
 | B | `9bdea91`, 702 | 16.7; 49.7 | 42.8 | 1.01 | 3.3 | 2,280 |
 
 B gave the loads of a bulk write priority over page builds, and returned them to the state thread as urgent tasks. The guess was that
