@@ -20,12 +20,7 @@ final class BulkPushTest {
   /** The pushes need several times as long as a forwarded request waits for its first answer. */
   @Test
   void forwardedPushesThatWaitForAdmissionAreExecutedOnce() {
-    Scenario scenario = new Scenario(1);
-    IntStream.range(0, PUSH_COUNT).forEach(index -> scenario.importPatient("p" + index, "north"));
-    scenario
-        .cluster
-        .getNetwork()
-        .setConditions(new SimulatedNetwork.Conditions(200_000, 0, 0, 0, 0));
+    Scenario scenario = createScenarioWithSlowNetwork();
 
     List<CompletableFuture<List<MutationResult>>> pushes =
         IntStream.range(0, PUSH_COUNT)
@@ -43,12 +38,7 @@ final class BulkPushTest {
 
   @Test
   void pushesWhoseCallersHaveGoneAreCanceled() {
-    Scenario scenario = new Scenario(1);
-    IntStream.range(0, PUSH_COUNT).forEach(index -> scenario.importPatient("p" + index, "north"));
-    scenario
-        .cluster
-        .getNetwork()
-        .setConditions(new SimulatedNetwork.Conditions(200_000, 0, 0, 0, 0));
+    Scenario scenario = createScenarioWithSlowNetwork();
     long closeMillis = scenario.scheduler.getTimeMillis() + 500;
     for (int index = 0; index < PUSH_COUNT; index++) {
       var _ =
@@ -66,6 +56,16 @@ final class BulkPushTest {
                     scenario.otherNode, Scenario.NURSE, createMutations("p" + (PUSH_COUNT - 1)))))
         .allMatch(result -> result.status() == MutationResult.Status.APPLIED)
         .noneMatch(MutationResult::duplicate);
+  }
+
+  private static Scenario createScenarioWithSlowNetwork() {
+    Scenario scenario = new Scenario(1);
+    IntStream.range(0, PUSH_COUNT).forEach(index -> scenario.importPatient("p" + index, "north"));
+    scenario
+        .cluster
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(200_000, 0, 0, 0, 0));
+    return scenario;
   }
 
   private static List<Mutation> createMutations(String patient) {

@@ -50,15 +50,7 @@ final class DependencyTest extends PatientFixture {
             createDependent("e", 1, List.of(dependOn("d")), updateChart("bed", 2)),
             createDependent("f", 1, null, updateChart("bed", 3)));
 
-    assertThat(
-            commitDecision(
-                team ->
-                    cluster
-                        .getLeader(home)
-                        .prepareCommand(
-                            new Command.Push(
-                                team, NURSE, new Authority.AsAdministrator(), mutations),
-                            cluster.getTimeMillis())))
+    assertThat(commitPreparedPush(mutations))
         .map(outcome -> ((WriteOutcome.Decided) outcome).result().reason())
         .containsExactly(
             null,
@@ -153,15 +145,7 @@ final class DependencyTest extends PatientFixture {
                 List.of(dependOn(first.key(), "dose")),
                 updateChart("dose", 2)));
 
-    assertThat(
-            commitDecision(
-                team ->
-                    cluster
-                        .getLeader(home)
-                        .prepareCommand(
-                            new Command.Push(
-                                team, NURSE, new Authority.AsAdministrator(), mutations),
-                            cluster.getTimeMillis())))
+    assertThat(commitPreparedPush(mutations))
         .last()
         .isEqualTo(new WriteOutcome.Decided(createApplied(4)));
   }
@@ -189,5 +173,15 @@ final class DependencyTest extends PatientFixture {
                 createDependent("b", 2, NONE, updateChart("bed", 1))
                     .withRestoreCutoff(cursorMillis)))
         .isEqualTo(createApplied(4));
+  }
+
+  private List<WriteOutcome> commitPreparedPush(List<Mutation> mutations) {
+    return commitDecision(
+        team ->
+            cluster
+                .getLeader(home)
+                .prepareCommand(
+                    new Command.Push(team, NURSE, new Authority.AsAdministrator(), mutations),
+                    cluster.getTimeMillis()));
   }
 }
