@@ -82,6 +82,7 @@ Each ran straight after loading, with 12 GiB heaps, and had zero violations.
 
 B gave the loads of a bulk write priority over page builds, and returned them to the state thread as urgent tasks. The guess was that
 a push which waits behind pages holds the node's limit for nothing. It showed no gain, so `92c388f` removes it.
+A run of that commit with seed 702 was started, but its result was lost with the machines. The effect of the priority alone is therefore unknown.
 
 In the wave, checkpoints and compaction took 6.0 cores in A and 6.9 in B, against the requirement of 1.5. Segments made a checkpoint
 cheaper, but that has not removed this cost at full size. The collector took about 1.5 cores in A's storm, against 1.
