@@ -141,7 +141,7 @@ limit on a push's wait for admission. The simulation was.
 
 Commit `4e2fd2d` ran once, with the checks, limits, machine sizes, load and schedule of run 4. It had four groups instead
 of six to save machine time, and two of them took the bulk pushes. Two of the 140 faults were wipes that were skipped
-because the node of the preceding kill was still applying its log. [The results](../docs/guarantees.md#results) are those
+because the node of the preceding kill was still applying its log. [The results](#results-of-run-5) are those
 of this run.
 
 A reading of the changes since `abcbf3c` came first, and found no violation of a promise:
@@ -165,6 +165,37 @@ A reading of the changes since `abcbf3c` came first, and found no violation of a
 
 The load has no storm of long pulls, and nothing shows that it reached the redirection of a hot team's readers, the
 deferral of resyncs or slices above 128 KiB.
+
+### Results of run 5
+
+With release 0.1.0, **138 faults gave 0 violations**. Four groups of 5 virtual machines with 6 cores each ran one cluster
+with 3 replicas and one with 5, with TLS and 64 partitions, so each fault hit both. Each cluster had one
+`history record --seconds 620` on another machine. Four clusters also took about 1,160 unrecorded writes/s in bulk
+pushes. The 8 histories hold 1.4 million applied writes, 38 million delivered changes, 30,000 assignments and 6,600
+purges. At least 1,450 writes were applied between any two faults.
+
+The table gives the longest gap between acknowledgements in the worst team, as median / maximum in seconds. A gap
+includes the client's retry delay of up to 0.5 s, and for revokes also the preceding grant. Traffic crossed software
+tunnels, and the machines' speeds differ by up to a factor of 2.
+
+| Fault | Count | Writes, 3 replicas | Revokes, 3 | Writes, 5 | Revokes, 5 |
+| --- | --- | --- | --- | --- | --- |
+| `kill -9` of one node | 20 | 0.6 / 0.7 | 2.1 / 3.5 | 0.6 / 0.7 | 2.1 / 3.6 |
+| Power loss of one node | 4 | 0.9 / 1.1 | 2.7 / 2.8 | 1.0 / 1.0 | 2.7 / 2.8 |
+| Power loss of all nodes | 4 | 7.9 / 8.7 | 8.3 / 9.4 | 8.4 / 9.7 | 8.9 / 10.4 |
+| Pause of 2 to 6 s | 32 | 1.6 / 2.1 | 3.1 / 6.3 | 1.5 / 1.6 | 2.9 / 3.9 |
+| One node cut off from its peers for 5 s, not from tablets | 12 | 1.6 / 2.2 | 3.0 / 3.5 | 1.6 / 1.7 | 2.9 / 3.7 |
+| The same in one direction | 8 | 1.6 / 1.6 | 3.3 / 5.1 | 1.1 / 1.7 | 2.9 / 4.4 |
+| Two nodes cut off for 5 s | 4 | 1.6 / 2.1 | 5.6 / 6.6 | 1.6 / 1.6 | 3.1 / 3.1 |
+| All disks at 50 operations/s for 5 s | 4 | 1.0 / 1.2 | 4.2 / 4.6 | 1.3 / 1.3 | 4.3 / 4.7 |
+| Clock jump of ±40 s or ±1 h | 16 | 0.2 / 0.3 | 0.5 / 0.7 | 0.2 / 0.4 | 0.6 / 0.9 |
+| Wiped disk | 10 | 0.6 / 0.6 | 2.1 / 3.5 | 0.6 / 0.7 | 2.1 / 2.2 |
+| Rolled-back disk | 12 | 0.6 / 0.6 | 2.1 / 2.7 | 0.6 / 0.6 | 2.1 / 3.2 |
+| Full disk for 5 s | 4 | 1.2 / 2.3 | 2.5 / 4.1 | 0.3 / 2.2 | 2.4 / 4.0 |
+| Corrupt table file | 4 | 0.6 / 0.6 | 2.0 / 2.1 | 0.6 / 0.6 | 2.0 / 2.4 |
+| Corrupt log file | 4 | 0.6 / 0.6 | 2.1 / 3.3 | 0.6 / 0.6 | 2.3 / 2.6 |
+
+Writes and revokes always resumed before the next fault, and no process exited by itself.
 
 ## Independent check of release 0.3.0
 
