@@ -55,10 +55,10 @@ export class LocalDatabase {
    */
   open(user?: string): Promise<void> {
     return this.runExclusive(async () => {
-      const { device } = await this.loadState();
+      const storedState = await this.loadState();
       const owner = user === undefined ? undefined : { user };
       if (owner) {
-        device.checkOwner(owner);
+        storedState.device.checkOwner(owner);
       }
       if (await this.removalMarker.readInitialValue()) {
         this.deferredActions.push((state) => state.hideTeams(state.replica.teams.keys()));
@@ -66,7 +66,7 @@ export class LocalDatabase {
       if (await this.identityMarker.readInitialValue()) {
         this.deferredActions.push((state) => state.device.refuseUnknownIdentity());
       }
-      this.state = this.createState();
+      this.state = this.deferredActions.length > 0 ? this.createState() : storedState;
       const storeId = crypto.randomUUID();
       await this.runDeferrable((state) => {
         state.device.setStoreId(storeId);
