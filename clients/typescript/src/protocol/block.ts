@@ -7,6 +7,7 @@ import {
   EncodedOperations,
   getKind,
   HAS_UNSET_FLAG,
+  KIND_MASK,
   MAX_INT32,
   SET_COUNT_SHIFT,
 } from './operations.js';
@@ -17,7 +18,6 @@ export const BLOCK_FORMAT_VERSION = 2;
 const TYPICAL_STRUCTURE_BYTES = 32;
 const TYPICAL_VALUE_BYTES = 64;
 const FIELD_COUNT_SHIFT = 2;
-const KIND_MASK = 3;
 const UNSET_TAG = 0;
 const SPACE = 0x20;
 const DIGIT_PLACEHOLDER = 0x30;

@@ -5,7 +5,7 @@ import { decodeUtf8 } from './utf8.js';
 
 /** The order of the elements is part of the binary format. */
 export const OPERATION_KINDS = ['create', 'update', 'delete'] as const;
-const KIND_MASK = 3;
+export const KIND_MASK = 3;
 export const HAS_UNSET_FLAG = 4;
 export const SET_COUNT_SHIFT = 3;
 export const MAX_INT32 = 0x7fffffff;
