@@ -1,7 +1,6 @@
 // Runs in Node.js and in Chromium.
 import { SyncClient } from '@epochsync/client';
-import { createUnsignedToken } from '../test/support/responses.js';
-import { createPageResponse } from '../test/support/responses.js';
+import { createPageResponse, createUnsignedToken } from '../test/support/responses.js';
 
 export { openIndexedDbStore } from '@epochsync/client';
 
