@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  *
  * @param version the patient's current version
  * @param plan the release of the write's group, which has no steps if the write is discarded
- * @param commits the known commits of the versions that the plan's conflicts name
+ * @param commits by version, the known commits and one for each step of {@code plan}
  */
 public record HeldReview(
     HeldMutation held, long version, ReleasePlan plan, Map<Long, CommitLog.Commit> commits) {

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * and those that feature level 1 left behind, never expire.
  */
 final class KeyTable {
-  /** Beyond this size, a fold archives the older applied keys. */
   final KeyArchive archive = new KeyArchive();
 
   /** In order of commit. A key can repeat after it has expired. */
