@@ -37,7 +37,7 @@ final class MessageApplier {
         Team team = partition.getOrCreateTeam(mirror.team());
         team.appendChange(
             getCopy(team, mirror.patient()),
-            JournalEntry.of(JournalEntry.Kind.MIRRORED, "", mirror.version(), mirror.operations()),
+            JournalEntry.ofMirrored(mirror.version(), mirror.operations()),
             mirror.user(),
             mirror.committedAtMillis());
         partition.listener.onTeamChanged(team);

@@ -61,6 +61,11 @@ public record JournalEntry(
     return new JournalEntry(kind, key, version, 0, NO_CONFLICTS, operations, null, 0, 0, "", null);
   }
 
+  /** Returns the entry of a change that a mirror has received from the patient's home. */
+  public static JournalEntry ofMirrored(long version, Operations operations) {
+    return of(Kind.MIRRORED, "", version, operations);
+  }
+
   /** Returns the entry of a purge or a discard by the administrator {@code actor}. */
   public static JournalEntry ofAction(
       Kind kind, String key, long version, String actor, long timeMillis) {

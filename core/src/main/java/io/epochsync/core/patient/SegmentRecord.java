@@ -82,15 +82,11 @@ public record SegmentRecord(
     int rowBytes = record.getPosition() - rowStart;
     JournalEntry entry =
         switch (Byte.toUnsignedInt(record.getArray()[record.getPosition()])) {
-          case MIRRORED_FORM -> createMirrored(version, operations);
+          case MIRRORED_FORM -> JournalEntry.ofMirrored(version, operations);
           case APPLIED_FORM -> readApplied(record, version, user, committedAtMillis, operations);
           default -> JournalEntry.read(record).withOperations(operations);
         };
     return new SegmentRecord(contentId, patient, entry, offset, rowBytes, committedAtMillis);
-  }
-
-  private static JournalEntry createMirrored(long version, Operations operations) {
-    return JournalEntry.of(JournalEntry.Kind.MIRRORED, "", version, operations);
   }
 
   /** Writes the short form of an applied write, if {@code entry} is one and has a UUID key. */

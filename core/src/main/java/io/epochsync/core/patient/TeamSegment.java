@@ -81,7 +81,7 @@ public final class TeamSegment {
     appendChange(
         0,
         PatientContent.NO_ID,
-        JournalEntry.of(JournalEntry.Kind.MIRRORED, "", change.version(), change.operations()),
+        JournalEntry.ofMirrored(change.version(), change.operations()),
         change);
     markDirty();
     updateCharge();
