@@ -14,6 +14,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the response bodies that are not on a hot path. Enum constants appear in lower case. */
 public final class Documents {
@@ -48,12 +49,15 @@ public final class Documents {
     return TIME_FORMAT.format(Instant.ofEpochMilli(epochMillis));
   }
 
+  static ObjectNode createProblem(ErrorCode code, @Nullable String detail) {
+    return createObject()
+        .put("status", code.getHttpStatus())
+        .put("code", code.getWireName())
+        .put("detail", detail);
+  }
+
   public static byte[] encodeProblem(ApiException error) {
-    ObjectNode problem =
-        createObject()
-            .put("status", error.getCode().getHttpStatus())
-            .put("code", error.getCode().getWireName())
-            .put("detail", error.getMessage());
+    ObjectNode problem = createProblem(error.getCode(), error.getMessage());
     if (error.getCode() == ErrorCode.REQUEST_EXPIRED) {
       problem.put("serverTime", formatTime(System.currentTimeMillis()));
     }

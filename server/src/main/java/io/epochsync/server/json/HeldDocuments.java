@@ -43,7 +43,8 @@ public final class HeldDocuments {
   /** Returns the problem of a release that changed nothing. */
   public static byte[] encodeConflicts(ReleaseResult.Conflicting refusal) {
     ObjectNode problem =
-        createProblem(ErrorCode.CONFLICT, formatDetail(refusal)).put("version", refusal.version());
+        Documents.createProblem(ErrorCode.CONFLICT, formatDetail(refusal))
+            .put("version", refusal.version());
     ArrayNode conflicts = problem.putArray("conflicts");
     refusal
         .conflicts()
@@ -58,7 +59,7 @@ public final class HeldDocuments {
         "held write %s belongs to the same group; review the group, and release all its keys together"
             .formatted(refusal.missingKeys().getFirst());
     return Documents.encode(
-        createProblem(ErrorCode.INCOMPLETE_GROUP, detail)
+        Documents.createProblem(ErrorCode.INCOMPLETE_GROUP, detail)
             .putPOJO("missingKeys", refusal.missingKeys()));
   }
 
@@ -130,13 +131,6 @@ public final class HeldDocuments {
     return creations.split().stream()
         .collect(
             Collectors.toMap(creation -> creation.listRecords().getFirst(), creation -> creation));
-  }
-
-  private static ObjectNode createProblem(ErrorCode code, String detail) {
-    return Documents.createObject()
-        .put("status", code.getHttpStatus())
-        .put("code", code.getWireName())
-        .put("detail", detail);
   }
 
   private static void putConflict(ObjectNode target, MutationResult.Conflict conflict) {
