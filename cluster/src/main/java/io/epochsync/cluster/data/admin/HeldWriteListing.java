@@ -23,7 +23,6 @@ import io.epochsync.protocol.MutationResult.Reason;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -125,14 +124,8 @@ public final class HeldWriteListing {
       String patient, Function<@Nullable String, Query> createQuery) {
     return context
         .directories
-        .callHome(
-            patient,
-            home ->
-                context
-                    .router
-                    .callLeader(home.partition(), LIST, createQuery.apply(home.name()))
-                    .thenApply(
-                        answer -> Optional.of(List.of(answer)).filter(_ -> !answer.isMoving)))
+        .callHomeLeader(patient, LIST, createQuery, answer -> !answer.isMoving)
+        .thenApply(answer -> List.of(answer))
         .exceptionallyCompose(
             failure ->
                 ApiCalls.toApiException(failure).getCode() == ErrorCode.NOT_FOUND

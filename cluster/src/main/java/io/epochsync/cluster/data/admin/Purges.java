@@ -23,7 +23,6 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -71,16 +70,11 @@ public final class Purges {
   private CompletableFuture<Void> requireDiscardedWrite(String patient, String key) {
     return context
         .directories
-        .callHome(
+        .callHomeLeader(
             patient,
-            home ->
-                context
-                    .router
-                    .callLeader(
-                        home.partition(),
-                        FIND_DISCARDED_WRITE,
-                        new WriteQuery(home.name(), patient, key))
-                    .thenApply(answer -> Optional.of(answer).filter(WriteAnswer::isAtHome)))
+            FIND_DISCARDED_WRITE,
+            home -> new WriteQuery(home, patient, key),
+            WriteAnswer::isAtHome)
         .thenAccept(
             answer -> {
               if (!answer.wasDiscarded) {

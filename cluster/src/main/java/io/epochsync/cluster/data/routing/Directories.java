@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +119,25 @@ public final class Directories {
     CompletableFuture<T> result = new CompletableFuture<>();
     attemptAtHome(patient, call, loop.getMonotonicMillis() + timeoutMillis, result);
     return result;
+  }
+
+  /**
+   * As {@link #callHome}, for a {@code call} to the leader of the home's partition.
+   *
+   * @param createRequest returns the request for the name of the home team
+   * @param isAtHome returns false for a response that requires a retry because the home is moving
+   */
+  public <Q, R> CompletableFuture<R> callHomeLeader(
+      String patient,
+      PartitionCall<Q, R> call,
+      Function<String, Q> createRequest,
+      Predicate<R> isAtHome) {
+    return callHome(
+        patient,
+        home ->
+            router
+                .callLeader(home.partition(), call, createRequest.apply(home.name()))
+                .thenApply(response -> Optional.of(response).filter(isAtHome)));
   }
 
   private <T> void attemptAtHome(

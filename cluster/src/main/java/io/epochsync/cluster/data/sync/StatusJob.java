@@ -125,14 +125,12 @@ public final class StatusJob {
     List<WriteQuery> queried = indexes.stream().map(writes::get).toList();
     return context
         .directories
-        .callHome(
+        .callHomeLeader(
             patient,
-            home ->
-                context
-                    .router
-                    .callLeader(home.partition(), READ, new Query(home.name(), patient, queried))
-                    .thenApply(
-                        answer -> Optional.of(answer.statuses).filter(found -> !found.isEmpty())))
+            READ,
+            home -> new Query(home, patient, queried),
+            answer -> !answer.statuses.isEmpty())
+        .thenApply(Answer::statuses)
         .exceptionally(_ -> List.of())
         .thenAccept(
             found -> {
