@@ -75,15 +75,7 @@ final class TeamPull implements Call {
         () -> {
           PageReader reader = new PageReader();
           return createRequest(
-              new PullRequest(
-                  Names.formatTeam(team),
-                  null,
-                  true,
-                  Limits.DEFAULT_PAGE_BYTES,
-                  0,
-                  false,
-                  STORE_ID,
-                  false),
+              createPull(team, null, true, false),
               context.getToken(plan.tablet()),
               input -> {
                 for (Page page = reader.readPage(input);
@@ -112,15 +104,7 @@ final class TeamPull implements Call {
         () -> {
           body.clear();
           return createRequest(
-              new PullRequest(
-                  Names.formatTeam(team),
-                  cursor,
-                  false,
-                  Limits.DEFAULT_PAGE_BYTES,
-                  0,
-                  false,
-                  STORE_ID,
-                  false),
+              createPull(team, cursor, false, false),
               context.getToken(tablet),
               input -> {
                 byte[] chunk = new byte[input.remaining()];
@@ -160,15 +144,7 @@ final class TeamPull implements Call {
     log.recordRequest(context.clock.getMicros());
     FrameReader reader = new FrameReader();
     return createRequest(
-        new PullRequest(
-            Names.formatTeam(team),
-            cursor,
-            false,
-            Limits.DEFAULT_PAGE_BYTES,
-            0,
-            isFollowing,
-            STORE_ID,
-            false),
+        createPull(team, cursor, false, isFollowing),
         context.getToken(tablet),
         input -> {
           for (Frame frame = reader.readFrame(input);
@@ -193,6 +169,19 @@ final class TeamPull implements Call {
   @Override
   public boolean hasProgressed() {
     return hasReceivedPage;
+  }
+
+  private static PullRequest createPull(
+      int team, @Nullable String cursor, boolean fromHead, boolean follow) {
+    return new PullRequest(
+        Names.formatTeam(team),
+        cursor,
+        fromHead,
+        Limits.DEFAULT_PAGE_BYTES,
+        0,
+        follow,
+        STORE_ID,
+        false);
   }
 
   private static Request createRequest(
