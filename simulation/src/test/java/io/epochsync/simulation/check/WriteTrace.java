@@ -112,13 +112,7 @@ final class WriteTrace {
   /** Returns {@code after}, with the versions that {@code findVersion} gives for the keys. */
   List<Dependency> resolveDependencies(ToLongFunction<String> findVersion) {
     return Objects.requireNonNullElse(mutation.after(), List.<Dependency>of()).stream()
-        .map(
-            entry ->
-                new Dependency(
-                    entry.key(),
-                    findVersion.applyAsLong(entry.key()),
-                    entry.fields(),
-                    entry.deletions()))
+        .map(entry -> entry.withVersion(findVersion.applyAsLong(entry.key())))
         .toList();
   }
 
