@@ -22,11 +22,15 @@ public record Dependency(
 
   /** Returns about the encoded size. */
   public int estimateBytes() {
-    int byteCount = Long.BYTES + key.length();
+    return Long.BYTES + key.length() + estimateNameBytes(fields, deletions);
+  }
+
+  static int estimateNameBytes(List<RecordField> fields, List<String> records) {
+    int byteCount = 0;
     for (RecordField name : fields) {
       byteCount += Long.BYTES + name.record.length() + name.field.length();
     }
-    for (String record : deletions) {
+    for (String record : records) {
       byteCount += Long.BYTES + record.length();
     }
     return byteCount;

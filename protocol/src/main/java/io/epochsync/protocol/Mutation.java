@@ -26,7 +26,8 @@ public record Mutation(
     boolean createPatient,
     @Nullable History history,
     @Nullable List<Dependency> after,
-    @Nullable Long restoreCutoffMillis) {
+    @Nullable Long restoreCutoffMillis,
+    ConflictPolicies policies) {
   public static final long NO_BASE_VERSION = -1;
 
   /**
@@ -59,7 +60,8 @@ public record Mutation(
         createPatient,
         history,
         after,
-        null);
+        null,
+        ConflictPolicies.NONE);
   }
 
   /** Creates a mutation that states neither {@code history} nor {@code after}. */
@@ -89,7 +91,8 @@ public record Mutation(
         createPatient,
         history,
         after,
-        restoreCutoffMillis);
+        restoreCutoffMillis,
+        policies);
   }
 
   public Mutation withAfter(List<Dependency> replacement) {
@@ -107,7 +110,8 @@ public record Mutation(
         createPatient,
         newHistory,
         newAfter,
-        restoreCutoffMillis);
+        restoreCutoffMillis,
+        policies);
   }
 
   /** Returns this mutation with the version that {@code versionGetter} gives each dependency. */
@@ -131,12 +135,28 @@ public record Mutation(
         createPatient,
         history,
         after,
-        cutoffMillis);
+        cutoffMillis,
+        policies);
   }
 
-  /** Returns about the encoded size of {@code operations} and {@code after}. */
+  public Mutation withPolicies(ConflictPolicies newPolicies) {
+    return new Mutation(
+        key,
+        patient,
+        operations,
+        baseVersion,
+        team,
+        holdOnConflict,
+        createPatient,
+        history,
+        after,
+        restoreCutoffMillis,
+        newPolicies);
+  }
+
+  /** Returns about the encoded size of {@code operations}, {@code after} and {@code policies}. */
   public int estimateBytes() {
-    int byteCount = operations.getByteCount();
+    int byteCount = operations.getByteCount() + policies.estimateBytes();
     if (after != null) {
       for (Dependency dependency : after) {
         byteCount += dependency.estimateBytes();

@@ -719,6 +719,8 @@ components:
         createPatient: {type: boolean}
         history: {type: integer, minimum: 0, description: An index into the histories of the push.}
         after: {type: array, items: {$ref: "#/components/schemas/Dependency"}}
+        overwriteFields: {type: object, description: The names of the fields that never conflict by record ID.}
+        wholeRecords: {type: array, items: {$ref: "#/components/schemas/Id"}}
     History:
       type: object
       required: [team, cursor]

@@ -2,6 +2,7 @@ package io.epochsync.core.model;
 
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.ConflictPolicies;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operations;
@@ -16,24 +17,32 @@ final class MutationCodec {
   private static final int HOLD_ON_CONFLICT_FLAG = 1;
   private static final int HAS_AFTER_FLAG = 2;
   private static final int HAS_CUTOFF_FLAG = 4;
+  private static final int HAS_POLICIES_FLAG = 8;
 
   private MutationCodec() {}
 
   static void writeMutation(Mutation mutation, ByteWriter writer) {
     List<Dependency> after = mutation.after();
     Long cutoffMillis = mutation.restoreCutoffMillis();
+    ConflictPolicies policies = mutation.policies();
     mutation.operations().write(writer.writeString(mutation.key()).writeString(mutation.patient()));
     writer
         .writeSignedVarint(mutation.baseVersion())
         .writeByte(
             (mutation.holdOnConflict() ? HOLD_ON_CONFLICT_FLAG : 0)
                 | (after == null ? 0 : HAS_AFTER_FLAG)
-                | (cutoffMillis == null ? 0 : HAS_CUTOFF_FLAG));
+                | (cutoffMillis == null ? 0 : HAS_CUTOFF_FLAG)
+                | (policies.isEmpty() ? 0 : HAS_POLICIES_FLAG));
     if (after != null) {
       writer.writeList(after, MutationCodec::writeDependency);
     }
     if (cutoffMillis != null) {
       writer.writeVarint(cutoffMillis);
+    }
+    if (!policies.isEmpty()) {
+      writer
+          .writeList(policies.overwriteFields(), MutationCodec::writeField)
+          .writeStrings(policies.wholeRecords());
     }
   }
 
@@ -42,7 +51,7 @@ final class MutationCodec {
     String patient = reader.readString();
     Operations operations = Operations.read(reader);
     long baseVersion = reader.readSignedVarint();
-    int flags = reader.readBoundedInt(2 * HAS_CUTOFF_FLAG - 1);
+    int flags = reader.readBoundedInt(2 * HAS_POLICIES_FLAG - 1);
     return new Mutation(
         key,
         patient,
@@ -53,16 +62,18 @@ final class MutationCodec {
         false,
         null,
         (flags & HAS_AFTER_FLAG) == 0 ? null : reader.readList(MutationCodec::readDependency),
-        (flags & HAS_CUTOFF_FLAG) == 0 ? null : reader.readVarint());
+        (flags & HAS_CUTOFF_FLAG) == 0 ? null : reader.readVarint(),
+        (flags & HAS_POLICIES_FLAG) == 0
+            ? ConflictPolicies.NONE
+            : new ConflictPolicies(
+                reader.readList(MutationCodec::readField), reader.readStrings()));
   }
 
   private static void writeDependency(Dependency dependency, ByteWriter writer) {
     writer
         .writeString(dependency.key())
         .writeVarint(dependency.version())
-        .writeList(
-            dependency.fields(),
-            (name, output) -> output.writeString(name.record()).writeString(name.field()))
+        .writeList(dependency.fields(), MutationCodec::writeField)
         .writeStrings(dependency.deletions());
   }
 
@@ -70,8 +81,15 @@ final class MutationCodec {
     return new Dependency(
         reader.readString(),
         reader.readVarint(),
-        reader.readList(
-            input -> new Dependency.RecordField(input.readString(), input.readString())),
+        reader.readList(MutationCodec::readField),
         reader.readStrings());
+  }
+
+  private static void writeField(Dependency.RecordField name, ByteWriter writer) {
+    writer.writeString(name.record()).writeString(name.field());
+  }
+
+  private static Dependency.RecordField readField(ByteReader reader) {
+    return new Dependency.RecordField(reader.readString(), reader.readString());
   }
 }

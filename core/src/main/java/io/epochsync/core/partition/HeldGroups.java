@@ -113,6 +113,7 @@ final class HeldGroups {
             .map(key -> new Basis.Source(key, Basis.Source.NOT_APPLIED, List.of()))
             .toList(),
         false,
-        false);
+        false,
+        Basis.Policies.NONE);
   }
 }

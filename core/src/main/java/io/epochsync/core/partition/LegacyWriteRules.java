@@ -3,6 +3,7 @@ package io.epochsync.core.partition;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Decision;
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.HashedEntry;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.KeyOutcome;
@@ -64,7 +65,10 @@ final class LegacyWriteRules {
     boolean hasBase = mutation.baseVersion() != Mutation.NO_BASE_VERSION;
     return MutationCheck.checkIndex(
         hashed.operations(),
-        hasBase ? new SeenVersions(mutation.baseVersion(), List.of(), writer.authorHash()) : null,
+        hasBase
+            ? new SeenVersions(
+                mutation.baseVersion(), List.of(), Basis.Policies.NONE, writer.authorHash())
+            : null,
         view.getIndex().hasStampsAfter(0)
             ? view.getIndex()
             : PatientIndex.ofRecords(view.getImage(), mutation.operations(), hasBase, hashes),

@@ -56,7 +56,9 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, 
       boolean isRecreation = kind == Operation.Kind.CREATE && status == RecordStatus.DELETED;
       isExact &=
           !isRecreation
-              && !(seen != null && kind == Operation.Kind.DELETE && stored == RecordStatus.LIVE);
+              && !(seen != null
+                  && (kind == Operation.Kind.DELETE || seen.isWholeRecord(recordHash))
+                  && stored == RecordStatus.LIVE);
       if (refusal == null && !(isRecreation && mayRecreate.test(recordHash))) {
         refusal = findRefusal(kind, status);
       }

@@ -68,12 +68,12 @@ final class PushDecider {
         timeMillis);
   }
 
-  /** Only the decision reads {@code after}, so the log and the followers do without it. */
+  /** Only the decision reads {@code after} and the policies, so the log does without them. */
   private static Command.Push removeDependencies(Command.Push push) {
     List<Mutation> mutations = new ArrayList<>(push.mutations());
     mutations.replaceAll(
         mutation ->
-            mutation.after() == null
+            mutation.after() == null && mutation.policies().isEmpty()
                 ? mutation
                 : new Mutation(
                     mutation.key(),

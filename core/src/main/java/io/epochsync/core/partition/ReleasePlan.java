@@ -106,6 +106,7 @@ public record ReleasePlan(
           new SeenVersions(
               hasSeenNothing ? SeenVersions.NOTHING : held.baseVersion(),
               sources,
+              basis.policies(),
               basis.isStated() || write.author().isAdministrator()
                   ? SeenVersions.NO_AUTHOR
                   : authorHash);

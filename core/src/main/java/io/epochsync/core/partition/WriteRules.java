@@ -74,7 +74,12 @@ final class WriteRules {
     if (sources == null) {
       return refuseMutation(view, Reason.DEPENDENCY_LOST, null);
     }
-    Basis basis = new Basis(sources, mutation.after() != null, hasLostBase(view, mutation));
+    Basis basis =
+        new Basis(
+            sources,
+            mutation.after() != null,
+            hasLostBase(view, mutation),
+            Basis.Policies.of(mutation.policies(), hashes));
     Reason reason;
     if (view.mayHaveExpired(hashed.keyMillis(), writer.authorHash())) {
       reason = Reason.KEY_EXPIRED;
@@ -179,6 +184,7 @@ final class WriteRules {
             ? SeenVersions.NOTHING
             : baseVersion,
         basis.sources(),
+        basis.policies(),
         hasSeenOwnWrites ? writer.authorHash() : SeenVersions.NO_AUTHOR);
   }
 

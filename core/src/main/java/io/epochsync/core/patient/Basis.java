@@ -2,6 +2,7 @@ package io.epochsync.core.patient;
 
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.RecordCodec;
+import io.epochsync.protocol.ConflictPolicies;
 import io.epochsync.protocol.Dependency;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,8 +13,9 @@ import java.util.List;
  * @param isStated whether the mutation had {@code after}. Otherwise {@code sources} are the held
  *     writes of its device, which has also seen its own applied writes.
  * @param isLost whether the base version includes a change that a restore has lost
+ * @param policies the mutation's conflict policies, which a release follows too
  */
-public record Basis(List<Source> sources, boolean isStated, boolean isLost) {
+public record Basis(List<Source> sources, boolean isStated, boolean isLost, Policies policies) {
   static final RecordCodec<Basis> CODEC = RecordCodec.of(Basis.class);
 
   /**
@@ -27,16 +29,23 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost) {
     public static final long NOT_APPLIED = 0;
 
     public static Source of(Dependency dependency, long version, Hashes hashes) {
-      List<Long> supplied =
-          new ArrayList<>(dependency.fields().size() + dependency.deletions().size());
-      for (Dependency.RecordField name : dependency.fields()) {
-        supplied.add(
-            hashes.hashPair(hashes.hashText(name.record()), hashes.hashText(name.field())));
-      }
-      for (String record : dependency.deletions()) {
-        supplied.add(hashes.hashText(record));
-      }
-      return new Source(dependency.key(), version, supplied);
+      return new Source(
+          dependency.key(),
+          version,
+          hashNames(dependency.fields(), dependency.deletions(), hashes));
+    }
+  }
+
+  /** The hashes of the names in {@link ConflictPolicies}. */
+  public record Policies(List<Long> overwriteFields, List<Long> wholeRecords) {
+    public static final Policies NONE = new Policies(List.of(), List.of());
+
+    public static Policies of(ConflictPolicies policies, Hashes hashes) {
+      return policies.isEmpty()
+          ? NONE
+          : new Policies(
+              hashNames(policies.overwriteFields(), List.of(), hashes),
+              hashNames(List.of(), policies.wholeRecords(), hashes));
     }
   }
 
@@ -51,8 +60,23 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost) {
 
   /** Returns about the size of the encoding. */
   public int estimateBytes() {
-    return sources.stream()
-        .mapToInt(source -> source.key.length() + Long.BYTES * (1 + source.suppliedHashes.size()))
-        .sum();
+    return Long.BYTES * (policies.overwriteFields.size() + policies.wholeRecords.size())
+        + sources.stream()
+            .mapToInt(
+                source -> source.key.length() + Long.BYTES * (1 + source.suppliedHashes.size()))
+            .sum();
+  }
+
+  private static List<Long> hashNames(
+      List<Dependency.RecordField> fields, List<String> records, Hashes hashes) {
+    List<Long> nameHashes = new ArrayList<>(fields.size() + records.size());
+    for (Dependency.RecordField name : fields) {
+      nameHashes.add(
+          hashes.hashPair(hashes.hashText(name.record()), hashes.hashText(name.field())));
+    }
+    for (String record : records) {
+      nameHashes.add(hashes.hashText(record));
+    }
+    return nameHashes;
   }
 }

@@ -29,7 +29,10 @@ public final class ConflictFinder {
   private final BitSet operationBits = new BitSet();
   private int fieldCount;
 
-  /** An unseen change, made at {@code version}. Without a field, it is a record's deletion. */
+  /**
+   * An unseen change, made at {@code version}. Without a field, it is a record's deletion, or the
+   * removal of a field from a record that conflicts as a whole.
+   */
   public record Finding(MutationResult.Conflict conflict, long version) {}
 
   /** Checks {@code operations} against {@code image}. It can miss. */
@@ -76,25 +79,53 @@ public final class ConflictFinder {
     RecordState record = records.apply(scanner.getRecord());
     RecordHistory history = record.history == null ? new RecordHistory() : record.history;
     RecordContent content = record.content;
-    if (scanner.getKind() != Operation.Kind.DELETE) {
+    boolean isDelete = scanner.getKind() == Operation.Kind.DELETE;
+    if (!isDelete) {
       checkDeletion(record, recordHash, history, operationIndex);
-    } else if (content != null) {
-      Operations current = RecordContent.encodeCreations(List.of(content));
-      OperationScanner fields = current.scan();
-      for (fields.nextOperation(); fields.nextField(); ) {
-        if (checkField(current, fields, recordHash, history, true)) {
-          operationBits.set(operationIndex);
-        }
-      }
     }
+    Set<Long> checkedFields = new HashSet<>();
     for (; scanner.nextField(); fieldCount++) {
+      long fieldHash = HashedOperations.hashField(hashes, recordHash, operations, scanner);
+      checkedFields.add(fieldHash);
       if (content != null
           && !content.hasValue(scanner)
           && checkField(
-              operations, scanner, recordHash, history, content.getFieldBytes(scanner) > 0)) {
+              scanner, recordHash, fieldHash, history, content.getFieldBytes(scanner) > 0)) {
         fieldBits.set(fieldCount);
       }
     }
+    if (content != null && (isDelete || seen.isWholeRecord(recordHash))) {
+      Operations current = RecordContent.encodeCreations(List.of(content));
+      OperationScanner fields = current.scan();
+      for (fields.nextOperation(); fields.nextField(); ) {
+        long fieldHash = HashedOperations.hashField(hashes, recordHash, current, fields);
+        if (checkedFields.add(fieldHash)
+            && checkField(fields, recordHash, fieldHash, history, true)) {
+          operationBits.set(operationIndex);
+        }
+      }
+      if (seen.isWholeRecord(recordHash)) {
+        checkRemovedFields(record.id, recordHash, history, checkedFields, operationIndex);
+      }
+    }
+  }
+
+  /** Only the hash of a removed field's name is stored, so the conflict names its record. */
+  private void checkRemovedFields(
+      String record,
+      long recordHash,
+      RecordHistory history,
+      Set<Long> checkedFields,
+      int operationIndex) {
+    history.visitFieldStamps(
+        (fieldHash, stamp, _) -> {
+          long version = stamp.getForeignVersion(seen.getOwnHash());
+          if (!checkedFields.contains(fieldHash)
+              && version > Math.max(0, seen.getFieldVersion(recordHash, fieldHash))) {
+            operationBits.set(operationIndex);
+            versionsByConflict.merge(new MutationResult.Conflict(record, null), version, Math::max);
+          }
+        });
   }
 
   /** A record's last deletion counts also after another writer has created the record again. */
@@ -125,12 +156,11 @@ public final class ConflictFinder {
 
   /** Returns whether the field at {@code scanner} has an unseen change, and notes that. */
   private boolean checkField(
-      Operations operations,
       OperationScanner scanner,
       long recordHash,
+      long fieldHash,
       RecordHistory history,
       boolean isSet) {
-    long fieldHash = HashedOperations.hashField(hashes, recordHash, operations, scanner);
     Stamp stamp = history.getFieldStamp(fieldHash, isSet);
     long version = stamp.getForeignVersion(seen.getOwnHash());
     boolean isImported = isSet && stamp.version() == 0;

@@ -3,6 +3,7 @@ package io.epochsync.core.patient;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The version up to which the author of a write has seen each field and deletion. Immutable. */
 public final class SeenVersions {
@@ -16,15 +17,19 @@ public final class SeenVersions {
   private final long ownHash;
   private final Map<Long, Long> versionsByHash;
   private final long lowestVersion;
+  private final Set<Long> wholeRecords;
 
   /**
    * What {@code sources} supplied is seen up to their versions, and all else up to {@code
-   * baseVersion}. The changes of the author {@code ownHash} are seen at any version.
+   * baseVersion}. The changes of the author {@code ownHash} are seen at any version, and so are
+   * those of the overwrite fields of {@code policies}.
    */
-  public SeenVersions(long baseVersion, List<Basis.Source> sources, long ownHash) {
+  public SeenVersions(
+      long baseVersion, List<Basis.Source> sources, Basis.Policies policies, long ownHash) {
     this.baseVersion = baseVersion;
     this.ownHash = ownHash;
-    versionsByHash = sources.isEmpty() ? Map.of() : new HashMap<>();
+    versionsByHash =
+        sources.isEmpty() && policies.overwriteFields().isEmpty() ? Map.of() : new HashMap<>();
     long lowest = baseVersion;
     for (Basis.Source source : sources) {
       long version = source.version() == Basis.Source.NOT_APPLIED ? NOTHING : source.version();
@@ -34,6 +39,16 @@ public final class SeenVersions {
       }
     }
     lowestVersion = lowest;
+    for (Long hash : policies.overwriteFields()) {
+      versionsByHash.put(hash, Long.MAX_VALUE);
+    }
+    wholeRecords =
+        policies.wholeRecords().isEmpty() ? Set.of() : Set.copyOf(policies.wholeRecords());
+  }
+
+  /** Returns whether the fields of the record that the write does not name conflict too. */
+  public boolean isWholeRecord(long recordHash) {
+    return !wholeRecords.isEmpty() && wholeRecords.contains(recordHash);
   }
 
   public long getOwnHash() {

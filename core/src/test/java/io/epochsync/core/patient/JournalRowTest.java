@@ -55,7 +55,11 @@ final class JournalRowTest {
         isHeld ? random.nextInt(1000) : 0,
         List.of("", "nurse", "doctor").get(random.nextInt(3)),
         isHeld && random.nextBoolean()
-            ? new Basis(List.of(new Basis.Source(uuid, 3, List.of(random.nextLong()))), true, false)
+            ? new Basis(
+                List.of(new Basis.Source(uuid, 3, List.of(random.nextLong()))),
+                true,
+                false,
+                Basis.Policies.NONE)
             : null);
   }
 }

@@ -16,9 +16,19 @@ final class BasisParser {
   private static final List<String> ENTRY_MEMBERS =
       List.of("key", "version", "fields", "deletions");
 
+  static final FieldsLabels OVERWRITE_FIELDS = new FieldsLabels("overwriteFields");
+  private static final FieldsLabels AFTER_FIELDS = new FieldsLabels("after.fields");
+
   private final JsonInput input;
   private @Nullable List<Mutation.History> histories;
   private boolean hasUnresolvedHistory;
+
+  /** What faults call the parts of the member {@code name}. They are built once, not per write. */
+  record FieldsLabels(String name, String eachName, String eachMember, String eachField) {
+    FieldsLabels(String name) {
+      this(name, "each member name of " + name, "each member of " + name, "each field of " + name);
+    }
+  }
 
   BasisParser(JsonInput input, @Nullable List<Mutation.History> histories) {
     this.input = input;
@@ -112,8 +122,8 @@ final class BasisParser {
       switch (input.isAt(JsonToken.VALUE_NULL) ? "" : name) {
         case "key" -> key = input.readString("after.key");
         case "version" -> version = input.readInteger("after.version", 1, Long.MAX_VALUE);
-        case "fields" -> fields = readFields();
-        case "deletions" -> deletions = readDeletions();
+        case "fields" -> fields = readFields(AFTER_FIELDS);
+        case "deletions" -> deletions = readRecords("after.deletions");
         default -> input.skipValue();
       }
     }
@@ -121,17 +131,18 @@ final class BasisParser {
     return new Dependency(input.checkIdentifier("after.key", key), version, fields, deletions);
   }
 
-  private List<Dependency.RecordField> readFields() {
+  /** Reads an object that lists field names by record. */
+  List<Dependency.RecordField> readFields(FieldsLabels labels) {
     List<Dependency.RecordField> fields = new ArrayList<>(1);
-    if (input.expectToken(JsonToken.START_OBJECT, "after.fields", "an object")) {
+    if (input.expectToken(JsonToken.START_OBJECT, labels.name, "an object")) {
       for (String record = input.nextMember(List.of());
           record != null;
           record = input.nextMember(List.of())) {
-        input.checkIdentifier("each member name of after.fields", record);
-        if (input.expectToken(JsonToken.START_ARRAY, "each member of after.fields", "an array")) {
+        input.checkIdentifier(labels.eachName, record);
+        if (input.expectToken(JsonToken.START_ARRAY, labels.eachMember, "an array")) {
           while (input.nextElement()) {
-            String field = input.readString("each field of after.fields");
-            input.checkFieldName("after.fields", field);
+            String field = input.readString(labels.eachField);
+            input.checkFieldName(labels.name, field);
             input.countFieldBytes(Long.BYTES + field.length());
             if (!input.hasFault()) {
               fields.add(new Dependency.RecordField(record, field));
@@ -143,11 +154,12 @@ final class BasisParser {
     return fields;
   }
 
-  private List<String> readDeletions() {
+  /** Reads {@code member}, an array of record IDs. */
+  List<String> readRecords(String member) {
     List<String> records = new ArrayList<>(1);
-    if (input.expectToken(JsonToken.START_ARRAY, "after.deletions", "an array")) {
+    if (input.expectToken(JsonToken.START_ARRAY, member, "an array")) {
       while (input.nextElement()) {
-        String record = input.readIdentifier("each element of after.deletions");
+        String record = input.readIdentifier("each element of " + member);
         input.countFieldBytes(Long.BYTES + record.length());
         if (!input.hasFault()) {
           records.add(record);

@@ -2,6 +2,7 @@ package io.epochsync.server.json;
 
 import com.fasterxml.jackson.core.JsonToken;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ConflictPolicies;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Field;
@@ -31,7 +32,9 @@ public final class PushParser {
           "onConflict",
           "createPatient",
           "history",
-          "after");
+          "after",
+          "overwriteFields",
+          "wholeRecords");
   private static final List<String> OPERATION_MEMBERS = List.of("op", "record", "set", "unset");
   private static final List<String> OPERATION_KINDS = List.of("update", "create", "delete");
   private static final List<String> CONFLICT_POLICIES = List.of("hold", "overwrite");
@@ -136,6 +139,8 @@ public final class PushParser {
     boolean createPatient = false;
     Mutation.History history = null;
     List<Dependency> after = null;
+    List<Dependency.RecordField> overwriteFields = List.of();
+    List<String> wholeRecords = List.of();
     input.limitFieldBytes(Limits.MAX_MUTATION_BYTES);
     int seenMask = 0;
     for (String name =
@@ -157,6 +162,9 @@ public final class PushParser {
         case "createPatient" -> createPatient = input.readBoolean(name);
         case "history" -> history = basisParser.readHistory();
         case "after" -> after = basisParser.readAfter();
+        case "overwriteFields" ->
+            overwriteFields = basisParser.readFields(BasisParser.OVERWRITE_FIELDS);
+        case "wholeRecords" -> wholeRecords = basisParser.readRecords(name);
         default -> input.skipValue();
       }
     }
@@ -181,7 +189,11 @@ public final class PushParser {
             holdOnConflict,
             createPatient,
             history,
-            after));
+            after,
+            null,
+            overwriteFields.isEmpty() && wholeRecords.isEmpty()
+                ? ConflictPolicies.NONE
+                : new ConflictPolicies(overwriteFields, wholeRecords)));
   }
 
   private void addMutation(Mutation mutation) {
