@@ -85,6 +85,44 @@ it('waits only once for a paused node', async (context) => {
   assert.equal(pausedNode.mock.callCount(), 1);
 });
 
+for (const [status, expectedUrl] of [
+  ['unreachable', NODE_URLS[1]],
+  ['live', NODE_URLS[0]],
+]) {
+  it(`leaves a silent node only if a peer cannot reach it: ${status}`, async (context) => {
+    let endSilence;
+    const silence = new Promise((resolve) => (endSilence = resolve));
+    const requestUrls = [];
+    const fetch = async (url, request) => {
+      requestUrls.push(url);
+      if (url.includes('/health/peer')) {
+        return Response.json({ status });
+      }
+      if (url.startsWith(NODE_URLS[0])) {
+        await silence;
+      }
+      return DEFAULT_HANDLERS[url.split('/').at(-1)](request);
+    };
+    const client = await openClient(context, {}, { baseUrls: NODE_URLS, fetch });
+    context.mock.timers.enable({ apis: ['setInterval'] });
+
+    const sync = client.sync();
+    await waitUntil(() => assert.equal(requestUrls.length, 1));
+    context.mock.timers.tick(5_000);
+    await waitUntil(() => assert.ok(requestUrls.length > 1));
+    if (status === 'live') {
+      endSilence();
+    }
+    await sync;
+
+    assert.equal(
+      requestUrls[1],
+      `${NODE_URLS[1]}/health/peer?url=${encodeURIComponent(NODE_URLS[0])}`,
+    );
+    assert.equal(new URL(requestUrls.at(-1)).origin, expectedUrl);
+  });
+}
+
 it('opens a stream at the leader, and cancels it when it is silent', async (context) => {
   const events = [];
   const handlers = {

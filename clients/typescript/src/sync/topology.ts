@@ -37,6 +37,13 @@ export class Topology {
     return replicas.length > 0 ? replicas : this.knownUrls;
   }
 
+  /** Returns the healthiest other node, preferably one that shares a team with `baseUrl`. */
+  findPeer(baseUrl: string): string | undefined {
+    const teamUrls = [...this.replicasByTeam.values()].find((urls) => urls.includes(baseUrl));
+    const urls = [...(teamUrls ?? []), ...this.knownUrls];
+    return this.sortByHealth(urls.filter((url) => url !== baseUrl))[0];
+  }
+
   getMillisWithoutAnswer(): number {
     return this.getMonotonicMillis() - this.lastAnswerMillis;
   }

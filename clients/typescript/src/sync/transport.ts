@@ -10,6 +10,7 @@ import type { MutationResult, WriteStatus } from '../protocol/mutation.js';
 import { PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
 import { decodeUtf8 } from '../protocol/utf8.js';
 import { batchPages } from './page-batches.js';
+import { PeerWatcher } from './peer-watcher.js';
 import type { RequestBatch } from './size-limit.js';
 import type { SyncContext } from './sync-context.js';
 import type { TeamRoute } from './topology.js';
@@ -39,17 +40,21 @@ interface ApiRequest {
   readonly token?: string | null | undefined;
   /** Added to the timeout for the response's headers. */
   readonly uploadMillis?: number;
+  /** Whether the response's body is silent until something changes. */
+  readonly follow?: boolean;
 }
 
 /** Makes single attempts at the tablet API's requests, until `signal` aborts. */
 export class Transport {
   private readonly controllers = new Set<AbortController>();
+  private readonly peerWatcher: PeerWatcher;
   private hasTokenFailed = false;
 
   constructor(
     private readonly context: SyncContext,
     private readonly signal: AbortSignal,
   ) {
+    this.peerWatcher = new PeerWatcher(context.config, context.topology, signal);
     signal.addEventListener('abort', () => {
       this.controllers.forEach((controller) => controller.abort(signal.reason));
     });
@@ -82,7 +87,14 @@ export class Transport {
     const path = `teams/${encodeURIComponent(team)}/pull`;
     const controller = new AbortController();
     const chunks = this.send(
-      { baseUrl, path, mediaType: PAGES_MEDIA_TYPE, body: JSON.stringify(request), token },
+      {
+        baseUrl,
+        path,
+        mediaType: PAGES_MEDIA_TYPE,
+        body: JSON.stringify(request),
+        token,
+        follow: request.follow,
+      },
       controller,
     );
     try {
@@ -147,7 +159,15 @@ export class Transport {
    * end it, and the body is cancelled through its reader.
    */
   private async *send(
-    { baseUrl, path, mediaType = JSON_MEDIA_TYPE, body, token, uploadMillis = 0 }: ApiRequest,
+    {
+      baseUrl,
+      path,
+      mediaType = JSON_MEDIA_TYPE,
+      body,
+      token,
+      uploadMillis = 0,
+      follow,
+    }: ApiRequest,
     controller = new AbortController(),
   ): AsyncGenerator<Uint8Array> {
     const { config, topology } = this.context;
@@ -165,13 +185,23 @@ export class Transport {
         }
         throw new NetworkError(`request to ${url} failed`, { cause, isResponseTruncated });
       });
-      const createTimeoutError = (): Error => {
+      const abandonNode = (message: string) => (): Error => {
         topology.recordNoAnswer(baseUrl);
-        return new NetworkError(`${url} sent nothing for ${timeoutMillis} ms`, {
-          isResponseTruncated,
-        });
+        return new NetworkError(message, { isResponseTruncated });
       };
-      const value = await awaitWithTimeout(result, timeoutMillis, createTimeoutError, signal);
+      const timedResult = awaitWithTimeout(
+        result,
+        timeoutMillis,
+        abandonNode(`${url} sent nothing for ${timeoutMillis} ms`),
+        signal,
+      );
+      const value = await (follow && isResponseTruncated
+        ? timedResult
+        : this.peerWatcher.awaitWhileReachable(
+            timedResult,
+            baseUrl,
+            abandonNode(`the cluster cannot reach ${baseUrl}`),
+          ));
       topology.recordAnswer(baseUrl);
       return value;
     };

@@ -1,6 +1,7 @@
 package io.epochsync.client;
 
 import io.epochsync.client.routing.NodeHealth;
+import io.epochsync.client.routing.PeerWatcher;
 import io.epochsync.client.routing.Route;
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.runtime.Transport;
@@ -95,6 +96,11 @@ abstract class RequestLoop {
 
   /** Makes the next request, or its response, smaller than the one that has just failed. */
   void reduceSize() {}
+
+  /** Returns whether the open request is a stream that is silent until something changes. */
+  boolean isWaitingForEvents() {
+    return false;
+  }
 
   /** Returns how long the open request may receive nothing. */
   long getTimeoutMillis() {
@@ -362,14 +368,31 @@ abstract class RequestLoop {
         recordActivity();
       }
       long timeoutMillis = getTimeoutMillis() + (status == Problem.NO_RESPONSE ? uploadMillis : 0);
-      long remainingMillis = lastActivityMillis + timeoutMillis - context.getMonotonicMillis();
-      if (remainingMillis > 0) {
-        timer = context.startTimer(remainingMillis, this::checkTimeout);
-      } else {
-        context.nodeHealth.recordNoResponse(baseUrl);
-        context.runtime.transport().closeIdleConnections();
-        onFailure("request to " + baseUrl + " received nothing for " + timeoutMillis + " ms");
+      long silenceMillis = context.getMonotonicMillis() - lastActivityMillis;
+      if (silenceMillis >= timeoutMillis) {
+        abandonNode("request to " + baseUrl + " received nothing for " + timeoutMillis + " ms");
+        return;
       }
+      long watchDelayMillis =
+          PeerWatcher.TABLET_SILENCE_MILLIS - silenceMillis % PeerWatcher.TABLET_SILENCE_MILLIS;
+      timer =
+          context.startTimer(
+              Math.min(timeoutMillis - silenceMillis, watchDelayMillis), this::checkTimeout);
+      if (silenceMillis >= PeerWatcher.TABLET_SILENCE_MILLIS && !isWaitingForEvents()) {
+        context.peerWatcher.watchNode(baseUrl, route.getReplicas()).thenAccept(this::finishWatch);
+      }
+    }
+
+    private void finishWatch(boolean isUnreachable) {
+      if (isUnreachable) {
+        runIfOpen(() -> abandonNode("the cluster cannot reach " + baseUrl));
+      }
+    }
+
+    private void abandonNode(String detail) {
+      context.nodeHealth.recordNoResponse(baseUrl);
+      context.runtime.transport().closeIdleConnections();
+      onFailure(detail);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.epochsync.client;
 
 import io.epochsync.client.routing.Backoff;
 import io.epochsync.client.routing.NodeHealth;
+import io.epochsync.client.routing.PeerWatcher;
 import io.epochsync.client.routing.Route;
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.store.LocalStore;
@@ -27,6 +28,8 @@ final class SyncContext {
   final UnsavedRemovals unsavedRemovals;
   final Ownership ownership = new Ownership(this);
   final NodeHealth nodeHealth;
+  final WatchSender watchSender;
+  final PeerWatcher peerWatcher;
   final List<SyncListener> listeners = new CopyOnWriteArrayList<>();
 
   /**
@@ -51,6 +54,8 @@ final class SyncContext {
     this.store = new LocalStore(storage);
     this.unsavedRemovals = new UnsavedRemovals(storage, store);
     this.nodeHealth = new NodeHealth(runtime.scheduler()::getMonotonicMillis);
+    this.watchSender = new WatchSender(runtime.transport(), runtime.scheduler());
+    this.peerWatcher = new PeerWatcher(watchSender);
     this.tokenSource = new TokenSource(this);
     lastKeyMillis = store.getMetadata().lastKeyMillis();
     // A store of release 0.1.0 has keys but no metadata.

@@ -312,5 +312,6 @@ final class SyncEngine implements RequestLoop.Observer {
     statusChecker.cancel();
     pullers.values().forEach(RequestLoop::cancel);
     uploaders.values().forEach(RequestLoop::cancel);
+    context.watchSender.cancelRequests();
   }
 }

@@ -157,8 +157,13 @@ final class TeamPuller extends RequestLoop {
   }
 
   @Override
+  boolean isWaitingForEvents() {
+    return isFollowStream && isAtHead;
+  }
+
+  @Override
   long getTimeoutMillis() {
-    return isFollowStream && isAtHead
+    return isWaitingForEvents()
         ? Math.max(MIN_STREAM_TIMEOUT_MILLIS, super.getTimeoutMillis())
         : super.getTimeoutMillis();
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Tests refused requests, slow or breaking links, and nodes that do not answer. */
 final class RequestFailureTest extends ScriptedClientTest {
 
+  private static final String WATCH = "/health/peer?url=leader";
   private static final String APPLIED = "{'results':[{'status':'applied','version':4}]}";
 
   @ParameterizedTest
@@ -126,6 +127,39 @@ final class RequestFailureTest extends ScriptedClientTest {
       transport.listOpen(TEAMS).forEach(exchange -> exchange.respond(200, NORTH));
     }
     assertThat(transport.getOpen(PULL).request.baseUrl()).isEqualTo("leader");
+  }
+
+  @Test
+  void leavesSilentNodeWhenPeerCannotReachIt() {
+    writePulse(72);
+    startFollowing();
+    scheduler.advance(5_000);
+    assertThat(transport.getOpen(WATCH).request.baseUrl()).isEqualTo("follower");
+    transport.getOpen(WATCH).respond(200, "{'status':'unreachable'}");
+    assertThat(measureDelayMillis(PUSH)).isLessThan(1_000);
+    assertThat(transport.getOpen(PUSH).request.baseUrl()).isEqualTo("follower");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'status':'live'}", "{'status':404}", "<html>"})
+  void keepsWaitingForBusyNode(String watchResponse) {
+    writePulse(72);
+    startFollowing();
+    ManualTransport.Exchange push = transport.getOpen(PUSH);
+    scheduler.advance(5_000);
+    transport.getOpen(WATCH).respond(200, watchResponse);
+    scheduler.advance(14_000);
+    assertThat(transport.getOpen(PUSH)).isSameAs(push);
+    client.close();
+    assertThat(transport.listOpen(WATCH)).isEmpty();
+  }
+
+  @Test
+  void idleStreamStartsNoWatch() {
+    startFollowing();
+    transport.getOpen(PULL).streamPage(createPage("c1"));
+    scheduler.advance(15_000);
+    assertThat(transport.listOpen(WATCH)).isEmpty();
   }
 
   @Test

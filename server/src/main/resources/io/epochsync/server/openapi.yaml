@@ -615,6 +615,24 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Health"}}
         default: {$ref: "#/components/responses/Problem"}
+  /health/peer:
+    get:
+      operationId: watchPeer
+      summary: Wait up to about 15 s for another node to become unreachable
+      security: []
+      parameters:
+        - {name: url, in: query, required: true, description: The node's base URL, schema: {type: string}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status]
+                properties:
+                  status: {type: string, enum: [live, unreachable]}
+        default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
       operationId: getMetrics

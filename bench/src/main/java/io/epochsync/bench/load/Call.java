@@ -15,6 +15,11 @@ interface Call {
     return response.problem();
   }
 
+  /** Returns whether the response is a stream that is silent until something changes. */
+  default boolean isFollowing() {
+    return false;
+  }
+
   /** Returns whether the latest attempt has stored a part of the answer. */
   default boolean hasProgressed() {
     return false;

@@ -15,6 +15,7 @@ import io.epochsync.bench.report.Tally;
 import io.epochsync.bench.report.Violation;
 import io.epochsync.bench.workload.Workload;
 import io.epochsync.client.routing.Backoff;
+import io.epochsync.client.routing.PeerWatcher;
 import io.epochsync.client.routing.Route;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
@@ -172,7 +173,10 @@ public final class LoadContext {
       Problem problem;
       boolean isContinuation;
       try {
-        Response response = pool.exchange(baseUrl, request);
+        Response response =
+            call.isFollowing()
+                ? pool.exchange(baseUrl, request)
+                : pool.exchange(baseUrl, request, route.getReplicas(), getSilenceMillis(request));
         problem = call.finishAttempt(response);
         if (problem == null || pool.isClosed()) {
           return response;
@@ -200,6 +204,12 @@ public final class LoadContext {
         clock.sleepMicros(route.recordFailure(baseUrl, problem) * 1000);
       }
     }
+  }
+
+  private static long getSilenceMillis(Request request) {
+    return request.path().startsWith("/v1/admin/")
+        ? PeerWatcher.ADMIN_SILENCE_MILLIS
+        : PeerWatcher.TABLET_SILENCE_MILLIS;
   }
 
   private static String describeFailure(String baseUrl, Request request, String detail) {

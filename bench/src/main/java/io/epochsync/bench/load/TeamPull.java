@@ -167,6 +167,11 @@ final class TeamPull implements Call {
   }
 
   @Override
+  public boolean isFollowing() {
+    return isFollowing;
+  }
+
+  @Override
   public boolean hasProgressed() {
     return hasReceivedPage;
   }

@@ -41,12 +41,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private static final class Exchange {
     final Request request;
+    final NodeWatch watch;
     final CompletableFuture<Response> result = new CompletableFuture<>();
     final ByteWriter body = new ByteWriter();
     @Nullable HttpResponse head;
 
-    Exchange(Request request) {
+    Exchange(Request request, NodeWatch watch) {
       this.request = request;
+      this.watch = watch;
     }
   }
 
@@ -60,8 +62,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Sends {@code request} and blocks until the exchange has ended, in success or failure. */
-  Response exchange(Request request) {
-    Exchange started = new Exchange(request);
+  Response exchange(Request request, NodeWatch watch) {
+    Exchange started = new Exchange(request, watch);
     channel.eventLoop().execute(() -> startExchange(started));
     return started.result.join();
   }
@@ -150,15 +152,23 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void checkTimeout() {
     timeoutCheck = null;
-    if (exchange == null) {
+    Exchange current = exchange;
+    if (current == null) {
       return;
     }
-    long remainingMicros = lastActivityMicros + READ_TIMEOUT_MICROS - clock.getMicros();
-    if (remainingMicros > 0) {
-      timeoutCheck =
-          channel.eventLoop().schedule(this::checkTimeout, remainingMicros, TimeUnit.MICROSECONDS);
-    } else {
+    long silenceMicros = clock.getMicros() - lastActivityMicros;
+    if (silenceMicros >= READ_TIMEOUT_MICROS) {
       fail("no byte was received for " + READ_TIMEOUT_MICROS / 1_000_000 + " s");
+      return;
+    }
+    long watchMicros = 1000 * current.watch.silenceMillis();
+    long delayMicros =
+        Math.min(READ_TIMEOUT_MICROS - silenceMicros, watchMicros - silenceMicros % watchMicros);
+    timeoutCheck =
+        channel.eventLoop().schedule(this::checkTimeout, delayMicros, TimeUnit.MICROSECONDS);
+    if (silenceMicros >= watchMicros) {
+      current.watch.runOnFailure(
+          () -> channel.eventLoop().execute(() -> fail("the cluster cannot reach the node")));
     }
   }
 

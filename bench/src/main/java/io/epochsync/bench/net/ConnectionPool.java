@@ -1,11 +1,14 @@
 package io.epochsync.bench.net;
 
+import io.epochsync.client.routing.PeerWatcher;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -22,6 +25,7 @@ public final class ConnectionPool implements AutoCloseable {
   private final int maxConnectionsPerNode;
   private final Map<String, Node> nodes = new ConcurrentHashMap<>();
   private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+  private final PeerWatcher peerWatcher = new PeerWatcher(this::sendWatch);
   private volatile boolean isClosed;
 
   private record Node(
@@ -45,13 +49,31 @@ public final class ConnectionPool implements AutoCloseable {
     Node node = getNode(baseUrl);
     int remainingCount = Math.min(count, maxConnectionsPerNode);
     while (remainingCount > 0
-        && exchangeOnNewConnection(node, Request.createGet("/health/live", "")).problem() == null) {
+        && exchangeOnNewConnection(node, Request.createGet("/health/live", ""), NodeWatch.NONE)
+                .problem()
+            == null) {
       remainingCount--;
     }
   }
 
   /** Waits for a connection to {@code baseUrl}, and makes one exchange on it. */
   public Response exchange(String baseUrl, Request request) {
+    return exchange(baseUrl, request, NodeWatch.NONE);
+  }
+
+  /**
+   * As {@link #exchange(String, Request)}. After each silence of {@code silenceMillis}, it asks one
+   * of {@code nodes} whether {@code baseUrl} has failed, as the client libraries do.
+   */
+  public Response exchange(
+      String baseUrl, Request request, List<String> nodes, long silenceMillis) {
+    return exchange(
+        baseUrl,
+        request,
+        new NodeWatch(silenceMillis, () -> peerWatcher.watchNode(baseUrl, nodes)));
+  }
+
+  private Response exchange(String baseUrl, Request request, NodeWatch watch) {
     Node node = getNode(baseUrl);
     long connectDeadlineMicros = clock.getMicros() + 1000L * Connector.CONNECT_TIMEOUT_MILLIS;
     node.permits.acquireUninterruptibly();
@@ -66,8 +88,8 @@ public final class ConnectionPool implements AutoCloseable {
         connection = node.idleConnections.poll();
       }
       return connection == null
-          ? exchangeOnNewConnection(node, request)
-          : exchangeOnConnection(node, connection, request);
+          ? exchangeOnNewConnection(node, request, watch)
+          : exchangeOnConnection(node, connection, request, watch);
     } finally {
       node.permits.release();
     }
@@ -104,15 +126,26 @@ public final class ConnectionPool implements AutoCloseable {
                 new AtomicLong()));
   }
 
-  private Response exchangeOnNewConnection(Node node, Request request) {
+  /** A watch takes no permit, because it must not delay the pool's other requests. */
+  private CompletableFuture<byte[]> sendWatch(String baseUrl, String path) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            exchangeOnNewConnection(getNode(baseUrl), Request.createGet(path, ""), NodeWatch.NONE)
+                .body(),
+        Thread::startVirtualThread);
+  }
+
+  private Response exchangeOnNewConnection(Node node, Request request, NodeWatch watch) {
     int handshakeCount = node.url.getScheme().equals("https") ? 2 : 1;
     clock.sleepMicros(handshakeCount * link.getRoundTripMicros());
     if (connector.isClosed()) {
       // The tasks of a failed run outlive it, and Netty would log a stack trace for each.
       return Response.createFailure("the run has ended", clock.getMicros());
     }
-    ChannelFuture connected =
-        connector.connect(node.url, link, this::closeChannels).awaitUninterruptibly();
+    ChannelFuture connected = connector.connect(node.url, link, this::closeChannels);
+    while (!connected.awaitUninterruptibly(watch.silenceMillis())) {
+      watch.runOnFailure(connected.channel()::close);
+    }
     if (!connected.isSuccess()) {
       node.connectFailureMicros.set(clock.getMicros());
       return Response.createFailure(String.valueOf(connected.cause()), clock.getMicros());
@@ -125,12 +158,13 @@ public final class ConnectionPool implements AutoCloseable {
       channel.close();
       return Response.createFailure("the connection was closed", clock.getMicros());
     }
-    return exchangeOnConnection(node, connection, request);
+    return exchangeOnConnection(node, connection, request, watch);
   }
 
-  private Response exchangeOnConnection(Node node, Connection connection, Request request) {
+  private Response exchangeOnConnection(
+      Node node, Connection connection, Request request, NodeWatch watch) {
     clock.sleepMicros(link.getRoundTripMicros() / 2);
-    Response response = connection.exchange(request);
+    Response response = connection.exchange(request, watch);
     node.idleConnections.add(connection);
     clock.sleepMicros(link.getRoundTripMicros() / 2);
     return response;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.client.routing.Backoff;
+import io.epochsync.client.routing.PeerWatcher;
 import io.epochsync.client.routing.Route;
 import io.epochsync.client.runtime.BaseUrls;
 import io.epochsync.client.wire.Problem;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
@@ -39,6 +41,7 @@ final class AdminClient {
   private final String token;
   private final Duration timeout;
   private final Output output;
+  private final PeerWatcher peerWatcher = new PeerWatcher(this::sendWatch);
 
   /** The index in {@link #baseUrls} of the node that answered last. */
   private volatile int preferredIndex;
@@ -87,11 +90,12 @@ final class AdminClient {
           Instant.now().plusMillis(clockOffsetMillis).plusNanos(attemptNanos).toString());
       Problem problem;
       try {
-        HttpResponse<byte[]> response =
+        CompletableFuture<HttpResponse<byte[]>> attempt =
             httpClient
                 .sendAsync(request.uri(uri).build(), HttpResponse.BodyHandlers.ofByteArray())
-                .orTimeout(attemptNanos, TimeUnit.NANOSECONDS)
-                .join();
+                .orTimeout(attemptNanos, TimeUnit.NANOSECONDS);
+        scheduleWatch(attempt, baseUrl, route.getReplicas());
+        HttpResponse<byte[]> response = attempt.join();
         if (response.statusCode() == 200) {
           preferredIndex = Math.max(0, baseUrls.indexOf(baseUrl));
           return Json.MAPPER.readTree(response.body());
@@ -134,6 +138,37 @@ final class AdminClient {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the command was interrupted");
     }
+  }
+
+  /** Fails {@code attempt} if one of {@code nodes} reports that {@code baseUrl} is unreachable. */
+  private void scheduleWatch(CompletableFuture<?> attempt, String baseUrl, List<String> nodes) {
+    CompletableFuture.delayedExecutor(PeerWatcher.ADMIN_SILENCE_MILLIS, TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              if (!attempt.isDone()) {
+                peerWatcher
+                    .watchNode(baseUrl, nodes)
+                    .thenAccept(
+                        isUnreachable -> {
+                          if (isUnreachable) {
+                            attempt.completeExceptionally(
+                                new IOException("the cluster cannot reach the node"));
+                          } else {
+                            scheduleWatch(attempt, baseUrl, nodes);
+                          }
+                        });
+              }
+            });
+  }
+
+  private CompletableFuture<byte[]> sendWatch(String baseUrl, String path) {
+    return httpClient
+        .sendAsync(
+            HttpRequest.newBuilder(URI.create(BaseUrls.requireSecure(baseUrl) + path))
+                .timeout(Duration.ofMillis(PeerWatcher.TIMEOUT_MILLIS))
+                .build(),
+            HttpResponse.BodyHandlers.ofByteArray())
+        .thenApply(HttpResponse::body);
   }
 
   /** Returns a transient failure, because the next attempt has an expiry on the node's clock. */

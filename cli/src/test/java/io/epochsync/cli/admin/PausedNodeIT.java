@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Sends calls without an idempotency key to a server process under SIGSTOP. */
+/** Sends calls to a server process under SIGSTOP. */
 @Timeout(120)
 final class PausedNodeIT {
   private static final long PAUSE_MILLIS = 1_000;
@@ -50,6 +50,22 @@ final class PausedNodeIT {
       }
       assertThat(admin.readJson("team members north").findValuesAsText("user"))
           .containsExactly("later");
+    }
+  }
+
+  @Test
+  void commandLeavesNodeThatItsPeersCannotReach(@TempDir Path directory) throws Exception {
+    var options =
+        LocalClusterOptions.of(directory, 3, 1, LocalClusterOptions.findFreeBasePort(3))
+            .withJvmOptions(List.of("-Xmx512m"));
+    try (LocalCluster cluster = LocalCluster.start(options)) {
+      // The first attempt's own timeout exceeds that of this test.
+      AdminRunner admin =
+          new AdminRunner("--data-dir", directory.toString(), "--timeout-seconds", "600");
+      sendSignal(cluster, "STOP");
+      admin.runSuccessfully("team create north");
+      assertThat(admin.readJson("team list").findValuesAsText("team")).containsExactly("north");
+      sendSignal(cluster, "CONT");
     }
   }
 

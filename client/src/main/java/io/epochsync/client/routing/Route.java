@@ -38,6 +38,10 @@ public final class Route {
     return replicas.get(replicaIndex);
   }
 
+  public List<String> getReplicas() {
+    return replicas;
+  }
+
   public String getLeaderUrl() {
     return replicas.get(0);
   }

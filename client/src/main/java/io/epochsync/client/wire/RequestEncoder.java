@@ -10,6 +10,8 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.PullRequest;
+import java.io.UnsupportedEncodingException;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +29,7 @@ public final class RequestEncoder {
   public static final String TEAMS_PATH = "/v1/teams";
   public static final String PUSH_PATH = "/v1/push";
   public static final String STATUS_PATH = "/v1/writes/status";
+  public static final String PEER_PATH_PREFIX = "/health/peer?url=";
 
   private static final byte[] PUSH_START = toBytes("{\"mutations\":[");
   private static final byte[] KEY = toBytes("{\"key\":");
@@ -48,6 +51,16 @@ public final class RequestEncoder {
   private static final byte[] UNSET = toBytes(",\"unset\":[");
 
   private RequestEncoder() {}
+
+  /** Returns the path and query of a watch of the node at {@code baseUrl}. */
+  @SuppressWarnings("JdkObsolete") // The overload with a Charset needs Android 13.
+  public static String getPeerPath(String baseUrl) {
+    try {
+      return PEER_PATH_PREFIX + URLEncoder.encode(baseUrl, "UTF-8");
+    } catch (UnsupportedEncodingException e) {
+      throw new AssertionError(e);
+    }
+  }
 
   public static String getPullPath(String team) {
     // '|' is the only character of an identifier that a URL path does not permit.

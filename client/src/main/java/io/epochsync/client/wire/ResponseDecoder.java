@@ -73,6 +73,24 @@ public final class ResponseDecoder {
     return user == null ? null : new Identity(user, device);
   }
 
+  /** Returns false also for a problem document, whose {@code status} is a number. */
+  public static boolean isPeerUnreachable(byte[] body) {
+    try (JsonParser parser = JSON.createParser(body)) {
+      parser.nextToken();
+      requireToken(parser, JsonToken.START_OBJECT);
+      for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
+        if (name.equals("status")) {
+          return parser.getText().equals("unreachable");
+        }
+        parser.skipChildren();
+      }
+      return false;
+    } catch (IOException e) {
+      throw new MalformedDataException(
+          "response of " + body.length + " bytes is not valid JSON", e);
+    }
+  }
+
   public static List<TeamRoute> decodeTeams(byte[] body) {
     return readArrayMember(body, "teams", ResponseDecoder::readTeam);
   }

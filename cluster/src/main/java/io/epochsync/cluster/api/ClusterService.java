@@ -22,6 +22,12 @@ public interface ClusterService {
    */
   CompletableFuture<ClusterStatus> getStatus();
 
+  /**
+   * Returns true as soon as the node with {@code clientUrl} has stopped responding to this one,
+   * which itself reaches the controller. Returns false within about 15 s otherwise.
+   */
+  CompletableFuture<Boolean> watchPeer(String clientUrl);
+
   /** Returns up to {@code limit} teams whose IDs follow {@code after}, in ID order. */
   CompletableFuture<AdminService.Listing<TeamRef>> listTeams(@Nullable String after, int limit);
 

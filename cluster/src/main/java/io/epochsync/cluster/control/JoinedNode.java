@@ -59,7 +59,9 @@ public final class JoinedNode {
     handover = new LeadershipHandover(loop, rpc, replicas);
     CachedClusterView view = new CachedClusterView(loop, cache, controller, replicas);
     dataPlane = dataPlaneFactory.createDataPlane(host, view);
-    clusterService = new NodeClusterService(loop, host, cache, controller, replicas);
+    clusterService =
+        new NodeClusterService(
+            loop, host, cache, controller, replicas, new PeerMonitor(loop, rpc, view));
     heartbeats =
         new HeartbeatSender(
             config,

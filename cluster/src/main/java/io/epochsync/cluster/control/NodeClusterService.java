@@ -31,7 +31,8 @@ record NodeClusterService(
     RaftHost host,
     StateCache cache,
     ControllerClient controller,
-    ReplicaManager replicas)
+    ReplicaManager replicas,
+    PeerMonitor peers)
     implements ClusterService {
   @Override
   public CompletableFuture<ClusterStatus> getStatus() {
@@ -47,6 +48,11 @@ record NodeClusterService(
                                     cache.getState(), status.observation(), host.getLostNodes())
                                 .buildStatus(cache.getLocalNode(), true, status.isSettled())
                             : buildLocalStatus()));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> watchPeer(String clientUrl) {
+    return ApiCalls.runOnLoop(loop, () -> peers.watchPeer(clientUrl));
   }
 
   @Override

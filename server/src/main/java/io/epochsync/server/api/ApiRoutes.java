@@ -23,7 +23,7 @@ public final class ApiRoutes {
             new ReportRoutes(services).getRoutes(),
             new ClusterRoutes(services.cluster()).getRoutes(),
             FileRoutes.createRoutes(),
-            new PublicRoutes(services.readiness(), registry).getRoutes())
+            new PublicRoutes(services.readiness(), services.cluster(), registry).getRoutes())
         .flatMap(List::stream)
         .map(route -> addKeyReservation(route, services, workers))
         .toList();

@@ -184,6 +184,10 @@ public final class SimulatedCluster {
     return callNode(node, process -> process.getSyncService().listTeams(createCaller(author)));
   }
 
+  public CompletableFuture<Boolean> watchPeer(SimulatedNode node, String clientUrl) {
+    return callNode(node, process -> process.getClusterService().watchPeer(clientUrl));
+  }
+
   public SimulatedSocket startPull(
       SimulatedNode node,
       Author reader,

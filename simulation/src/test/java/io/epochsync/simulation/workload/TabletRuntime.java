@@ -24,7 +24,9 @@ import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.cluster.SimulatedSocket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URLDecoder;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -85,7 +87,14 @@ final class TabletRuntime implements Transport, Scheduler {
                 .filter(candidate -> candidate.getClientUrl().equals(request.baseUrl()))
                 .findFirst()
                 .orElseThrow();
-    if (request.body() == null) {
+    if (request.path().startsWith(RequestEncoder.PEER_PATH_PREFIX)) {
+      String query = request.path().substring(RequestEncoder.PEER_PATH_PREFIX.length());
+      forwardResponse(
+          cluster.watchPeer(node, URLDecoder.decode(query, StandardCharsets.UTF_8)),
+          isUnreachable ->
+              Documents.encode(Map.of("status", isUnreachable ? "unreachable" : "live")),
+          handler);
+    } else if (request.body() == null) {
       forwardResponse(
           cluster.listTeams(node, author),
           teams -> Documents.encode(Map.of("teams", teams)),

@@ -1,0 +1,88 @@
+package io.epochsync.cluster.control;
+
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.RpcTypes;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tells clients whether a node that they are waiting for has failed. A client cannot tell that from
+ * a busy node or a slow link. Another node is probed only while a client asks about it, and all
+ * clients share the probes. No guarantee depends on the result. Owned by the event loop.
+ */
+final class PeerMonitor {
+  /** Twice the election timeout, so the node's partitions have new leaders by then. */
+  static final long SILENCE_MILLIS = 2_000;
+
+  /** Shorter than the read timeout of clients. */
+  static final long WATCH_MILLIS = 15_000;
+
+  private static final long PROBE_INTERVAL_MILLIS = 250;
+
+  private final EventLoop loop;
+  private final PeerRpc rpc;
+  private final ClusterView view;
+  private final Map<Integer, Watch> watches = new HashMap<>();
+
+  PeerMonitor(EventLoop loop, PeerRpc rpc, ClusterView view) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.view = view;
+  }
+
+  /** See {@link io.epochsync.cluster.api.ClusterService#watchPeer}. */
+  CompletableFuture<Boolean> watchPeer(String clientUrl) {
+    int node =
+        view.getNodes().stream()
+            .filter(candidate -> view.getClientUrl(candidate).equals(clientUrl))
+            .findFirst()
+            .orElseThrow(
+                () -> new ApiException(ErrorCode.NOT_FOUND, "url is the advertisedUrl of no node"));
+    Watch watch = watches.get(node);
+    if (watch == null) {
+      watch = new Watch(node);
+      watches.put(node, watch);
+      watch.sendProbe();
+    }
+    return watch.isUnreachable;
+  }
+
+  private final class Watch {
+    final CompletableFuture<Boolean> isUnreachable = new CompletableFuture<>();
+    private final int node;
+    private final long startMillis = loop.getMonotonicMillis();
+    private long lastResponseMillis = startMillis;
+
+    Watch(int node) {
+      this.node = node;
+    }
+
+    void sendProbe() {
+      rpc.call(node, RpcTypes.CHECK_RUNNING, new byte[0], SILENCE_MILLIS)
+          .whenComplete((_, failure) -> finishProbe(failure == null));
+    }
+
+    private void finishProbe(boolean hasResponded) {
+      long nowMillis = loop.getMonotonicMillis();
+      if (hasResponded) {
+        lastResponseMillis = nowMillis;
+      }
+      if (nowMillis - startMillis >= WATCH_MILLIS || (hasResponded && isUnreachable.isDone())) {
+        watches.remove(node);
+        isUnreachable.complete(false);
+      } else if (nowMillis - lastResponseMillis >= SILENCE_MILLIS && !isUnreachable.isDone()) {
+        // A node that is cut off itself must not send clients away from the others.
+        view.synchronize()
+            .thenRun(() -> isUnreachable.complete(true))
+            .whenComplete((_, _) -> loop.schedule(PROBE_INTERVAL_MILLIS, this::sendProbe));
+      } else {
+        loop.schedule(PROBE_INTERVAL_MILLIS, this::sendProbe);
+      }
+    }
+  }
+}
