@@ -76,8 +76,8 @@ groups:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
       - alert: EpochsyncMemoryLow
         expr: >-
-          sum by (instance) (epochsync_memory_used_bytes{grant!="blocks"})
-          / sum by (instance) (epochsync_memory_granted_bytes) > 0.8
+          sum by (instance) (epochsync_memory_used_bytes{grant!~"blocks|cache"})
+          / sum by (instance) (epochsync_memory_granted_bytes{grant!="cache"}) > 0.8
           or sum by (instance) (min_over_time(jvm_memory_used_bytes{job="epochsync",id="G1 Old Gen"}[10m])
           / jvm_memory_max_bytes) > 0.8
         for: 1m

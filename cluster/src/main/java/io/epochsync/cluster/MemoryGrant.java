@@ -1,27 +1,35 @@
 package io.epochsync.cluster;
 
-/** The consumers of a {@link MemoryPool}, with their default shares, which add up to 100%. */
+/**
+ * The consumers of a {@link MemoryPool}, with their default shares of its heap, which add up to
+ * 100%.
+ */
 public enum MemoryGrant {
-  /** Built blocks and states. This cache also borrows what the other grants do not use. */
-  BLOCKS(6),
+  /** The only grant outside the heap: built blocks and states, and the tables of indexes. */
+  CACHE(0),
+  /**
+   * The keys of built blocks and states, and the images of large states. It also borrows what the
+   * other grants do not use.
+   */
+  BLOCKS(4),
   /** The pages of rosters, directories and other stored maps. */
-  ROSTERS(20),
-  /** The patient indexes with which leaders decide writes. */
-  INDEXES(25),
+  ROSTERS(24),
+  /** The objects of the patient indexes with which leaders decide writes. */
+  INDEXES(7),
   /** Decoded patients. */
-  IMAGES(2),
+  IMAGES(3),
   /** The teams' segments, and other applied changes that no checkpoint has stored yet. */
-  CHECKPOINTS(14),
+  CHECKPOINTS(24),
   /** Raft entries. */
-  LOG(7),
+  LOG(8),
   /** The chunks of patients that move between teams. */
   TRANSFERS(2),
   /** Pages that are being built, or that readers have not accepted yet. */
-  PAGES(9),
+  PAGES(10),
   /** Parsed pushes without a response. */
-  PUSHES(3),
+  PUSHES(4),
   /** The bodies of requests without a response. */
-  REQUESTS(7),
+  REQUESTS(9),
   /** Encoded responses that are not written yet. */
   RESPONSES(3),
   /** The JSON text of frames. */

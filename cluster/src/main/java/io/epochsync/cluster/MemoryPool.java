@@ -1,18 +1,22 @@
 package io.epochsync.cluster;
 
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 
 /**
- * Divides a part of the heap among a node's caches, buffers and queues. Each consumer enforces its
- * own grant and reports its usage. Thread-safe.
+ * Divides a part of the heap, and the cache outside it, among a node's caches, buffers and queues.
+ * Each consumer enforces its own grant and reports its usage. Thread-safe.
  */
 public final class MemoryPool {
   /** The rest holds connections and the data of running tasks, and is the collector's reserve. */
   private static final int HEAP_PERCENT = 60;
+
+  /** The default size of {@link MemoryGrant#CACHE}, relative to the heap. */
+  private static final int CACHE_PERCENT = 75;
 
   private final long totalBytes;
   private final Map<MemoryGrant, Long> grantedBytes = new EnumMap<>(MemoryGrant.class);
@@ -28,7 +32,10 @@ public final class MemoryPool {
   public MemoryPool(long heapBytes, Map<MemoryGrant, Long> overrides) {
     totalBytes = heapBytes * HEAP_PERCENT / 100;
     long remainingBytes = totalBytes;
-    for (MemoryGrant grant : MemoryGrant.values()) {
+    grantedBytes.put(
+        MemoryGrant.CACHE,
+        overrides.getOrDefault(MemoryGrant.CACHE, getDefaultCacheBytes(heapBytes)));
+    for (MemoryGrant grant : EnumSet.complementOf(EnumSet.of(MemoryGrant.CACHE))) {
       long byteCount = overrides.getOrDefault(grant, totalBytes * grant.defaultPercent / 100);
       grantedBytes.put(grant, byteCount);
       remainingBytes -= byteCount;
@@ -36,6 +43,11 @@ public final class MemoryPool {
     grantedBytes.merge(MemoryGrant.BLOCKS, remainingBytes, Long::sum);
   }
 
+  public static long getDefaultCacheBytes(long heapBytes) {
+    return heapBytes * CACHE_PERCENT / 100;
+  }
+
+  /** Returns the sum of the grants on the heap. */
   public long getTotalBytes() {
     return totalBytes;
   }
@@ -65,7 +77,9 @@ public final class MemoryPool {
   public long getSpareBytes() {
     return totalBytes
         - usedBytes.entrySet().stream()
-            .filter(usage -> usage.getKey() != MemoryGrant.BLOCKS)
+            .filter(
+                usage ->
+                    usage.getKey() != MemoryGrant.BLOCKS && usage.getKey() != MemoryGrant.CACHE)
             .mapToLong(Map.Entry::getValue)
             .sum();
   }

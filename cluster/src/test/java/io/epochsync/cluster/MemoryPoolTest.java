@@ -22,7 +22,7 @@ final class MemoryPoolTest {
     assertThat(pool.getGrantedBytes(MemoryGrant.REQUESTS)).isEqualTo(70_000);
     assertThat(pool.getGrantedBytes(MemoryGrant.BLOCKS)).isEqualTo(8_000);
     assertThat(Arrays.stream(MemoryGrant.values()).mapToLong(pool::getGrantedBytes).sum())
-        .isEqualTo(600_000);
+        .isEqualTo(600_000 + 750_000);
   }
 
   @Test
@@ -33,6 +33,7 @@ final class MemoryPoolTest {
     pool.trackUsage(MemoryGrant.RESPONSES, () -> 2_000);
     pool.trackUsage(MemoryGrant.PAGES, () -> 40_000);
 
+    pool.trackUsage(MemoryGrant.CACHE, () -> 700_000);
     pool.sampleUsage();
 
     assertThat(pool.getUsedBytes(MemoryGrant.RESPONSES)).isEqualTo(3_000);

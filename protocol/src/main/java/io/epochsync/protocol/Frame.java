@@ -43,14 +43,18 @@ public record Frame(Type type, long fromOffset, byte[] payload) {
       }
       return header;
     }
+
+    public byte[] encode() {
+      return ByteBuffer.allocate(HEADER_BYTES)
+          .put((byte) type.ordinal())
+          .putLong(fromOffset)
+          .putInt(payloadLength)
+          .array();
+    }
   }
 
   public byte[] encodeHeader() {
-    return ByteBuffer.allocate(HEADER_BYTES)
-        .put((byte) type.ordinal())
-        .putLong(fromOffset)
-        .putInt(payload.length)
-        .array();
+    return new Header(type, fromOffset, payload.length).encode();
   }
 
   public int getByteCount() {

@@ -93,7 +93,13 @@ public final class Node implements AutoCloseable {
 
   private void startComponents(boolean createsCluster) throws IOException {
     KernelCheck.checkSocketCalls();
-    MemoryPool memory = config.limits().createMemoryPool(Runtime.getRuntime().maxMemory());
+    MemoryPool memory =
+        config
+            .limits()
+            .createMemoryPool(
+                Runtime.getRuntime().maxMemory(),
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                    .getTotalMemorySize());
     ClusterNodeConfig clusterConfig = config.toClusterConfig(memory);
     lockDataDirectory();
     ResourceMonitor monitor =

@@ -68,7 +68,8 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
     @Option(
         names = "--server-memory-gib",
         paramLabel = "N",
-        description = "Memory for each server, 13/16 of it heap: 8, or less on a small machine.")
+        description =
+            "Memory for each server, 13/16 of it heap and cache: 8, or less on a small machine.")
     @Nullable Double serverMemoryGibibytes;
 
     @Option(
@@ -96,9 +97,9 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         return Math.min(8L << 30, machineBytes * 3 / 5 / nodeCount);
       }
-      if (!(serverMemoryGibibytes >= 0.5)) {
+      if (!(serverMemoryGibibytes >= 1)) {
         throw new IllegalArgumentException(
-            "--server-memory-gib is " + serverMemoryGibibytes + ", expected at least 0.5");
+            "--server-memory-gib is " + serverMemoryGibibytes + ", expected at least 1");
       }
       return (long) (serverMemoryGibibytes * (1 << 30));
     }
@@ -243,12 +244,14 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
 
   private static List<String> createJvmOptions(Options options) {
     long memoryMebibytes = options.getServerMemoryBytes() >> 20;
+    // The cache outside the heap has 3/4 of its size, so both take 13/16 of the memory.
+    long heapMebibytes = memoryMebibytes * 13 / 28;
     List<String> jvmOptions =
         new ArrayList<>(
             List.of(
                 "-XX:+AlwaysPreTouch",
-                "-Xms" + memoryMebibytes * 13 / 16 + "m",
-                "-Xmx" + memoryMebibytes * 13 / 16 + "m",
+                "-Xms" + heapMebibytes + "m",
+                "-Xmx" + heapMebibytes + "m",
                 "-XX:MaxDirectMemorySize=" + memoryMebibytes / 8 + "m"));
     if (options.serverCoreCount > 0) {
       // The servers load on all cores, but must size their thread pools for the pinned ones.

@@ -2,6 +2,7 @@ package io.epochsync.cli.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionConfig;
@@ -64,7 +65,7 @@ final class StoreMigrationTest {
     Partition.load(
             new PartitionConfig(partition, PARTITIONS.size(), new Hashes(1)),
             store,
-            new StateCaches(0, 0, 0),
+            new StateCaches(new NativeMemory(0), 0, 0, 0),
             createNoOp(BuildCache.class),
             createNoOp(PartitionListener.class))
         .captureCheckpoint()

@@ -1,7 +1,6 @@
 package io.epochsync.cluster.api;
 
 import io.epochsync.core.partition.HeldReview;
-import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 
@@ -12,7 +11,7 @@ public sealed interface GatedResponse {
    *
    * @param isLast whether the response ends after this page
    */
-  record Frames(List<Frame> frames, boolean isLast) implements GatedResponse {}
+  record Frames(List<PageFrame> frames, boolean isLast) implements GatedResponse {}
 
   /**
    * A patient as an administrator reads it.

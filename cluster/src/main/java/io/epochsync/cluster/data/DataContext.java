@@ -17,10 +17,12 @@ import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.cursor.CursorCodec;
+import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.store.StateCaches;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -117,11 +119,17 @@ public final class DataContext {
             hashes,
             view.getPartitionCount(),
             config.requestTimeoutMillis());
-    builds = new SharedBuilds(getGrantedBytes(MemoryGrant.BLOCKS));
+    NativeMemory nativeMemory = new NativeMemory(getGrantedBytes(MemoryGrant.CACHE));
+    builds = new SharedBuilds(nativeMemory, getGrantedBytes(MemoryGrant.BLOCKS));
     caches =
         new StateCaches(
+            nativeMemory,
             getGrantedBytes(MemoryGrant.ROSTERS),
-            getGrantedBytes(MemoryGrant.INDEXES),
+            Math.min(
+                getGrantedBytes(MemoryGrant.CACHE) / 2,
+                getGrantedBytes(MemoryGrant.INDEXES)
+                    * WriteView.TRIMMED_BYTES
+                    / WriteView.HEAP_BYTES),
             getGrantedBytes(MemoryGrant.IMAGES));
     pageMemory =
         new PageMemory(loop, getGrantedBytes(MemoryGrant.PAGES), config.requestTimeoutMillis());

@@ -1,5 +1,6 @@
 package io.epochsync.core.cursor;
 
+import io.epochsync.core.memory.Payload;
 import io.epochsync.core.patient.OutdatedImageException;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
@@ -36,7 +37,7 @@ public record PagePlan(
   public record Notices(List<Event> events) implements Part {}
 
   /** A frame whose payload readers share. */
-  public record SharedFrame(Frame.Type type, long fromOffset, SharedBuild<byte[]> payload)
+  public record SharedFrame(Frame.Type type, long fromOffset, SharedBuild<Payload> payload)
       implements Part {}
 
   /**

@@ -1,5 +1,6 @@
 package io.epochsync.core.cursor;
 
+import io.epochsync.core.memory.Payload;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.PatientCopy;
@@ -74,12 +75,12 @@ public final class PagePlanner {
   }
 
   /** Returns the states of the patients that cursors from the horizon on have gained. */
-  public static List<SharedBuild<byte[]>> listGainedStates(Team team) {
+  public static List<SharedBuild<Payload>> listGainedStates(Team team) {
     return team.streamLoadedAdmissions()
         .takeWhile(copy -> copy.getAdmission().offset() > team.getFeed().getHorizon())
         .filter(copy -> copy.getRecordBytesBound() <= Limits.DEFAULT_PAGE_BYTES)
         .limit(MAX_VISITED_COPIES)
-        .<SharedBuild<byte[]>>map(
+        .<SharedBuild<Payload>>map(
             copy -> new StateBuild(team, copy, copy.getAdmission().offset(), false))
         .toList();
   }

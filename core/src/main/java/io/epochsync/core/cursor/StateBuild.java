@@ -1,5 +1,6 @@
 package io.epochsync.core.cursor;
 
+import io.epochsync.core.memory.Payload;
 import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     change, but need not include later ones
  */
 record StateBuild(Team team, PatientCopy copy, long resumeOffset, boolean isForResync)
-    implements SharedBuild<byte[]> {
+    implements SharedBuild<Payload> {
   @Override
   public Object getKey() {
     return copy.getIdentity();
@@ -34,18 +35,24 @@ record StateBuild(Team team, PatientCopy copy, long resumeOffset, boolean isForR
   }
 
   @Override
-  public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
+  public Job<Payload> createJob(@Nullable Stamped<Payload> outdated) {
     ContentSnapshot snapshot = copy.createSnapshot();
     return new Job<>(
         team.getFeed().getHeadOffset(),
         store -> snapshot.readImage(store, PatientImage.Scope.RECORDS, this::encodePayload));
   }
 
-  private byte[] encodePayload(PatientImage image) {
+  private Payload encodePayload(PatientImage image) {
     long version = image.getVersion();
-    return FrameCodec.encodeState(
-            new Event.State(
-                copy.getPatient(), version, true, true, version, image.getRecords().encodeAll()))
-        .payload();
+    return Payload.wrap(
+        FrameCodec.encodeState(
+                new Event.State(
+                    copy.getPatient(),
+                    version,
+                    true,
+                    true,
+                    version,
+                    image.getRecords().encodeAll()))
+            .payload());
   }
 }

@@ -1,5 +1,6 @@
 package io.epochsync.core.patient;
 
+import io.epochsync.core.memory.LongArray;
 import io.epochsync.protocol.ByteWriter;
 
 /**
@@ -24,15 +25,15 @@ final class CompactWriter {
 
   /** Writes a hash that is likely to repeat. The hash 0 has index 1. */
   void writeHash(long hash) {
-    long[] words = dictionary.words();
+    LongArray words = dictionary.words();
     int index = dictionary.findEntry(hash, -1);
-    if (hash == 0 || words[index] != 0) {
-      output.writeVarint(words[index + 1] + 1);
+    if (hash == 0 || words.get(index) != 0) {
+      output.writeVarint(words.get(index + 1) + 1);
       return;
     }
     output.writeVarint(NEW_HASH).writeLong(hash);
-    words[index] = hash;
-    words[index + 1] = ++hashCount;
+    words.set(index, hash);
+    words.set(index + 1, ++hashCount);
     dictionary = dictionary.growIfFull(hashCount);
   }
 

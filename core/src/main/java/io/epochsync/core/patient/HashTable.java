@@ -1,5 +1,6 @@
 package io.epochsync.core.patient;
 
+import io.epochsync.core.memory.LongArray;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
@@ -8,7 +9,7 @@ import java.util.function.IntToLongFunction;
  * view of {@code capacity} entries of {@code width} words, from {@code start} in an array that it
  * can share with other tables. An empty entry's first word is 0.
  */
-record HashTable(long[] words, int start, int capacity, int width) {
+record HashTable(LongArray words, int start, int capacity, int width) {
   /** Returns the capacity of a table that is not full with {@code entryCount} entries. */
   static int selectCapacity(int entryCount) {
     return entryCount * 5 / 4 + 3;
@@ -17,7 +18,7 @@ record HashTable(long[] words, int start, int capacity, int width) {
   /** Returns an empty table with an array of its own. */
   static HashTable allocate(int entryCount, int width) {
     int capacity = selectCapacity(entryCount);
-    return new HashTable(new long[capacity * width], 0, capacity, width);
+    return new HashTable(new LongArray(capacity * width), 0, capacity, width);
   }
 
   /** Returns this table, which has {@code entryCount} entries, or a larger copy if it is full. */
@@ -42,7 +43,9 @@ record HashTable(long[] words, int start, int capacity, int width) {
   int findEntry(long hash, long mask) {
     int end = getEnd();
     int index = getFirstIndex(hash);
-    while (words[index] != 0 && ((words[index] ^ hash) & mask) != 0) {
+    for (long word = words.get(index);
+        word != 0 && ((word ^ hash) & mask) != 0;
+        word = words.get(index)) {
       index = index + width == end ? start : index + width;
     }
     return index;
@@ -51,16 +54,16 @@ record HashTable(long[] words, int start, int capacity, int width) {
   /** Reads the first two cache lines that a search for {@code hash} visits. */
   long prefetch(long hash) {
     int index = getFirstIndex(hash);
-    return words[index] + words[Math.min(index + 8, getEnd() - 1)];
+    return words.get(index) + words.get(Math.min(index + 8, getEnd() - 1));
   }
 
   /** Inserts every entry into the empty {@code target}. */
   void copyEntries(HashTable target) {
     for (int index = start; index < getEnd(); index += width) {
-      if (words[index] != 0) {
-        int targetIndex = target.findEntry(words[index], -1);
+      if (words.get(index) != 0) {
+        int targetIndex = target.findEntry(words.get(index), -1);
         for (int offset = 0; offset < width; offset++) {
-          target.words[targetIndex + offset] = words[index + offset];
+          target.words.set(targetIndex + offset, words.get(index + offset));
         }
       }
     }
@@ -74,7 +77,7 @@ record HashTable(long[] words, int start, int capacity, int width) {
     long[] sample = new long[32];
     int count = 0;
     for (int index = start; index < getEnd() && count < sample.length; index += width) {
-      if (words[index] != 0) {
+      if (words.get(index) != 0) {
         sample[count++] = measure.applyAsLong(index);
       }
     }
@@ -89,8 +92,8 @@ record HashTable(long[] words, int start, int capacity, int width) {
   int clearEntries(IntToLongFunction measure, long limit) {
     int count = 0;
     for (int index = start; index < getEnd(); index += width) {
-      if (words[index] != 0 && measure.applyAsLong(index) <= limit) {
-        words[index] = 0;
+      if (words.get(index) != 0 && measure.applyAsLong(index) <= limit) {
+        words.set(index, 0);
         count++;
       }
     }

@@ -1,5 +1,7 @@
 package io.epochsync.core.patient;
 
+import io.epochsync.core.memory.LongArray;
+import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
@@ -38,7 +40,7 @@ public final class PatientIndex {
 
   private static final long MAX_KEY_SECONDS = 0xFFFFFFFFL;
 
-  private long[] words;
+  private LongArray words;
   private int recordCapacity;
   private int keyCapacity;
   private int stampCapacity;
@@ -68,6 +70,7 @@ public final class PatientIndex {
   private PatientIndex(
       Collection<RecordState> records,
       boolean includesStamps,
+      boolean isCached,
       int keyCount,
       int spareCount,
       Hashes hashes) {
@@ -78,7 +81,8 @@ public final class PatientIndex {
     allocateTables(
         records.size() + spareCount / 16,
         keyCount + spareCount + MIN_SPARE_ENTRIES,
-        expectedStamps + spareCount / 2 + MIN_SPARE_ENTRIES);
+        expectedStamps + spareCount / 2 + MIN_SPARE_ENTRIES,
+        /* fillsChunks= */ isCached);
     for (RecordState record : records) {
       long recordHash = hashes.hashText(record.id);
       if (record.status != RecordStatus.MISSING) {
@@ -104,7 +108,12 @@ public final class PatientIndex {
     outcomes.addAll(keys.getHeldOutcomes());
     PatientIndex index =
         new PatientIndex(
-            records == null ? List.of() : records, true, outcomes.size(), spareCount, hashes);
+            records == null ? List.of() : records,
+            /* includesStamps= */ true,
+            /* isCached= */ true,
+            outcomes.size(),
+            spareCount,
+            hashes);
     for (KeyOutcome outcome : outcomes) {
       index.addKey(hashes.hashText(outcome.key().toString()), outcome.key().getTimestamp());
     }
@@ -124,11 +133,31 @@ public final class PatientIndex {
     Set<String> recordIds = new HashSet<>(operations.listRecords());
     image.loadRecords(recordIds);
     return new PatientIndex(
-        recordIds.stream().map(image::getRecord).toList(), includesStamps, 0, 0, hashes);
+        recordIds.stream().map(image::getRecord).toList(),
+        includesStamps,
+        /* isCached= */ false,
+        0,
+        0,
+        hashes);
   }
 
+  /** Returns the size of the tables. */
   public long getMemoryBytes() {
-    return 80 + 8L * words.length;
+    return (long) Long.BYTES * words.getLength();
+  }
+
+  /** Moves the tables outside the heap if they fit. Each resize returns them to the heap. */
+  void moveInto(NativeMemory memory) {
+    words.moveInto(memory);
+  }
+
+  boolean isOnHeap() {
+    return words.isOnHeap();
+  }
+
+  /** Frees the tables, after which the index is invalid. */
+  void free() {
+    words.free();
   }
 
   /** Loads the entries of {@code write} into the CPU cache. The caller must consume the result. */
@@ -154,7 +183,7 @@ public final class PatientIndex {
 
   /** Returns whether the patient has probably seen the key recently. */
   boolean containsKey(long keyHash, long keyMillis) {
-    return words[getKeys().findEntry(encodeKey(keyHash, keyMillis), -1)] != 0;
+    return words.get(getKeys().findEntry(encodeKey(keyHash, keyMillis), -1)) != 0;
   }
 
   /** Returns whether the index knows the status of every record. */
@@ -181,8 +210,8 @@ public final class PatientIndex {
     if (previousCount < MIN_ENTRIES_TO_TRIM) {
       return false;
     }
-    IntToLongFunction getVersion = index -> words[index + 2] >>> 32;
-    IntToLongFunction getSeconds = index -> words[index] & MAX_KEY_SECONDS;
+    IntToLongFunction getVersion = index -> words.get(index + 2) >>> 32;
+    IntToLongFunction getSeconds = index -> words.get(index) & MAX_KEY_SECONDS;
     trimmedVersion = Math.max(trimmedVersion, getStamps().estimateLowerQuartile(getVersion));
     // A key without a timestamp can be repeated at any time.
     long keySeconds = getKeys().estimateLowerQuartile(getSeconds);
@@ -206,8 +235,8 @@ public final class PatientIndex {
     HashTable keys = getKeys();
     long word = encodeKey(keyHash, keyMillis);
     int index = keys.findEntry(word, -1);
-    if (words[index] == 0) {
-      words[index] = word;
+    if (words.get(index) == 0) {
+      words.set(index, word);
       if (keys.isFull(++keyCount)) {
         growTables();
       }
@@ -215,7 +244,8 @@ public final class PatientIndex {
   }
 
   public RecordStatus getStatus(long recordHash) {
-    return STATUSES[(int) (words[getRecords().findEntry(recordHash, ~STATUS_MASK)] & STATUS_MASK)];
+    return STATUSES[
+        (int) (words.get(getRecords().findEntry(recordHash, ~STATUS_MASK)) & STATUS_MASK)];
   }
 
   /** Returns the last version in which another device than the author changed the field, or 0. */
@@ -226,7 +256,7 @@ public final class PatientIndex {
   /** Returns false if the stamped field certainly has another value than {@code valueHash}. */
   public boolean mayHaveValue(long fieldHash, long valueHash) {
     return valueHash == HashedOperations.UNSET_HASH
-        || ((words[findStamp(fieldHash) + 1] ^ valueHash) & VALUE_MASK) == 0;
+        || ((words.get(findStamp(fieldHash) + 1) ^ valueHash) & VALUE_MASK) == 0;
   }
 
   /** Returns whether the patient has a live or deleted record. */
@@ -277,7 +307,7 @@ public final class PatientIndex {
     }
     if (keyCount > MAX_ENTRIES / 4) {
       for (int index = recordCapacity; index < recordCapacity + keyCapacity; index++) {
-        long seconds = words[index] & MAX_KEY_SECONDS;
+        long seconds = words.get(index) & MAX_KEY_SECONDS;
         lacksUntimedKeys |= seconds == MAX_KEY_SECONDS;
         trimmedKeySeconds = Math.max(trimmedKeySeconds, seconds % MAX_KEY_SECONDS);
       }
@@ -342,11 +372,21 @@ public final class PatientIndex {
     return new HashTable(words, recordCapacity + keyCapacity, stampCapacity, STAMP_WIDTH);
   }
 
-  private void allocateTables(int expectedRecords, int expectedKeys, int expectedStamps) {
+  private void allocateTables(
+      int expectedRecords, int expectedKeys, int expectedStamps, boolean fillsChunks) {
     recordCapacity = HashTable.selectCapacity(expectedRecords);
     keyCapacity = HashTable.selectCapacity(expectedKeys);
     stampCapacity = HashTable.selectCapacity(expectedStamps);
-    words = new long[recordCapacity + keyCapacity + stampCapacity * STAMP_WIDTH];
+    int wordCount = recordCapacity + keyCapacity + stampCapacity * STAMP_WIDTH;
+    if (fillsChunks) {
+      int spareWords =
+          (int) NativeMemory.roundToChunks((long) Long.BYTES * wordCount) / Long.BYTES - wordCount;
+      int spareStamps = spareWords / (STAMP_WIDTH + 2);
+      stampCapacity += spareStamps;
+      keyCapacity += spareWords - spareStamps * STAMP_WIDTH;
+      wordCount += spareWords;
+    }
+    words = new LongArray(wordCount);
   }
 
   private void growTables() {
@@ -362,20 +402,21 @@ public final class PatientIndex {
     HashTable records = getRecords();
     HashTable keys = getKeys();
     HashTable stamps = getStamps();
-    allocateTables(expectedRecords, expectedKeys, expectedStamps);
+    allocateTables(expectedRecords, expectedKeys, expectedStamps, /* fillsChunks= */ true);
     records.copyEntries(getRecords());
     keys.copyEntries(getKeys());
     stamps.copyEntries(getStamps());
+    records.words().free();
   }
 
   /** Sets any status but {@code MISSING}. */
   private void setStatus(long recordHash, RecordStatus status) {
     HashTable records = getRecords();
     int index = records.findEntry(recordHash, ~STATUS_MASK);
-    boolean isNew = words[index] == 0;
-    boolean wasPurged = (words[index] & STATUS_MASK) == RecordStatus.PURGED.ordinal();
+    boolean isNew = words.get(index) == 0;
+    boolean wasPurged = (words.get(index) & STATUS_MASK) == RecordStatus.PURGED.ordinal();
     purgedRecordCount += status == RecordStatus.PURGED && !wasPurged ? 1 : 0;
-    words[index] = (recordHash & ~STATUS_MASK) | status.ordinal();
+    words.set(index, (recordHash & ~STATUS_MASK) | status.ordinal());
     if (isNew && records.isFull(++recordCount)) {
       growTables();
     }
@@ -400,15 +441,15 @@ public final class PatientIndex {
   }
 
   private long readForeignVersion(int index, long authorHash) {
-    return Stamp.unpack(words[index + 1] & ~VALUE_MASK, words[index + 2])
+    return Stamp.unpack(words.get(index + 1) & ~VALUE_MASK, words.get(index + 2))
         .getForeignVersion(authorHash & ~VALUE_MASK);
   }
 
   private void putStamp(int index, long fieldHash, Stamp stamp, long valueHash) {
-    boolean isNew = words[index] == 0;
-    words[index] = fieldHash | 1;
-    words[index + 1] = (stamp.authorHash() & ~VALUE_MASK) | (valueHash & VALUE_MASK);
-    words[index + 2] = stamp.packVersions();
+    boolean isNew = words.get(index) == 0;
+    words.set(index, fieldHash | 1);
+    words.set(index + 1, (stamp.authorHash() & ~VALUE_MASK) | (valueHash & VALUE_MASK));
+    words.set(index + 2, stamp.packVersions());
     if (isNew && getStamps().isFull(++stampCount)) {
       growTables();
     }

@@ -1,5 +1,6 @@
 package io.epochsync.core.patient;
 
+import io.epochsync.core.memory.LongArray;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.Operation;
 
@@ -73,10 +74,10 @@ final class RecordHistory {
   }
 
   void visitFieldStamps(StampVisitor visitor) {
-    long[] words = fieldStamps.words();
-    for (int index = 0; index < words.length; index += STAMP_WIDTH) {
-      if (words[index] != 0) {
-        visitor.visitStamp(words[index], readStamp(index), words[index + 3]);
+    LongArray words = fieldStamps.words();
+    for (int index = 0; index < words.getLength(); index += STAMP_WIDTH) {
+      if (words.get(index) != 0) {
+        visitor.visitStamp(words.get(index), readStamp(index), words.get(index + 3));
       }
     }
   }
@@ -84,7 +85,7 @@ final class RecordHistory {
   /** Returns the stamp of a field, which the record currently has if {@code isSet}. */
   Stamp getFieldStamp(long fieldHash, boolean isSet) {
     int index = fieldStamps.findEntry(fieldHash, -1);
-    if (fieldStamps.words()[index] != 0) {
+    if (fieldStamps.words().get(index) != 0) {
       return readStamp(index);
     }
     return isSet || isCollapsed ? defaultStamp : Stamp.NONE;
@@ -95,7 +96,7 @@ final class RecordHistory {
     long version = recordStamp.getForeignVersion(authorHash);
     if (version == 0) {
       // Feature level 1 stamped only fields.
-      for (int index = 0; index < fieldStamps.words().length; index += STAMP_WIDTH) {
+      for (int index = 0; index < fieldStamps.words().getLength(); index += STAMP_WIDTH) {
         version = Math.max(version, readStamp(index).getForeignVersion(authorHash));
       }
     }
@@ -140,18 +141,18 @@ final class RecordHistory {
     if (fieldStamps.equals(NO_STAMPS)) {
       fieldStamps = HashTable.allocate(1, STAMP_WIDTH);
     }
-    long[] words = fieldStamps.words();
+    LongArray words = fieldStamps.words();
     int index = fieldStamps.findEntry(fieldHash, -1);
-    fieldStampCount += words[index] == 0 ? 1 : 0;
-    words[index] = fieldHash;
-    words[index + 1] = stamp.authorHash();
-    words[index + 2] = stamp.packVersions();
-    words[index + 3] = valueHash;
+    fieldStampCount += words.get(index) == 0 ? 1 : 0;
+    words.set(index, fieldHash);
+    words.set(index + 1, stamp.authorHash());
+    words.set(index + 2, stamp.packVersions());
+    words.set(index + 3, valueHash);
     fieldStamps = fieldStamps.growIfFull(fieldStampCount);
   }
 
   private Stamp readStamp(int index) {
-    return Stamp.unpack(fieldStamps.words()[index + 1], fieldStamps.words()[index + 2]);
+    return Stamp.unpack(fieldStamps.words().get(index + 1), fieldStamps.words().get(index + 2));
   }
 
   private void replaceFieldStamps(Stamp stamp, boolean coversUnsetFields) {

@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
  * image can miss; see {@link CachedStore}. Owned by the state thread.
  */
 public final class WriteView extends Cache.Item {
-  /** About the size of a view whose history is too short to be trimmed. */
+  /** About the size of a view whose history is too short to be trimmed, and the least charge. */
   public static final int TRIMMED_BYTES = 2048;
 
-  private static final int OVERHEAD_BYTES = 80;
+  /** The heap that a view needs besides the tables of its index. */
+  public static final int HEAP_BYTES = 256;
 
   private final PatientCopy copy;
   private final PatientStorage storage;
@@ -161,7 +162,13 @@ public final class WriteView extends Cache.Item {
     CachedImage.close(image);
     CachedImage.close(ledgerImage);
     chargeBytes(0);
+    index.free();
     copy.view = null;
+  }
+
+  @Override
+  protected void onDetached() {
+    discard();
   }
 
   /** Old history goes first, because the writes that need it are rare. */
@@ -175,9 +182,8 @@ public final class WriteView extends Cache.Item {
   }
 
   private void applyEntry(JournalEntry entry, HashedEntry hashes) {
-    long previousBytes = index.getMemoryBytes();
     index.applyEntry(entry, hashes);
-    if (index.getMemoryBytes() != previousBytes) {
+    if (index.isOnHeap()) {
       chargeIndex();
     }
     if (image != null) {
@@ -234,6 +240,9 @@ public final class WriteView extends Cache.Item {
   }
 
   private void chargeIndex() {
-    chargeBytes(OVERHEAD_BYTES + index.getMemoryBytes());
+    chargeBytes(Math.max(TRIMMED_BYTES, index.getMemoryBytes()));
+    if (storage.store.isAttached()) {
+      index.moveInto(storage.store.caches.memory());
+    }
   }
 }

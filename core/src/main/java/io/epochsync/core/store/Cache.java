@@ -50,6 +50,9 @@ public final class Cache {
 
     /** Releases memory if the item can. {@code wasRecentlyUsed} refers to the previous call. */
     protected abstract void shrink(boolean wasRecentlyUsed);
+
+    /** Frees what the collector would not, because the item's partition has been discarded. */
+    protected void onDetached() {}
   }
 
   public Cache(long budgetBytes) {
@@ -92,6 +95,7 @@ public final class Cache {
       Item item = advanceHand();
       if (item.store.equals(store)) {
         updateItem(item, 0);
+        item.onDetached();
       }
     }
   }

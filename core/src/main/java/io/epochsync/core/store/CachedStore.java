@@ -115,7 +115,8 @@ public final class CachedStore {
     }
   }
 
-  boolean isAttached() {
+  /** Returns whether the state thread owns the store, and its items are in the caches. */
+  public boolean isAttached() {
     return deferredCharges == null;
   }
 

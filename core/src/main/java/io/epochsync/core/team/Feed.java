@@ -1,5 +1,6 @@
 package io.epochsync.core.team;
 
+import io.epochsync.core.memory.Payload;
 import io.epochsync.core.model.Invariants;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.TeamSegment;
@@ -54,7 +55,7 @@ public final class Feed extends Persistent {
    * up to {@code endOffset}.
    */
   public record Segment(
-      SharedBuild<byte[]> build, long startOffset, long endOffset, long estimatedBytes) {}
+      SharedBuild<Payload> build, long startOffset, long endOffset, long estimatedBytes) {}
 
   /** Only the releases up to 0.2.0 stored the tail's changes in {@code rows}. */
   private record TailRow(
@@ -111,7 +112,7 @@ public final class Feed extends Persistent {
   }
 
   /** Returns the builds that hold the sealed blocks, newest first. */
-  public List<SharedBuild<byte[]>> listSealedBlocks() {
+  public List<SharedBuild<Payload>> listSealedBlocks() {
     return spans.listBuilds();
   }
 
@@ -268,12 +269,12 @@ public final class Feed extends Persistent {
   }
 
   private Segment createSegment(
-      SharedBuild<byte[]> build,
+      SharedBuild<Payload> build,
       long startOffset,
       long endOffset,
       long rawBytes,
       SizeEstimator estimator) {
-    SharedBuild.Stamped<byte[]> cached = cache.findValue(build);
+    SharedBuild.Stamped<Payload> cached = cache.findValue(build);
     return new Segment(
         build,
         startOffset,
@@ -281,7 +282,7 @@ public final class Feed extends Persistent {
         cached == null
             ? estimator.estimateBytes(rawBytes, endOffset - startOffset)
             : estimator.estimateBuiltBytes(
-                rawBytes, endOffset - startOffset, cached.value().length));
+                rawBytes, endOffset - startOffset, cached.value().getLength()));
   }
 
   private static long estimateBytes(

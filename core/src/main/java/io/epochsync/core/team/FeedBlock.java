@@ -1,5 +1,6 @@
 package io.epochsync.core.team;
 
+import io.epochsync.core.memory.Payload;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Store;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * stored once a checkpoint has compressed it. Replicas need not agree on the boundaries. As a
  * {@link SharedBuild}, it is stamped with the epoch up to which it is filtered.
  */
-final class FeedBlock implements SharedBuild<byte[]> {
+final class FeedBlock implements SharedBuild<Payload> {
   static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
 
   private static final int MAX_CHANGE_COUNT = 2048;
@@ -150,7 +151,7 @@ final class FeedBlock implements SharedBuild<byte[]> {
   }
 
   /** Returns the build of a block that has only the changes of a range of this one. */
-  SharedBuild<byte[]> createSlice(long fromOffset, long toOffset) {
+  SharedBuild<Payload> createSlice(long fromOffset, long toOffset) {
     return new Slice(this, fromOffset, toOffset);
   }
 
@@ -180,16 +181,22 @@ final class FeedBlock implements SharedBuild<byte[]> {
   }
 
   @Override
-  public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
+  public Job<Payload> createJob(@Nullable Stamped<Payload> outdated) {
     return createSlice(startOffset, getEndOffset()).createJob(outdated);
   }
 
   /** Adds this sealed block, without the data that has been removed, to {@code checkpoint}. */
   void captureRows(Checkpoint checkpoint, BuildCache cache) {
-    Job<byte[]> job = createJob(cache.findValue(this));
+    Stamped<Payload> cached = cache.findValue(this);
+    // A checkpoint can outlive the cache's reference, so it gets a copy.
+    Job<Payload> job =
+        createJob(
+            cached == null
+                ? null
+                : new Stamped<>(cached.stamp(), Payload.wrap(cached.value().toArray())));
     Header header =
         new Header(team, startOffset, changeCount, rawBytes, newestCommitMillis, job.stamp());
-    byte[][] payload = new byte[1][];
+    Payload[] payload = new Payload[1];
     checkpoint.putRow(Table.BLOCK_HEADER.createKey(team, startOffset), HEADER_CODEC, header);
     checkpoint.addStep(
         (store, batch) -> {
@@ -197,7 +204,7 @@ final class FeedBlock implements SharedBuild<byte[]> {
               Objects.requireNonNull(
                   job.work().apply(store),
                   () -> "the store lacks the block at offset " + startOffset + " of team " + team);
-          batch.put(createPayloadKey(), payload[0]);
+          batch.put(createPayloadKey(), payload[0].toArray());
         });
     checkpoint.addCompletion(
         () -> {
@@ -217,8 +224,12 @@ final class FeedBlock implements SharedBuild<byte[]> {
     return Table.BLOCK.createKey(team, startOffset);
   }
 
+  static Payload filterPayload(Payload payload, VisibilityFilter filter) {
+    return Payload.wrap(ChangeBlock.filter(payload.toArray(), filter));
+  }
+
   private record Slice(FeedBlock block, long fromOffset, long toOffset)
-      implements SharedBuild<byte[]> {
+      implements SharedBuild<Payload> {
     @Override
     public Retention getRetention() {
       return Retention.SHORT;
@@ -235,7 +246,7 @@ final class FeedBlock implements SharedBuild<byte[]> {
     }
 
     @Override
-    public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
+    public Job<Payload> createJob(@Nullable Stamped<Payload> outdated) {
       long lastEpoch = block.accessLog.getLastEpoch();
       if (block.isDeleted) {
         return new Job<>(lastEpoch, store -> null);
@@ -244,11 +255,11 @@ final class FeedBlock implements SharedBuild<byte[]> {
           block.accessLog.feedRemovals.captureFilter(
               outdated == null ? block.cleanEpoch : outdated.stamp(), fromOffset, toOffset);
       if (outdated != null) {
-        return new Job<>(lastEpoch, store -> ChangeBlock.filter(outdated.value(), filter.get()));
+        return new Job<>(lastEpoch, store -> filterPayload(outdated.value(), filter.get()));
       }
       if (block.rows != null) {
         Supplier<ChangeRows> range = block.rows.captureRows(fromOffset, toOffset);
-        return new Job<>(lastEpoch, store -> range.get().encodeBlock(filter.get()));
+        return new Job<>(lastEpoch, store -> Payload.wrap(range.get().encodeBlock(filter.get())));
       }
       boolean isWholeBlock = toOffset - fromOffset == block.changeCount;
       return new Job<>(
@@ -258,9 +269,10 @@ final class FeedBlock implements SharedBuild<byte[]> {
             if (payload == null) {
               return null;
             }
-            return isWholeBlock
-                ? ChangeBlock.filter(payload, filter.get())
-                : ChangeBlock.merge(List.of(payload), fromOffset, toOffset, filter.get());
+            return Payload.wrap(
+                isWholeBlock
+                    ? ChangeBlock.filter(payload, filter.get())
+                    : ChangeBlock.merge(List.of(payload), fromOffset, toOffset, filter.get()));
           });
     }
   }

@@ -1,5 +1,6 @@
 package io.epochsync.core.team;
 
+import io.epochsync.core.memory.Payload;
 import io.epochsync.protocol.ChangeBlock;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * they take fewer bytes and less time to filter. A span exists only in the cache, where it is
  * stamped like a {@link FeedBlock}.
  */
-final class FeedSpan implements SharedBuild<byte[]> {
+final class FeedSpan implements SharedBuild<Payload> {
   /** Filtering a span takes about as long as filtering this many blocks. */
   private static final int EQUIVALENT_BLOCK_COUNT = 2;
 
@@ -74,14 +75,15 @@ final class FeedSpan implements SharedBuild<byte[]> {
 
   /** The first job evicts the blocks, so that the cache holds their changes once. */
   @Override
-  public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
+  public Job<Payload> createJob(@Nullable Stamped<Payload> outdated) {
     if (blocks.getFirst().isDeleted()) {
       return new Job<>(accessLog.getLastEpoch(), store -> null);
     }
     if (outdated != null) {
       Supplier<VisibilityFilter> filter = captureFilter(outdated.stamp());
       return new Job<>(
-          accessLog.getLastEpoch(), store -> ChangeBlock.filter(outdated.value(), filter.get()));
+          accessLog.getLastEpoch(),
+          store -> FeedBlock.filterPayload(outdated.value(), filter.get()));
     }
     blocks.forEach(cache::discardValue);
     Supplier<VisibilityFilter> filter =
@@ -97,7 +99,7 @@ final class FeedSpan implements SharedBuild<byte[]> {
             }
             payloads.add(payload);
           }
-          return ChangeBlock.merge(payloads, 0, Long.MAX_VALUE, filter.get());
+          return Payload.wrap(ChangeBlock.merge(payloads, 0, Long.MAX_VALUE, filter.get()));
         });
   }
 
@@ -105,8 +107,8 @@ final class FeedSpan implements SharedBuild<byte[]> {
     return accessLog.feedRemovals.captureFilter(cleanEpoch, getStartOffset(), getEndOffset());
   }
 
-  private boolean isCachedAndCurrent(SharedBuild<byte[]> build) {
-    Stamped<byte[]> value = cache.findValue(build);
+  private boolean isCachedAndCurrent(SharedBuild<Payload> build) {
+    Stamped<Payload> value = cache.findValue(build);
     return value != null && value.stamp() >= build.getRequiredStamp();
   }
 }

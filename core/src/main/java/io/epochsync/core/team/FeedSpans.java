@@ -1,5 +1,6 @@
 package io.epochsync.core.team;
 
+import io.epochsync.core.memory.Payload;
 import io.epochsync.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +40,8 @@ final class FeedSpans {
   }
 
   /** Returns the spans, and the blocks that are in none, newest first. */
-  List<SharedBuild<byte[]>> listBuilds() {
-    List<SharedBuild<byte[]>> builds = new ArrayList<>();
+  List<SharedBuild<Payload>> listBuilds() {
+    List<SharedBuild<Payload>> builds = new ArrayList<>();
     for (FeedBlock block : blocks.values()) {
       FeedSpan span = findSpan(block.getStartOffset());
       if (span == null || span.getStartOffset() == block.getStartOffset()) {

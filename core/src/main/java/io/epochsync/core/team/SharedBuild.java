@@ -32,6 +32,9 @@ public interface SharedBuild<T> {
 
   Retention getRetention();
 
-  /** Returns the work that builds the value, which may start from an {@code outdated} one. */
+  /**
+   * Returns the work that builds the value, which may start from an {@code outdated} one. The cache
+   * keeps that readable until the work ends.
+   */
   Job<T> createJob(@Nullable Stamped<T> outdated);
 }

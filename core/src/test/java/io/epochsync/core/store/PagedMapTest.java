@@ -2,6 +2,7 @@ package io.epochsync.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.model.RecordCodec;
 import java.util.Random;
 import java.util.TreeSet;
@@ -13,7 +14,7 @@ final class PagedMapTest {
   private static final long BUDGET_BYTES = 40_000;
 
   private final InMemoryStore rows = new InMemoryStore();
-  private final StateCaches caches = new StateCaches(BUDGET_BYTES, 0, 0);
+  private final StateCaches caches = new StateCaches(new NativeMemory(0), BUDGET_BYTES, 0, 0);
   private CachedStore store;
   private PagedMap<String, RowValue<String>> map;
 

@@ -6,6 +6,7 @@ import static io.epochsync.core.testing.TestReader.describeEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.cursor.PageScope;
+import io.epochsync.core.memory.Payload;
 import io.epochsync.core.store.Table;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
@@ -78,7 +79,7 @@ final class AccessLogTest {
 
   @Test
   void truncationDropsFeedRemovalsAndPlannedBlocks() {
-    SharedBuild<byte[]> planned = selectFirstSegment();
+    SharedBuild<Payload> planned = selectFirstSegment();
     cluster.purgePatient("p1");
     assertThat(readFeedRemovals()).hasSize(1);
 
@@ -93,7 +94,7 @@ final class AccessLogTest {
     List<String> records = listRecords(4);
     records.forEach(record -> cluster.writeRecords(NORTH, "p1", Operation.create(record)));
     cluster.purgePatient("p1", records.get(0));
-    SharedBuild.Job<byte[]> earlyJob = selectFirstSegment().createJob(null);
+    SharedBuild.Job<Payload> earlyJob = selectFirstSegment().createJob(null);
     cluster.purgePatient("p1", records.get(1));
     assertThat(listVisibleRecords(earlyJob)).doesNotContain(records.get(0));
 
@@ -106,13 +107,13 @@ final class AccessLogTest {
     assertThat(readFeedRemovals()).isEmpty();
   }
 
-  private List<String> listVisibleRecords(SharedBuild.Job<byte[]> job) {
-    return ChangeBlock.decode(job.work().apply(replica.getStore()), 0).stream()
+  private List<String> listVisibleRecords(SharedBuild.Job<Payload> job) {
+    return ChangeBlock.decode(job.work().apply(replica.getStore()).toArray(), 0).stream()
         .flatMap(change -> change.operations().listRecords().stream())
         .toList();
   }
 
-  private SharedBuild<byte[]> selectFirstSegment() {
+  private SharedBuild<Payload> selectFirstSegment() {
     return cluster
         .getTeam(NORTH)
         .getFeed()

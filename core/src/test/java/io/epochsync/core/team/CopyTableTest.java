@@ -2,6 +2,7 @@ package io.epochsync.core.team;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Assignment;
@@ -33,7 +34,10 @@ final class CopyTableTest {
 
   private final PatientStorage storage =
       new PatientStorage(
-          new CachedStore(new InMemoryStore(), new StateCaches(0, 0, 0), new ChangeTracker()),
+          new CachedStore(
+              new InMemoryStore(),
+              new StateCaches(new NativeMemory(0), 0, 0, 0),
+              new ChangeTracker()),
           HASHES,
           ContentSizes.DEFAULT,
           () -> 0);

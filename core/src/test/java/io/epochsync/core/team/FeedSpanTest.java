@@ -5,6 +5,7 @@ import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.command.Command;
+import io.epochsync.core.memory.Payload;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
 import io.epochsync.core.testing.TestReplica;
@@ -72,7 +73,7 @@ final class FeedSpanTest {
   @Test
   void truncationDropsTheSpanAndKeepsItsLaterBlocks() {
     cluster.assignPatient("first", SOUTH);
-    SharedBuild<byte[]> span = selectSegment(0, 0).build();
+    SharedBuild<Payload> span = selectSegment(0, 0).build();
     buildSpan();
 
     cluster.commitCommand(NORTH.partition(), new Command.Truncate(NORTH.name(), BLOCK_CHANGES));
@@ -85,10 +86,10 @@ final class FeedSpanTest {
   private List<Event.Change> buildSpan() {
     Feed.Segment segment = selectSegment(0, 0);
     assertThat(segment.endOffset()).isEqualTo(SPAN_CHANGES);
-    SharedBuild.Job<byte[]> job = segment.build().createJob(null);
-    byte[] payload = job.work().apply(replica.getStore());
+    SharedBuild.Job<Payload> job = segment.build().createJob(null);
+    Payload payload = job.work().apply(replica.getStore());
     replica.offerValue(segment.build(), new SharedBuild.Stamped<>(job.stamp(), payload));
-    return ChangeBlock.decode(payload, 0);
+    return ChangeBlock.decode(payload.toArray(), 0);
   }
 
   private long selectEndOffset(long offset, long firstSkippableOffset) {

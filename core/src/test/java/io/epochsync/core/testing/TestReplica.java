@@ -12,6 +12,8 @@ import io.epochsync.core.cursor.PageScope;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.Directory;
+import io.epochsync.core.memory.NativeMemory;
+import io.epochsync.core.memory.Payload;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.partition.Partition;
@@ -111,7 +113,9 @@ public final class TestReplica implements BuildCache, PartitionListener {
   /** Restarts from the last checkpoint and the log. */
   public void reloadPartition() {
     cache.clear();
-    partition = Partition.load(config, store, new StateCaches(0, 0, 0), this, this);
+    partition =
+        Partition.load(
+            config, store, new StateCaches(new NativeMemory(1 << 20), 0, 0, 0), this, this);
     partition.store.attachCaches();
     applyLog();
   }
@@ -150,7 +154,7 @@ public final class TestReplica implements BuildCache, PartitionListener {
       case PagePlan.Notices notices -> () -> FrameCodec.encodeNotices(notices.events());
       case PagePlan.SharedFrame frame -> {
         var payload = prepareBuild(frame.payload());
-        yield () -> new Frame(frame.type(), frame.fromOffset(), payload.get().value());
+        yield () -> new Frame(frame.type(), frame.fromOffset(), payload.get().value().toArray());
       }
     };
   }
@@ -174,17 +178,17 @@ public final class TestReplica implements BuildCache, PartitionListener {
   }
 
   @Override
-  public SharedBuild.Stamped<byte[]> findValue(SharedBuild<byte[]> build) {
+  public SharedBuild.Stamped<Payload> findValue(SharedBuild<Payload> build) {
     return findCached(build);
   }
 
   @Override
-  public void offerValue(SharedBuild<byte[]> build, SharedBuild.Stamped<byte[]> value) {
+  public void offerValue(SharedBuild<Payload> build, SharedBuild.Stamped<Payload> value) {
     cache.put(build.getKey(), value);
   }
 
   @Override
-  public void discardValue(SharedBuild<byte[]> build) {
+  public void discardValue(SharedBuild<Payload> build) {
     cache.remove(build.getKey());
   }
 

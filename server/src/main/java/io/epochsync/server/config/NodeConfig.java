@@ -214,6 +214,7 @@ public record NodeConfig(
       int requestsPerSecondPerDevice,
       int inFlightRequestMegabytes,
       int inFlightResponseMegabytes,
+      int cacheMegabytes,
       int readTimeoutSeconds,
       int writeTimeoutSeconds,
       int idleTimeoutSeconds,
@@ -224,6 +225,7 @@ public record NodeConfig(
     private static final int HEAP_BYTES_PER_CONNECTION = 64 << 10;
     private static final int MIN_BUDGET_MEGABYTES = 16;
     private static final int MIN_HEAP_MEGABYTES = 384;
+    private static final int MAX_CACHE_MEGABYTES = 1 << 20;
     private static final int MAX_TIMEOUT_SECONDS = 86_400;
 
     public Limits {
@@ -235,6 +237,7 @@ public record NodeConfig(
           inFlightRequestMegabytes,
           inFlightRequestMegabytes == 0 ? 0 : MIN_BUDGET_MEGABYTES);
       requireAtLeast("limits.inFlightResponseMegabytes", inFlightResponseMegabytes, 0);
+      requireRange("limits.cacheMegabytes", cacheMegabytes, 0, MAX_CACHE_MEGABYTES);
       requireRange("limits.readTimeoutSeconds", readTimeoutSeconds, 1, MAX_TIMEOUT_SECONDS);
       requireRange("limits.writeTimeoutSeconds", writeTimeoutSeconds, 1, MAX_TIMEOUT_SECONDS);
       requireRange("limits.idleTimeoutSeconds", idleTimeoutSeconds, 1, MAX_TIMEOUT_SECONDS);
@@ -259,8 +262,21 @@ public record NodeConfig(
           : Math.min(descriptorShare, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
     }
 
-    /** Returns the pool for a heap of {@code heapBytes}, or throws {@link ConfigException}. */
-    public MemoryPool createMemoryPool(long heapBytes) {
+    /** By default, the cache shrinks so that the heap and it leave a quarter of the machine. */
+    private long selectCacheBytes(long heapBytes, long machineBytes) {
+      return cacheMegabytes > 0
+          ? (long) cacheMegabytes << 20
+          : Math.clamp(
+              machineBytes * 3 / 4 - heapBytes,
+              heapBytes / 8,
+              MemoryPool.getDefaultCacheBytes(heapBytes));
+    }
+
+    /**
+     * Returns the pool for a heap of {@code heapBytes} on a machine or in a container with {@code
+     * machineBytes}, or throws {@link ConfigException}.
+     */
+    public MemoryPool createMemoryPool(long heapBytes, long machineBytes) {
       String heapDescription = "the maximum heap size is " + (heapBytes >> 20) + " MiB";
       if (heapBytes >> 20 < MIN_HEAP_MEGABYTES) {
         throw new ConfigException(
@@ -273,6 +289,7 @@ public record NodeConfig(
       overrides.put(MemoryGrant.REQUESTS, (long) inFlightRequestMegabytes << 20);
       overrides.put(MemoryGrant.RESPONSES, (long) inFlightResponseMegabytes << 20);
       overrides.values().removeIf(byteCount -> byteCount == 0);
+      overrides.put(MemoryGrant.CACHE, selectCacheBytes(heapBytes, machineBytes));
       MemoryPool pool = new MemoryPool(heapBytes, overrides);
       long excessBytes = -pool.getGrantedBytes(MemoryGrant.BLOCKS);
       if (excessBytes > 0) {

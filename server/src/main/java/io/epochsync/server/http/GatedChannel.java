@@ -3,12 +3,12 @@ package io.epochsync.server.http;
 import static java.util.Objects.requireNonNull;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Frame;
 import io.epochsync.server.json.GatedJson;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -114,12 +114,12 @@ final class GatedChannel implements ResponseChannel {
     }
   }
 
-  private void sendFrames(Transmission transmission, List<Frame> frames) {
-    Deque<ByteBuffer> buffers = new ArrayDeque<>(2 * frames.size() + 4);
+  private void sendFrames(Transmission transmission, List<PageFrame> frames) {
+    Deque<OutputPart> buffers = new ArrayDeque<>(2 * frames.size() + 4);
     long recordBytes = 0;
-    for (Frame frame : frames) {
-      buffers.add(ByteBuffer.wrap(frame.encodeHeader()));
-      buffers.add(ByteBuffer.wrap(frame.payload()));
+    for (PageFrame frame : frames) {
+      buffers.add(OutputPart.of(frame.encodeHeader()));
+      buffers.add(OutputPart.of(frame.payload()));
       recordBytes += frame.type() == Frame.Type.NOTICES ? 0 : frame.getByteCount();
     }
     if (recordBytes <= MAX_URGENT_PAGE_BYTES) {
@@ -149,6 +149,10 @@ final class GatedChannel implements ResponseChannel {
         (_, _) ->
             connection.execute(
                 () -> {
+                  // The payloads of a finished transmission can be freed while they are encoded.
+                  if (transmission != current) {
+                    return;
+                  }
                   encoding.join();
                   if (json.hasEncodedText()) {
                     writeJson(transmission, json);
@@ -159,15 +163,15 @@ final class GatedChannel implements ResponseChannel {
   private void writeJson(Transmission transmission, GatedJson json) {
     int maxBytes = connection.getWriter().getSliceLimit() - MAX_FRAMING_BYTES;
     // The first chunk, which has the removals, does not wait for the egress window.
-    writeChunk(
-        transmission,
-        json.takeChunk(isCurrentStarted ? maxBytes : Math.min(maxBytes, MAX_URGENT_PAGE_BYTES)),
-        json);
+    Deque<OutputPart> buffers = new ArrayDeque<>();
+    json.takeChunk(isCurrentStarted ? maxBytes : Math.min(maxBytes, MAX_URGENT_PAGE_BYTES))
+        .forEach(buffer -> buffers.add(OutputPart.of(buffer)));
+    writeChunk(transmission, buffers, json);
   }
 
   /** Writes {@code buffers} as one chunk. {@code json} is null for binary frames. */
   private void writeChunk(
-      Transmission transmission, Deque<ByteBuffer> buffers, @Nullable GatedJson json) {
+      Transmission transmission, Deque<OutputPart> buffers, @Nullable GatedJson json) {
     if (transmission != current) {
       return;
     }
@@ -197,21 +201,20 @@ final class GatedChannel implements ResponseChannel {
         .writeGuarded(new ResponseWriter.Output(buffers, guard, isComplete, onWritten));
   }
 
-  private void addFraming(Deque<ByteBuffer> buffers, String contentType) {
+  private void addFraming(Deque<OutputPart> buffers, String contentType) {
     long byteCount = ResponseWriter.countBytes(buffers);
     server.metrics().countGatedBytes(byteCount);
     buffers.addFirst(
-        ByteBuffer.wrap(
-            (Long.toHexString(byteCount) + "\r\n").getBytes(StandardCharsets.US_ASCII)));
-    buffers.add(ByteBuffer.wrap(CHUNK_END));
+        OutputPart.of((Long.toHexString(byteCount) + "\r\n").getBytes(StandardCharsets.US_ASCII)));
+    buffers.add(OutputPart.of(CHUNK_END));
     if (!isHeadWritten) {
       isHeadWritten = true;
       buffers.addFirst(
-          ByteBuffer.wrap(
+          OutputPart.of(
               exchange.startResponse(200, contentType, "transfer-encoding: chunked\r\n")));
     }
     if (isEnded) {
-      buffers.add(ByteBuffer.wrap(LAST_CHUNK));
+      buffers.add(OutputPart.of(LAST_CHUNK));
     }
   }
 

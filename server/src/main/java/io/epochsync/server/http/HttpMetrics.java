@@ -2,6 +2,7 @@ package io.epochsync.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
@@ -88,13 +89,13 @@ final class HttpMetrics {
     gatedBytes.increment(byteCount);
   }
 
-  void countPage(List<Frame> frames) {
-    for (Frame frame : frames) {
+  void countPage(List<PageFrame> frames) {
+    for (PageFrame frame : frames) {
       if (frame.type() == Frame.Type.PAGE_END) {
-        (FrameCodec.decodePageEnd(frame, List.of()).hasMore() ? partialPages : finalPages)
+        (FrameCodec.decodePageEnd(frame.toFrame(), List.of()).hasMore() ? partialPages : finalPages)
             .increment();
       } else if (frame.type() == Frame.Type.NOTICES) {
-        FrameCodec.decodeEvents(frame).forEach(this::countNotice);
+        FrameCodec.decodeEvents(frame.toFrame()).forEach(this::countNotice);
       }
     }
   }

@@ -5,7 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
-import java.nio.ByteBuffer;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -37,7 +37,7 @@ final class ResponseWriter {
    *     closes first
    */
   record Output(
-      Deque<ByteBuffer> buffers,
+      Deque<OutputPart> buffers,
       @Nullable BooleanSupplier guard,
       boolean endsPage,
       Runnable onWritten) {}
@@ -50,19 +50,19 @@ final class ResponseWriter {
     deadline = new Deadline(channel.eventLoop());
   }
 
-  static long countBytes(Collection<ByteBuffer> buffers) {
+  static long countBytes(Collection<OutputPart> buffers) {
     long byteCount = 0;
-    for (ByteBuffer buffer : buffers) {
-      byteCount += buffer.remaining();
+    for (OutputPart buffer : buffers) {
+      byteCount += buffer.getRemainingBytes();
     }
     return byteCount;
   }
 
   /** Writes {@code parts}, which have no record data. */
   void writeUnguarded(Runnable onWritten, byte[]... parts) {
-    Deque<ByteBuffer> buffers = new ArrayDeque<>(parts.length);
+    Deque<OutputPart> buffers = new ArrayDeque<>(parts.length);
     for (byte[] part : parts) {
-      buffers.add(ByteBuffer.wrap(part));
+      buffers.add(OutputPart.of(part));
     }
     long byteCount = countBytes(buffers);
     writeSlice(
@@ -155,16 +155,20 @@ final class ResponseWriter {
     output.onWritten.run();
   }
 
-  private ByteBuf copySlice(Deque<ByteBuffer> buffers, int byteCount) {
+  private ByteBuf copySlice(Deque<OutputPart> buffers, int byteCount) {
     ByteBuf slice = channel.alloc().directBuffer(byteCount, byteCount);
-    ByteBuffer target = slice.internalNioBuffer(0, byteCount);
-    while (target.hasRemaining()) {
-      ByteBuffer source = buffers.element();
-      int length = Math.min(source.remaining(), target.remaining());
-      target.put(source.array(), source.position(), length);
-      if (!source.position(source.position() + length).hasRemaining()) {
-        buffers.remove();
+    MemorySegment target = MemorySegment.ofBuffer(slice.internalNioBuffer(0, byteCount));
+    try {
+      for (int offset = 0; offset < byteCount; ) {
+        offset += buffers.element().drainTo(target, offset);
+        if (buffers.element().getRemainingBytes() == 0) {
+          buffers.remove();
+        }
       }
+    } catch (IllegalStateException e) {
+      slice.release();
+      resetConnection(ResetCause.INTERNAL_ERROR);
+      throw e;
     }
     return slice.writerIndex(byteCount);
   }

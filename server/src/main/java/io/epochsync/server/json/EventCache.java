@@ -3,6 +3,8 @@ package io.epochsync.server.json;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import io.epochsync.cluster.api.PageFrame;
+import io.epochsync.core.memory.Payload;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
@@ -24,7 +26,7 @@ public final class EventCache {
   /** Bounds how long the text of purged data stays in memory. */
   private static final Duration LIFETIME = Duration.ofMinutes(1);
 
-  private final Cache<byte[], EncodedEvents> texts;
+  private final Cache<Payload, EncodedEvents> texts;
 
   /**
    * All events of a payload, each preceded by a comma.
@@ -50,7 +52,7 @@ public final class EventCache {
             .expireAfterWrite(LIFETIME)
             .maximumWeight(capacityBytes)
             .weigher(
-                (byte[] _, EncodedEvents events) ->
+                (Payload _, EncodedEvents events) ->
                     events.text.length + events.offsets.length * (Long.BYTES + Integer.BYTES))
             .build();
   }
@@ -62,17 +64,17 @@ public final class EventCache {
   /**
    * Returns the events of {@code frame}, each preceded by a comma. The bytes must not be modified.
    */
-  ByteBuffer getEvents(Frame frame) {
+  ByteBuffer getEvents(PageFrame frame) {
     EncodedEvents events =
-        frame.type() == Frame.Type.NOTICES || frame.payload().length < MIN_PAYLOAD_BYTES
+        frame.type() == Frame.Type.NOTICES || frame.payload().getLength() < MIN_PAYLOAD_BYTES
             ? encodeEvents(frame)
             : texts.get(frame.payload(), _ -> encodeEvents(frame));
     return events.sliceFrom(frame.fromOffset());
   }
 
-  private static EncodedEvents encodeEvents(Frame frame) {
-    List<? extends Event> events =
-        FrameCodec.decodeEvents(new Frame(frame.type(), 0, frame.payload()));
+  private static EncodedEvents encodeEvents(PageFrame shared) {
+    Frame frame = new Frame(shared.type(), 0, shared.payload().toArray());
+    List<? extends Event> events = FrameCodec.decodeEvents(frame);
     JsonOutput output = new JsonOutput(EventWriter.estimateBytes(frame));
     long[] offsets = new long[events.size()];
     int[] starts = new int[events.size() + 1];

@@ -1,7 +1,7 @@
 package io.epochsync.server.json;
 
 import io.epochsync.cluster.api.GatedResponse;
-import io.epochsync.protocol.Frame;
+import io.epochsync.cluster.api.PageFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,7 +35,7 @@ public final class GatedJson {
   /** Returns whether encoding costs less than a handoff to another thread. */
   public boolean isSmall() {
     return response instanceof GatedResponse.Frames page
-        && page.frames().stream().mapToLong(Frame::getByteCount).sum() <= MAX_SMALL_PAGE_BYTES;
+        && page.frames().stream().mapToLong(PageFrame::getByteCount).sum() <= MAX_SMALL_PAGE_BYTES;
   }
 
   /** Returns whether the last chunk has been taken. */
@@ -74,7 +74,7 @@ public final class GatedJson {
     return chunk;
   }
 
-  private void encodeFrames(List<Frame> frames) {
+  private void encodeFrames(List<PageFrame> frames) {
     if (nextFrameIndex == 0) {
       buffers.add(ByteBuffer.wrap(EventWriter.encodePageStart()));
     }
@@ -89,7 +89,7 @@ public final class GatedJson {
       }
     }
     if (nextFrameIndex == frames.size() - 1) {
-      addEnd(EventWriter.encodePageEnd(frames.getLast()));
+      addEnd(EventWriter.encodePageEnd(frames.getLast().toFrame()));
     }
   }
 

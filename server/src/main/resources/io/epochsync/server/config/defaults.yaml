@@ -21,6 +21,7 @@ limits:
   requestsPerSecondPerDevice: 5000
   inFlightRequestMegabytes: 0
   inFlightResponseMegabytes: 0
+  cacheMegabytes: 0
   readTimeoutSeconds: 30
   writeTimeoutSeconds: 30
   idleTimeoutSeconds: 300

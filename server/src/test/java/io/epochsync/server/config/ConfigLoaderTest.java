@@ -25,10 +25,23 @@ class ConfigLoaderTest {
     assertThat(config.cors().allowedOrigins()).isEmpty();
     assertThat(config.limits().getQuotas()).isEqualTo(DataPlaneConfig.Quotas.DEFAULT);
 
-    MemoryPool memory = config.limits().createMemoryPool(400 << 20);
+    MemoryPool memory = config.limits().createMemoryPool(400 << 20, 16L << 30);
     assertThat(config.toClusterConfig(memory).control()).isEqualTo(ControlConfig.DEFAULT);
     assertThat(config.toClusterConfig(memory).consensus().snapshotBytesPerSecond())
         .isEqualTo(7 << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 6144, 4608", "0, 10240, 2048", "0, 12288, 1536", "5000, 12288, 5000"})
+  void cacheFitsBesideTheHeapUnlessItIsConfigured(
+      int cacheMegabytes, long heapMegabytes, long expectedMegabytes, @TempDir Path directory)
+      throws IOException {
+    MemoryPool memory =
+        TestConfig.load(directory, Map.of("limits", Map.of("cacheMegabytes", cacheMegabytes)))
+            .limits()
+            .createMemoryPool(heapMegabytes << 20, 16L << 30);
+
+    assertThat(memory.getGrantedBytes(MemoryGrant.CACHE)).isEqualTo(expectedMegabytes << 20);
   }
 
   @Test
@@ -37,11 +50,11 @@ class ConfigLoaderTest {
         TestConfig.load(directory, Map.of("limits", Map.of("inFlightRequestMegabytes", 64)))
             .limits();
 
-    assertThatThrownBy(() -> limits.createMemoryPool(256 << 20))
+    assertThatThrownBy(() -> limits.createMemoryPool(256 << 20, 16L << 30))
         .hasMessageStartingWith("the maximum heap size is 256 MiB, expected at least 384 MiB");
-    assertThatThrownBy(() -> limits.createMemoryPool(400 << 20))
+    assertThatThrownBy(() -> limits.createMemoryPool(400 << 20, 16L << 30))
         .hasMessageContaining("exceed the memory pool by 33 MiB");
-    assertThat(limits.createMemoryPool(1 << 30).getGrantedBytes(MemoryGrant.REQUESTS))
+    assertThat(limits.createMemoryPool(1 << 30, 16L << 30).getGrantedBytes(MemoryGrant.REQUESTS))
         .isEqualTo(64 << 20);
   }
 

@@ -79,7 +79,7 @@ final class TestServer implements AutoCloseable {
                 tls == null ? null : tls::getApiContext,
                 registry,
                 workers,
-                config.limits().createMemoryPool(1L << 30),
+                config.limits().createMemoryPool(1L << 30, 16L << 30),
                 () -> List.of("https://Node-1.example:443")));
     address = server.listen(config.client().listen());
   }

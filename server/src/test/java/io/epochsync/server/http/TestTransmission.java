@@ -3,6 +3,7 @@ package io.epochsync.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.Transmission;
 import io.epochsync.core.testing.Conditions;
 import io.epochsync.protocol.ByteWriter;
@@ -32,6 +33,7 @@ final class TestTransmission implements Transmission {
     page =
         new GatedResponse.Frames(
             Stream.concat(frames.stream(), Stream.of(FrameCodec.encodePageEnd("cursor", !isLast)))
+                .map(PageFrame::of)
                 .toList(),
             isLast);
   }
@@ -107,7 +109,9 @@ final class TestTransmission implements Transmission {
 
   byte[] encodeFrames() {
     ByteWriter writer = new ByteWriter();
-    page.frames().forEach(frame -> writer.writeRaw(frame.encodeHeader()).writeRaw(frame.payload()));
+    page.frames()
+        .forEach(
+            frame -> writer.writeRaw(frame.encodeHeader()).writeRaw(frame.payload().toArray()));
     return writer.toByteArray();
   }
 }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.epochsync.cluster.api.PageFrame;
+import io.epochsync.core.memory.NativeMemory;
+import io.epochsync.core.memory.Payload;
 import io.epochsync.protocol.ChangeBlock;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
@@ -35,11 +38,11 @@ class EventCacheTest {
                         Operations.of(Operation.update("r", Field.of("f", "" + random.nextLong()))),
                         2 * index))
             .toList();
-    byte[] payload = ChangeBlock.encode(changes);
+    Payload payload = Payload.wrap(ChangeBlock.encode(changes)).copyInto(new NativeMemory(1 << 20));
     EventCache cache = new EventCache(1 << 20);
-    byte[] sharedText = cache.getEvents(new Frame(Frame.Type.CHANGES, 150, payload)).array();
+    byte[] sharedText = cache.getEvents(new PageFrame(Frame.Type.CHANGES, 150, payload)).array();
     for (long fromOffset : new long[] {0, 1, 2, 77, 198, 199, 500}) {
-      ByteBuffer text = cache.getEvents(new Frame(Frame.Type.CHANGES, fromOffset, payload));
+      ByteBuffer text = cache.getEvents(new PageFrame(Frame.Type.CHANGES, fromOffset, payload));
       assertThat(text.array()).isSameAs(sharedText);
       JsonNode events =
           new JsonMapper().readTree("[null" + StandardCharsets.UTF_8.decode(text) + "]");

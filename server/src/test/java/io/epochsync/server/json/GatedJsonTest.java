@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ChangeBlock;
 import io.epochsync.protocol.Event;
@@ -35,7 +36,8 @@ class GatedJsonTest {
       frames.add(FrameCodec.encodeState(new Event.State("p" + index, 1, true, true, 1, records)));
     }
     frames.add(FrameCodec.encodePageEnd("cursor", false));
-    GatedResponse page = new GatedResponse.Frames(frames, true);
+    GatedResponse page =
+        new GatedResponse.Frames(frames.stream().map(PageFrame::of).toList(), true);
     byte[] expected = encodeText(page, () -> Integer.MAX_VALUE);
     assertThat(new JsonMapper().readTree(expected).get("events")).hasSize(30);
     Random random = new Random(1);

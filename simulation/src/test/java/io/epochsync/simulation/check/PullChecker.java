@@ -1,6 +1,7 @@
 package io.epochsync.simulation.check;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.ApiException;
@@ -46,7 +47,8 @@ final class PullChecker implements ResponseChecker {
 
   @Override
   public FenceChecker checkResponse(GatedResponse response) {
-    List<Frame> frames = ((GatedResponse.Frames) response).frames();
+    List<Frame> frames =
+        ((GatedResponse.Frames) response).frames().stream().map(PageFrame::toFrame).toList();
     FenceChecker fence = new FenceChecker(checkers, this);
     state = cursor == null ? new ReaderState() : statesByCursor.get(cursor).copy();
     boolean hasData = false;

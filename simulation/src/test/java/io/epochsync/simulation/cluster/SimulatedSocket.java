@@ -1,12 +1,12 @@
 package io.epochsync.simulation.cluster;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.consensus.simulated.SimulatedEventLoop;
 import io.epochsync.protocol.ApiException;
-import io.epochsync.protocol.Frame;
 import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.check.FenceChecker;
 import io.epochsync.simulation.check.ResponseChecker;
@@ -46,7 +46,7 @@ public final class SimulatedSocket implements ResponseChannel {
 
   private static final class Transfer {
     final Transmission transmission;
-    final GatedResponse response;
+    GatedResponse response;
     final FenceChecker fence;
     final int byteCount;
     int writtenBytes;
@@ -61,7 +61,7 @@ public final class SimulatedSocket implements ResponseChannel {
       byteCount =
           switch (response) {
             case GatedResponse.Frames page ->
-                page.frames().stream().mapToInt(Frame::getByteCount).sum();
+                page.frames().stream().mapToInt(PageFrame::getByteCount).sum();
             case GatedResponse.Patient patient -> patient.records().getByteCount();
             case GatedResponse.HeldWrite write -> write.review().held().operations().getByteCount();
           };
@@ -185,6 +185,13 @@ public final class SimulatedSocket implements ResponseChannel {
     lastProgressMillis = scheduler.getTimeMillis();
     if (transfer.writtenBytes == transfer.byteCount) {
       openCheckCount = 0;
+      // The node must keep the payloads until now, and may free them afterwards.
+      if (transfer.response instanceof GatedResponse.Frames page) {
+        transfer.response =
+            new GatedResponse.Frames(
+                page.frames().stream().map(PageFrame::toFrame).map(PageFrame::of).toList(),
+                page.isLast());
+      }
       checker.recordWritten();
       transfer.transmission.onWritten();
     }

@@ -1,6 +1,7 @@
 package io.epochsync.simulation.workload;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.ApiException;
@@ -42,8 +43,8 @@ public final class DirectReader {
           @Override
           public void onResponse(GatedResponse response) {
             GatedResponse.Frames page = (GatedResponse.Frames) response;
-            pages.add(page.frames());
-            cursor = readCursor(page.frames());
+            pages.add(page.frames().stream().map(PageFrame::toFrame).toList());
+            cursor = readCursor(pages.getLast());
             if (page.isLast()) {
               end.complete(null);
             }

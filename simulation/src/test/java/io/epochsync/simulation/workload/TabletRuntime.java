@@ -9,6 +9,7 @@ import io.epochsync.client.runtime.Scheduler;
 import io.epochsync.client.runtime.Transport;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.ApiException;
@@ -199,7 +200,7 @@ final class TabletRuntime implements Transport, Scheduler {
         hasHeaders = true;
         handler.onHeaders(200, null);
       }
-      for (Frame frame : page.frames()) {
+      for (Frame frame : page.frames().stream().map(PageFrame::toFrame).toList()) {
         handler.onData(ByteBuffer.wrap(frame.encodeHeader()));
         handler.onData(ByteBuffer.wrap(frame.payload()));
       }

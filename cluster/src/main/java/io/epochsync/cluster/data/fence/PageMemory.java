@@ -3,12 +3,14 @@ package io.epochsync.cluster.data.fence;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.memory.Payload;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
-import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -41,7 +43,7 @@ public final class PageMemory {
   private final long timeoutMillis;
   private final SizeClass smallResponses;
   private final SizeClass largeResponses;
-  private final IdentityHashMap<byte[], Integer> pinCounts = new IdentityHashMap<>();
+  private final IdentityHashMap<Payload, Integer> pinCounts = new IdentityHashMap<>();
   private final Map<Reservation, Reader> readers = new LinkedHashMap<>();
   private long usedBytes;
   private boolean isCheckScheduled;
@@ -105,7 +107,8 @@ public final class PageMemory {
   /** The memory of one response. Its holder must release it, or pass it to the send gate. */
   public final class Reservation {
     private final Demand demand;
-    private List<byte[]> payloads = List.of();
+    private List<Payload> payloads = List.of();
+    private final List<Payload> retainedPayloads = new ArrayList<>();
     private long unsharedBytes;
     private boolean isReleased;
 
@@ -122,9 +125,10 @@ public final class PageMemory {
      */
     void pinResponse(GatedResponse response, LongSupplier stalledMillis, Runnable abort) {
       payloads = listPayloads(response);
-      for (byte[] payload : payloads) {
-        if (payload.length < MIN_TRACKED_BYTES || pinCounts.merge(payload, 1, Integer::sum) == 1) {
-          usedBytes += payload.length;
+      for (Payload payload : payloads) {
+        if (payload.getLength() < MIN_TRACKED_BYTES
+            || pinCounts.merge(payload, 1, Integer::sum) == 1) {
+          usedBytes += payload.getLength();
         }
       }
       unsharedBytes -= demand.payloadBytes;
@@ -135,20 +139,30 @@ public final class PageMemory {
       scheduleGrants();
     }
 
+    /** Keeps {@code payload} readable until {@link #release}, even if the cache evicts it. */
+    public void retainPayload(Payload payload) {
+      if (!isReleased) {
+        payload.retain();
+        retainedPayloads.add(payload);
+      }
+    }
+
     /** Frees the memory. Further calls have no effect. */
     public void release() {
       if (isReleased) {
         return;
       }
       isReleased = true;
-      for (byte[] payload : payloads) {
-        if (payload.length < MIN_TRACKED_BYTES
+      for (Payload payload : payloads) {
+        if (payload.getLength() < MIN_TRACKED_BYTES
             || pinCounts.computeIfPresent(payload, (_, count) -> count == 1 ? null : count - 1)
                 == null) {
-          usedBytes -= payload.length;
+          usedBytes -= payload.getLength();
         }
       }
       payloads = List.of();
+      retainedPayloads.forEach(Payload::release);
+      retainedPayloads.clear();
       usedBytes -= unsharedBytes;
       getSizeClass(demand).reservedBytes -= demand.getTotalBytes();
       readers.remove(this);
@@ -253,12 +267,15 @@ public final class PageMemory {
     return demand.getTotalBytes() >= MIN_TRACKED_BYTES;
   }
 
-  private static List<byte[]> listPayloads(GatedResponse response) {
+  private static List<Payload> listPayloads(GatedResponse response) {
     return switch (response) {
-      case GatedResponse.Frames page -> page.frames().stream().map(Frame::payload).toList();
-      case GatedResponse.Patient patient -> List.of(patient.records().getBytes());
+      case GatedResponse.Frames page -> page.frames().stream().map(PageFrame::payload).toList();
+      case GatedResponse.Patient patient -> List.of(Payload.wrap(patient.records().getBytes()));
       case GatedResponse.HeldWrite held ->
-          held.review().listRecordData().stream().map(Operations::getBytes).toList();
+          held.review().listRecordData().stream()
+              .map(Operations::getBytes)
+              .map(Payload::wrap)
+              .toList();
     };
   }
 }

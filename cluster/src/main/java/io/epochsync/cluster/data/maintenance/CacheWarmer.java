@@ -5,6 +5,7 @@ import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.PagePlanner;
+import io.epochsync.core.memory.Payload;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.Team;
@@ -38,7 +39,7 @@ public final class CacheWarmer {
 
   private final DataContext context;
   private final Deque<Target> remainingTeams = new ArrayDeque<>();
-  private final Deque<SharedBuild<byte[]>> remainingBuilds = new ArrayDeque<>();
+  private final Deque<SharedBuild<Payload>> remainingBuilds = new ArrayDeque<>();
   private Map<Team, Target> targets = new LinkedHashMap<>();
   private long lastPassMillis;
   private int remainingPacedBuilds;
@@ -123,7 +124,7 @@ public final class CacheWarmer {
     remainingBuilds.clear();
     remainingBuilds.addAll(PagePlanner.listGainedStates(target.team));
     if (!isInWave) {
-      List<SharedBuild<byte[]>> blocks = target.team.getFeed().listSealedBlocks();
+      List<SharedBuild<Payload>> blocks = target.team.getFeed().listSealedBlocks();
       remainingBuilds.addAll(
           target.defersOldBlocks ? blocks.subList(0, blocks.size() / 2) : blocks);
     }
@@ -153,7 +154,7 @@ public final class CacheWarmer {
     } else if (context.isUnderBulkLoad() || context.host.getLogStatus().isReplaying()) {
       context.loop.schedule(BUSY_DELAY_MILLIS, () -> runStep(target, accessEpoch));
     } else {
-      List<SharedBuild<byte[]>> builds =
+      List<SharedBuild<Payload>> builds =
           Stream.generate(remainingBuilds::remove)
               .limit(Math.min(getStepLimit(target), remainingBuilds.size()))
               .toList();

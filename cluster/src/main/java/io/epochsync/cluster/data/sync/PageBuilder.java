@@ -2,12 +2,15 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.PagePlan;
+import io.epochsync.core.memory.Payload;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.team.SharedBuild;
 import io.epochsync.protocol.Frame;
@@ -27,10 +30,12 @@ final class PageBuilder {
   private final PagePlan plan;
 
   /** The frames of the first parts, as far as {@link #buildFromCache} has found them. */
-  private final List<Frame> cachedFrames = new ArrayList<>();
+  private final List<PageFrame> cachedFrames = new ArrayList<>();
+
+  private PageMemory.@Nullable Reservation memory;
 
   /** A page without its last frame. */
-  record BuiltPage(PagePlan plan, List<Frame> frames, Cursor cursor) {}
+  record BuiltPage(PagePlan plan, List<PageFrame> frames, Cursor cursor) {}
 
   PageBuilder(DataContext context, PartitionReplica replica, PagePlan plan) {
     this.context = context;
@@ -41,13 +46,22 @@ final class PageBuilder {
   /** Returns the page if it needs no background job, or null. Call it at most once. */
   @Nullable BuiltPage buildFromCache() {
     for (PagePlan.Part part : plan.parts()) {
-      Frame frame = findFrame(part);
+      PageFrame frame = findFrame(part);
       if (frame == null) {
         return null;
       }
       cachedFrames.add(frame);
     }
     return plan.chunk() == null ? new BuiltPage(plan, cachedFrames, plan.cursor()) : null;
+  }
+
+  /**
+   * Keeps the payloads that were found in this task, and all later ones, until {@code reservation}
+   * ends.
+   */
+  void pinPayloads(PageMemory.Reservation reservation) {
+    memory = reservation;
+    cachedFrames.forEach(frame -> reservation.retainPayload(frame.payload()));
   }
 
   /** Returns whether every part that is not cached is a short range of the feed. */
@@ -65,7 +79,7 @@ final class PageBuilder {
   CompletableFuture<Optional<BuiltPage>> build() {
     EventLoop.Priority priority =
         plan.isResync() ? EventLoop.Priority.BULK_READ : EventLoop.Priority.READ;
-    SharedBuilds.Batch<byte[]> batch = context.builds.new Batch<>(replica.store, priority);
+    SharedBuilds.Batch<Payload> batch = context.builds.new Batch<>(replica.store, priority);
     CompletableFuture<Optional<BuiltPage>> page =
         Futures.callAll(
                 plan.parts().subList(cachedFrames.size(), plan.parts().size()),
@@ -95,31 +109,31 @@ final class PageBuilder {
                             cut ->
                                 new BuiltPage(
                                     plan,
-                                    Lists.append(built.frames, cut.frame()),
+                                    Lists.append(built.frames, PageFrame.of(cut.frame())),
                                     Objects.requireNonNullElse(
                                         cut.unfinishedCursor(), plan.cursor())))));
   }
 
-  private @Nullable Frame findFrame(PagePlan.Part part) {
+  private @Nullable PageFrame findFrame(PagePlan.Part part) {
     return switch (part) {
-      case PagePlan.Notices notices -> FrameCodec.encodeNotices(notices.events());
+      case PagePlan.Notices notices -> PageFrame.of(FrameCodec.encodeNotices(notices.events()));
       case PagePlan.SharedFrame shared -> {
-        SharedBuild.Stamped<byte[]> payload = context.builds.findCurrent(shared.payload());
+        SharedBuild.Stamped<Payload> payload = context.builds.findCurrent(shared.payload());
         yield payload == null ? null : createFrame(shared, payload);
       }
     };
   }
 
   /** A whole block gets a job of its own, because it takes as long as many states or slices. */
-  private CompletableFuture<Optional<Frame>> loadFrame(
-      PagePlan.Part part, SharedBuilds.Batch<byte[]> batch, EventLoop.Priority priority) {
+  private CompletableFuture<Optional<PageFrame>> loadFrame(
+      PagePlan.Part part, SharedBuilds.Batch<Payload> batch, EventLoop.Priority priority) {
     if (!(part instanceof PagePlan.SharedFrame shared)) {
       return completedFuture(Optional.ofNullable(findFrame(part)));
     }
     boolean isWholeBlock =
         shared.type() == Frame.Type.CHANGES
             && shared.payload().getRetention() != SharedBuild.Retention.SHORT;
-    CompletableFuture<Optional<SharedBuild.Stamped<byte[]>>> payload =
+    CompletableFuture<Optional<SharedBuild.Stamped<Payload>>> payload =
         isWholeBlock
             ? context.builds.load(replica.store, shared.payload(), priority)
             : batch.load(shared.payload());
@@ -142,8 +156,10 @@ final class PageBuilder {
             });
   }
 
-  private static Frame createFrame(
-      PagePlan.SharedFrame shared, SharedBuild.Stamped<byte[]> payload) {
-    return new Frame(shared.type(), shared.fromOffset(), payload.value());
+  private PageFrame createFrame(PagePlan.SharedFrame shared, SharedBuild.Stamped<Payload> payload) {
+    if (memory != null) {
+      memory.retainPayload(payload.value());
+    }
+    return new PageFrame(shared.type(), shared.fromOffset(), payload.value());
   }
 }

@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.sync;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataContext;
@@ -14,7 +15,6 @@ import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Event;
-import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
 import io.epochsync.protocol.PullRequest;
 import java.util.List;
@@ -94,10 +94,10 @@ record Pull(
   /** Removes the team from a tablet that has a cursor, and refuses any other. */
   void deny(DataContext context, Event.RemoveReason reason, StartPosition position) {
     if (position.hasCursor()) {
-      List<Frame> frames =
+      List<PageFrame> frames =
           List.of(
-              FrameCodec.encodeNotices(List.of(new Event.RemoveTeam(reason))),
-              FrameCodec.encodePageEnd(null, false));
+              PageFrame.of(FrameCodec.encodeNotices(List.of(new Event.RemoveTeam(reason)))),
+              PageFrame.of(FrameCodec.encodePageEnd(null, false)));
       new GatedTransmission(
               context, new GatedResponse.Frames(frames, true), null, channel, NO_CONTINUATION)
           .start();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.GatedTransmission;
@@ -23,7 +24,6 @@ import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Event;
-import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
 import java.util.List;
 import java.util.Optional;
@@ -276,7 +276,7 @@ final class PullSession implements GatedTransmission.Sender {
     PageBuilder.BuiltPage cached = builder.buildFromCache();
     AdmissionQueue queue = planner.selectQueue(plan);
     if (cached != null) {
-      reserveMemory(plan);
+      reserveMemory(plan, builder);
       sendPage(cached);
       return;
     }
@@ -284,7 +284,7 @@ final class PullSession implements GatedTransmission.Sender {
     if (queue.isBusy()) {
       enqueueBuild(team, plan, builder);
     } else {
-      reserveMemory(plan);
+      reserveMemory(plan, builder);
       sendWhenBuilt(queue.submit(1, builder::build));
     }
   }
@@ -296,7 +296,7 @@ final class PullSession implements GatedTransmission.Sender {
   }
 
   /** A queued page is planned at its turn, so the removals that arrive meanwhile can precede it. */
-  private @Nullable List<Frame> createKeepalivePage() {
+  private @Nullable List<PageFrame> createKeepalivePage() {
     Team team = hasEnded ? null : checkAccess();
     if (team == null) {
       hasEnded = true;
@@ -315,12 +315,14 @@ final class PullSession implements GatedTransmission.Sender {
     return endPage(requireNonNull(page).frames(), removals.cursor(), true);
   }
 
-  private List<Frame> endPage(List<Frame> frames, Cursor cursor, boolean hasMore) {
+  private List<PageFrame> endPage(List<PageFrame> frames, Cursor cursor, boolean hasMore) {
     return Lists.append(
         frames,
-        FrameCodec.encodePageEnd(
-            context.cursors.encode(cursor.withDevice(authenticatedDevice), teamName, reader.user()),
-            hasMore));
+        PageFrame.of(
+            FrameCodec.encodePageEnd(
+                context.cursors.encode(
+                    cursor.withDevice(authenticatedDevice), teamName, reader.user()),
+                hasMore)));
   }
 
   private void enqueueBuild(Team team, PagePlan plan, PageBuilder builder) {
@@ -350,9 +352,10 @@ final class PullSession implements GatedTransmission.Sender {
     pull.fail(failure);
   }
 
-  private void reserveMemory(PagePlan plan) {
+  private void reserveMemory(PagePlan plan, PageBuilder builder) {
     releaseMemory();
     memory = context.pageMemory.reserveNow(planner.estimateMemory(plan));
+    builder.pinPayloads(memory);
   }
 
   private void releaseMemory() {
@@ -413,8 +416,9 @@ final class PullSession implements GatedTransmission.Sender {
     if (plan == null || (memory == null && !planner.isMemoryAvailable(plan))) {
       return completedFuture(Optional.empty());
     }
-    reserveMemory(plan);
-    return new PageBuilder(context, replica, plan).build();
+    PageBuilder builder = new PageBuilder(context, replica, plan);
+    reserveMemory(plan, builder);
+    return builder.build();
   }
 
   private void sendPage(PageBuilder.BuiltPage page) {
@@ -424,7 +428,7 @@ final class PullSession implements GatedTransmission.Sender {
     }
     PagePlan plan = page.plan();
     boolean isLast = !pull.isStream() || hasExpired || !(plan.hasMore() || isFollowing);
-    List<Frame> frames = endPage(page.frames(), page.cursor(), plan.hasMore());
+    List<PageFrame> frames = endPage(page.frames(), page.cursor(), plan.hasMore());
     GatedResponse response = new GatedResponse.Frames(frames, isLast);
     sentPage = new SentPage(page.cursor(), plan.hasMore(), isLast);
     replica.addLoad(frames.size());

@@ -5,28 +5,35 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.StoreJobs;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.memory.NativeMemory;
+import io.epochsync.core.memory.Payload;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.team.BuildCache;
 import io.epochsync.core.team.SharedBuild;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The node's cache of built blocks and states. Concurrent readers of one value share one job.
- * Values that only concurrent readers need have a small region of their own, so that they do not
- * evict the others. The states of resyncs get the unused memory, and at least a quarter. Owned by
- * the event loop, with a deterministic eviction order.
+ * The node's cache of built blocks and states. Concurrent readers of one value share one job. The
+ * payloads use all native memory that the indexes leave. Values that only concurrent readers need
+ * get a sixteenth, so that they do not evict the others. The states of resyncs get the unused
+ * memory, and at least a quarter. Owned by the event loop, with a deterministic eviction order.
+ *
+ * <p>A payload from this cache is valid until the cache or an index changes. A caller that needs it
+ * for longer retains it.
  */
 public final class SharedBuilds {
-  private static final int ENTRY_OVERHEAD_BYTES = 160;
+  private static final int ENTRY_OVERHEAD_BYTES = 200;
 
   /** Bounds the time for which a batch keeps an urgent job from its worker. */
   private static final int MAX_BATCH_BUILDS = 16;
@@ -36,19 +43,34 @@ public final class SharedBuilds {
   private final Region shortLived = new Region();
   private final Map<Object, Running> running = new HashMap<>();
 
-  /** The budget of {@link #longLived} and {@link #spare} together. */
-  private long sharedBudgetBytes;
+  private final NativeMemory memory;
+
+  /** Bounds the entries' objects, the images, and the payloads that found no native memory. */
+  private long heapBudgetBytes;
+
+  private long heapBytes;
 
   private static final class Entry {
     final int partition;
     final SharedBuild.Stamped<?> value;
-    final long weight;
+    final long nativeBytes;
+    final long heapBytes;
     boolean wasUsed;
 
-    Entry(int partition, SharedBuild.Stamped<?> value, long weight) {
+    Entry(int partition, SharedBuild.Stamped<?> value) {
       this.partition = partition;
       this.value = value;
-      this.weight = weight;
+      if (value.value() instanceof Payload payload) {
+        nativeBytes = payload.getNativeBytes();
+        heapBytes =
+            ENTRY_OVERHEAD_BYTES
+                + (nativeBytes == 0
+                    ? payload.getLength()
+                    : Integer.BYTES * nativeBytes / NativeMemory.CHUNK_BYTES);
+      } else {
+        nativeBytes = 0;
+        heapBytes = ENTRY_OVERHEAD_BYTES + ((PatientImage) value.value()).estimateBytes();
+      }
     }
   }
 
@@ -57,6 +79,7 @@ public final class SharedBuilds {
   private record Pending<T>(
       SharedBuild<T> build,
       SharedBuild.Job<T> job,
+      SharedBuild.@Nullable Stamped<T> outdated,
       CompletableFuture<Optional<SharedBuild.Stamped<T>>> result) {
     Optional<SharedBuild.Stamped<T>> runJob(Store store) {
       return Optional.ofNullable(job.work().apply(store))
@@ -65,68 +88,66 @@ public final class SharedBuilds {
   }
 
   /**
-   * A map with a budget and second-chance eviction. It always keeps its newest entry. Unlike in an
-   * LRU list, a hit stores no reference that the collector must track.
+   * A map with second-chance eviction, which holds one reference to each payload. Unlike in an LRU
+   * list, a hit stores no reference that the collector must track.
    */
-  private static final class Region {
-
+  private final class Region {
     final SequencedMap<Object, Entry> entries = new LinkedHashMap<>();
-    long budgetBytes;
     long byteCount;
 
-    void setBudgetBytes(long budgetBytes) {
-      this.budgetBytes = budgetBytes;
-      evictEntries(1);
-    }
-
-    void put(Object key, Entry entry) {
-      remove(key);
-      byteCount += entry.weight;
-      evictEntries(0);
+    void addEntry(Object key, Entry entry) {
       entries.put(key, entry);
+      byteCount += entry.nativeBytes + entry.heapBytes;
+      heapBytes += entry.heapBytes;
     }
 
-    void evictEntries(int minEntryCount) {
-      while (byteCount > budgetBytes && entries.size() > minEntryCount) {
-        Map.Entry<Object, Entry> oldest = entries.pollFirstEntry();
-        if (oldest.getValue().wasUsed) {
-          oldest.getValue().wasUsed = false;
-          entries.put(oldest.getKey(), oldest.getValue());
-        } else {
-          byteCount -= oldest.getValue().weight;
+    void evictEntry() {
+      Map.Entry<Object, Entry> oldest = entries.pollFirstEntry();
+      while (oldest.getValue().wasUsed) {
+        oldest.getValue().wasUsed = false;
+        entries.put(oldest.getKey(), oldest.getValue());
+        oldest = entries.pollFirstEntry();
+      }
+      releaseEntry(oldest.getValue());
+    }
+
+    void removeEntry(Object key) {
+      Entry entry = entries.remove(key);
+      if (entry != null) {
+        releaseEntry(entry);
+      }
+    }
+
+    void removePartition(int partition) {
+      for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
+        Entry entry = iterator.next();
+        if (entry.partition == partition) {
+          iterator.remove();
+          releaseEntry(entry);
         }
       }
     }
 
-    void remove(Object key) {
-      Entry entry = entries.remove(key);
-      byteCount -= entry == null ? 0 : entry.weight;
-    }
-
-    void removePartition(int partition) {
-      entries.values().removeIf(entry -> entry.partition == partition);
-      byteCount = entries.values().stream().mapToLong(entry -> entry.weight).sum();
+    private void releaseEntry(Entry entry) {
+      byteCount -= entry.nativeBytes + entry.heapBytes;
+      heapBytes -= entry.heapBytes;
+      visitPayload(entry.value, Payload::release);
     }
   }
 
-  public SharedBuilds(long budgetBytes) {
-    setBudgetBytes(budgetBytes);
+  public SharedBuilds(NativeMemory memory, long heapBudgetBytes) {
+    this.memory = memory;
+    this.heapBudgetBytes = heapBudgetBytes;
+    memory.setEvictor(this::evictEntry);
   }
 
-  public void setBudgetBytes(long budgetBytes) {
-    sharedBudgetBytes = budgetBytes - budgetBytes / 16;
-    shortLived.setBudgetBytes(budgetBytes / 16);
-    divideSharedBudget();
+  public void setHeapBudgetBytes(long budgetBytes) {
+    heapBudgetBytes = budgetBytes;
+    reserveHeap(0);
   }
 
-  private void divideSharedBudget() {
-    long guaranteedBytes = sharedBudgetBytes / 4;
-    longLived.setBudgetBytes(sharedBudgetBytes - Math.min(spare.byteCount, guaranteedBytes));
-    spare.setBudgetBytes(Math.max(guaranteedBytes, sharedBudgetBytes - longLived.byteCount));
-  }
-
-  public long getUsedBytes() {
-    return longLived.byteCount + spare.byteCount + shortLived.byteCount;
+  public long getHeapBytes() {
+    return heapBytes;
   }
 
   /** Returns the cached value of {@code build} if it is recent enough, or null. */
@@ -166,7 +187,9 @@ public final class SharedBuilds {
       if (other != null && other.stamp >= build.getRequiredStamp()) {
         return (CompletableFuture<Optional<SharedBuild.Stamped<T>>>) other.result;
       }
-      Pending<T> next = new Pending<>(build, build.createJob(cached), new CompletableFuture<>());
+      visitPayload(cached, Payload::retain);
+      Pending<T> next =
+          new Pending<>(build, build.createJob(cached), cached, new CompletableFuture<>());
       running.put(build.getKey(), new Running(next.job.stamp(), next.result));
       pending.add(next);
       if (pending.size() == MAX_BATCH_BUILDS) {
@@ -191,11 +214,15 @@ public final class SharedBuilds {
                       running.computeIfPresent(
                           next.build.getKey(),
                           (_, latest) -> latest.stamp == next.job.stamp() ? null : latest);
+                      visitPayload(next.outdated, Payload::release);
                       if (failure == null) {
-                        values
-                            .get(index)
-                            .ifPresent(value -> put(jobs.partition, next.build, value));
-                        next.result.complete(values.get(index));
+                        Optional<SharedBuild.Stamped<T>> value =
+                            values.get(index).map(built -> put(jobs.partition, next.build, built));
+                        // The first reader that continues can evict the value before the others
+                        // have retained it.
+                        visitPayload(value.orElse(null), Payload::retain);
+                        next.result.complete(value);
+                        visitPayload(value.orElse(null), Payload::release);
                       } else {
                         next.result.completeExceptionally(failure);
                       }
@@ -211,7 +238,7 @@ public final class SharedBuilds {
   }
 
   void discardBuild(SharedBuild<?> build) {
-    getRegion(build).remove(build.getKey());
+    getRegion(build).removeEntry(build.getKey());
   }
 
   public void discardPartition(int partition) {
@@ -224,19 +251,19 @@ public final class SharedBuilds {
   public BuildCache createView(PartitionReplica replica) {
     return new BuildCache() {
       @Override
-      public SharedBuild.@Nullable Stamped<byte[]> findValue(SharedBuild<byte[]> build) {
+      public SharedBuild.@Nullable Stamped<Payload> findValue(SharedBuild<Payload> build) {
         return findAny(build);
       }
 
       @Override
-      public void offerValue(SharedBuild<byte[]> build, SharedBuild.Stamped<byte[]> value) {
+      public void offerValue(SharedBuild<Payload> build, SharedBuild.Stamped<Payload> value) {
         if (findAny(build) != null || (replica.isLeader() && hasCapacity())) {
           put(replica.partition, build, value);
         }
       }
 
       @Override
-      public void discardValue(SharedBuild<byte[]> build) {
+      public void discardValue(SharedBuild<Payload> build) {
         discardBuild(build);
       }
     };
@@ -252,21 +279,76 @@ public final class SharedBuilds {
     return (SharedBuild.Stamped<T>) entry.value;
   }
 
-  private <T> void put(int partition, SharedBuild<T> build, SharedBuild.Stamped<T> value) {
+  /** Caches {@code value} unless a newer one is cached, and returns the form that readers get. */
+  @SuppressWarnings("unchecked") // The copy of a payload is a payload.
+  private <T> SharedBuild.Stamped<T> put(
+      int partition, SharedBuild<T> build, SharedBuild.Stamped<T> value) {
     SharedBuild.Stamped<T> cached = findAny(build);
-    if (cached == null || cached.stamp() < value.stamp()) {
-      long weight =
-          value.value() instanceof PatientImage image
-              ? image.estimateBytes()
-              : ((byte[]) value.value()).length;
-      getRegion(build)
-          .put(build.getKey(), new Entry(partition, value, weight + ENTRY_OVERHEAD_BYTES));
-      divideSharedBudget();
+    if (cached != null && cached.stamp() >= value.stamp()) {
+      return value;
+    }
+    Region region = getRegion(build);
+    region.removeEntry(build.getKey());
+    while (region.equals(shortLived) && shortLived.byteCount > getBudgetBytes() / 16) {
+      shortLived.evictEntry();
+    }
+    SharedBuild.Stamped<T> stored =
+        value.value() instanceof Payload payload
+            ? new SharedBuild.Stamped<>(value.stamp(), (T) payload.copyInto(memory))
+            : value;
+    Entry entry = new Entry(partition, stored);
+    reserveHeap(entry.heapBytes);
+    region.addEntry(build.getKey(), entry);
+    return stored;
+  }
+
+  /** One entry may exceed the budget, so that the chunks of a large state share its image. */
+  private void reserveHeap(long byteCount) {
+    int minEntryCount = byteCount == 0 ? 1 : 0;
+    while (heapBytes + byteCount > heapBudgetBytes && countEntries() > minEntryCount) {
+      evictEntry();
     }
   }
 
+  /** Evicts from the region that exceeds its share. Returns false if the cache is empty. */
+  private boolean evictEntry() {
+    long usedBytes = getUsedBytes();
+    if (usedBytes == 0) {
+      return false;
+    }
+    if (shortLived.byteCount * 16 > usedBytes) {
+      shortLived.evictEntry();
+    } else {
+      (spare.byteCount * 4 > usedBytes ? spare : longLived).evictEntry();
+    }
+    return true;
+  }
+
+  private int countEntries() {
+    return longLived.entries.size() + spare.entries.size() + shortLived.entries.size();
+  }
+
+  private long getUsedBytes() {
+    return longLived.byteCount + spare.byteCount + shortLived.byteCount;
+  }
+
+  private long getBudgetBytes() {
+    return getUsedBytes() + memory.getFreeBytes();
+  }
+
+  /** Returns whether a further block would displace neither a block nor a guaranteed share. */
   private boolean hasCapacity() {
-    return longLived.byteCount < longLived.budgetBytes * 7 / 8;
+    long budgetBytes = getBudgetBytes();
+    long guaranteedBytes = budgetBytes / 16 + Math.min(spare.byteCount, budgetBytes / 4);
+    return longLived.byteCount < (budgetBytes - guaranteedBytes) * 7 / 8
+        && heapBytes < heapBudgetBytes * 7 / 8;
+  }
+
+  private static void visitPayload(
+      SharedBuild.@Nullable Stamped<?> value, Consumer<Payload> visitor) {
+    if (value != null && value.value() instanceof Payload payload) {
+      visitor.accept(payload);
+    }
   }
 
   private Region getRegion(SharedBuild<?> build) {

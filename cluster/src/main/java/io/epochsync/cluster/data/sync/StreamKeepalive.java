@@ -1,10 +1,10 @@
 package io.epochsync.cluster.data.sync;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.protocol.Frame;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ final class StreamKeepalive implements GatedTransmission.Sender {
 
   private final DataContext context;
   private final Pull pull;
-  private final Supplier<@Nullable List<Frame>> pageSupplier;
+  private final Supplier<@Nullable List<PageFrame>> pageSupplier;
   private EventLoop.@Nullable Timer timer;
   private long lastPageMillis;
   private boolean hasSentPage;
@@ -30,7 +30,8 @@ final class StreamKeepalive implements GatedTransmission.Sender {
   private @Nullable Runnable continuation;
 
   /** {@code pageSupplier} returns the frames of a keepalive, or null if the pull has ended. */
-  StreamKeepalive(DataContext context, Pull pull, Supplier<@Nullable List<Frame>> pageSupplier) {
+  StreamKeepalive(
+      DataContext context, Pull pull, Supplier<@Nullable List<PageFrame>> pageSupplier) {
     this.pageSupplier = pageSupplier;
     this.context = context;
     this.pull = pull;
@@ -85,7 +86,7 @@ final class StreamKeepalive implements GatedTransmission.Sender {
           pull.channel().isOpen() ? context.loop.schedule(INTERVAL_MILLIS, this::sendPage) : null;
       return;
     }
-    List<Frame> frames = pageSupplier.get();
+    List<PageFrame> frames = pageSupplier.get();
     if (frames != null) {
       isWriting = true;
       recordPage();

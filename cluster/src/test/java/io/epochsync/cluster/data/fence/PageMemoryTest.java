@@ -3,8 +3,10 @@ package io.epochsync.cluster.data.fence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.data.TestLoops;
 import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.core.memory.Payload;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Limits;
@@ -26,7 +28,7 @@ final class PageMemoryTest {
 
   @Test
   void responsesWaitInArrivalOrderForReadersThatMakeProgress() {
-    PageMemory.Reservation first = pinPayload("first", new byte[3 * LARGE_BYTES], 0);
+    PageMemory.Reservation first = pinPayload("first", Payload.wrap(new byte[3 * LARGE_BYTES]), 0);
     CompletableFuture<PageMemory.Reservation> second = reserveBytes(3 * LARGE_BYTES);
     CompletableFuture<PageMemory.Reservation> third = reserveBytes(LARGE_BYTES);
     scheduler.runFor(TIMEOUT_MILLIS / 2);
@@ -40,9 +42,9 @@ final class PageMemoryTest {
 
   @Test
   void stalledReadersAreAbortedOnlyAsFarAsWaitersNeedTheirMemory() {
-    pinPayload("slow", new byte[LARGE_BYTES], PageMemory.STALL_MILLIS - 1);
-    pinPayload("stalled", new byte[LARGE_BYTES], PageMemory.STALL_MILLIS);
-    pinPayload("also stalled", new byte[LARGE_BYTES], PageMemory.STALL_MILLIS);
+    pinPayload("slow", Payload.wrap(new byte[LARGE_BYTES]), PageMemory.STALL_MILLIS - 1);
+    pinPayload("stalled", Payload.wrap(new byte[LARGE_BYTES]), PageMemory.STALL_MILLIS);
+    pinPayload("also stalled", Payload.wrap(new byte[LARGE_BYTES]), PageMemory.STALL_MILLIS);
     scheduler.runFor(TIMEOUT_MILLIS);
     assertThat(abortedReaders).isEmpty();
     CompletableFuture<PageMemory.Reservation> waiter = reserveBytes(LARGE_BYTES);
@@ -53,7 +55,7 @@ final class PageMemoryTest {
 
   @Test
   void waiterIsRefusedAfterTheTimeout() {
-    pinPayload("first", new byte[BUDGET_BYTES], 0);
+    pinPayload("first", Payload.wrap(new byte[BUDGET_BYTES]), 0);
     CompletableFuture<PageMemory.Reservation> waiter = reserveBytes(LARGE_BYTES);
     scheduler.runFor(2 * TIMEOUT_MILLIS);
     assertThat(waiter.exceptionNow()).isInstanceOf(ApiException.class);
@@ -61,7 +63,7 @@ final class PageMemoryTest {
 
   @Test
   void responseLargerThanTheBudgetRunsAloneAndDoesNotBlockSmallOnes() {
-    pinPayload("first", new byte[2 * BUDGET_BYTES], 0);
+    pinPayload("first", Payload.wrap(new byte[2 * BUDGET_BYTES]), 0);
     assertThat(reserveBytes(LARGE_BYTES)).isNotDone();
     assertThat(reserveBytes(SMALL_BYTES)).isCompleted();
   }
@@ -77,7 +79,7 @@ final class PageMemoryTest {
 
   @Test
   void sharedPayloadCountsOnceUntilItsLastReaderEnds() {
-    byte[] payload = new byte[LARGE_BYTES];
+    Payload payload = Payload.wrap(new byte[LARGE_BYTES]);
     PageMemory.Reservation first = pinPayload("first", payload, 0);
     PageMemory.Reservation second = pinPayload("second", payload, 0);
     assertThat(memory.getUsedBytes()).isEqualTo(LARGE_BYTES);
@@ -104,10 +106,10 @@ final class PageMemoryTest {
     return memory.reserve(new PageMemory.Demand(byteCount, 0));
   }
 
-  private PageMemory.Reservation pinPayload(String reader, byte[] payload, long stalledMillis) {
-    PageMemory.Reservation reservation = reserveBytes(payload.length).resultNow();
+  private PageMemory.Reservation pinPayload(String reader, Payload payload, long stalledMillis) {
+    PageMemory.Reservation reservation = reserveBytes(payload.getLength()).resultNow();
     reservation.pinResponse(
-        new GatedResponse.Frames(List.of(new Frame(Frame.Type.CHANGES, 0, payload)), true),
+        new GatedResponse.Frames(List.of(new PageFrame(Frame.Type.CHANGES, 0, payload)), true),
         () -> stalledMillis,
         () -> {
           abortedReaders.add(reader);

@@ -6,6 +6,9 @@ import io.epochsync.cluster.data.TestLoops;
 import io.epochsync.cluster.data.replica.StoreJobs;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.core.memory.LongArray;
+import io.epochsync.core.memory.NativeMemory;
+import io.epochsync.core.memory.Payload;
 import io.epochsync.core.store.InMemoryStore;
 import io.epochsync.core.team.SharedBuild;
 import java.util.ArrayList;
@@ -18,17 +21,19 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class SharedBuildsTest {
-  private static final int VALUE_BYTES = 10_000;
+  private static final int VALUE_BYTES = 10 * NativeMemory.CHUNK_BYTES;
 
   private final Scheduler scheduler = new Scheduler(1);
   private final EventLoop loop = TestLoops.startLoop(scheduler);
 
-  /** It has room for two long-lived values. */
-  private final SharedBuilds builds = new SharedBuilds(3 * VALUE_BYTES);
+  /** It has space for four values. */
+  private NativeMemory memory = new NativeMemory(4 * VALUE_BYTES);
+
+  private SharedBuilds builds = new SharedBuilds(memory, VALUE_BYTES);
 
   private final List<String> startedJobs = new ArrayList<>();
 
-  private final class TestBuild implements SharedBuild<byte[]> {
+  private final class TestBuild implements SharedBuild<Payload> {
     private final String key;
     private final long stamp;
     private int partition;
@@ -57,16 +62,16 @@ final class SharedBuildsTest {
     }
 
     @Override
-    public Job<byte[]> createJob(@Nullable Stamped<byte[]> outdated) {
+    public Job<Payload> createJob(@Nullable Stamped<Payload> outdated) {
       startedJobs.add(key + "@" + stamp + (outdated == null ? "" : " from " + outdated.stamp()));
-      return new Job<>(stamp, _ -> isDeleted ? null : new byte[VALUE_BYTES]);
+      return new Job<>(stamp, _ -> isDeleted ? null : Payload.wrap(new byte[VALUE_BYTES]));
     }
   }
 
   @Test
   void concurrentAndLaterReadersShareOneJob() {
     var first = startLoad(new TestBuild("block", 1));
-    byte[] second = loadValue(new TestBuild("block", 1));
+    Payload second = loadValue(new TestBuild("block", 1));
     assertThat(first.resultNow().orElseThrow().value()).isSameAs(second);
     assertThat(loadValue(new TestBuild("block", 0))).isSameAs(second);
     assertThat(startedJobs).containsExactly("block@1");
@@ -95,21 +100,46 @@ final class SharedBuildsTest {
     TestBuild deleted = new TestBuild("block", 1);
     deleted.isDeleted = true;
     assertThat(scheduler.awaitResult(startLoad(deleted), 1_000)).isEmpty();
-    assertThat(loadValue(new TestBuild("block", 1))).hasSize(VALUE_BYTES);
+    assertThat(loadValue(new TestBuild("block", 1)).toArray()).hasSize(VALUE_BYTES);
   }
 
   @Test
   void leastRecentlyUsedValueIsEvicted() {
-    List.of("a", "b", "a", "c").forEach(key -> loadValue(new TestBuild(key, 1)));
-    assertThat(selectCachedKeys("a", "b", "c")).containsExactly("a", "c");
+    List.of("a", "b", "c", "d", "a", "e").forEach(key -> loadValue(new TestBuild(key, 1)));
+
+    assertThat(selectCachedKeys("a", "b", "c", "d", "e")).containsExactly("a", "c", "d", "e");
   }
 
   @Test
-  void smallerBudgetEvictsAtOnce() {
-    builds.setBudgetBytes(10 * VALUE_BYTES);
+  void indexEvictsValues() {
+    List.of("a", "b", "c", "d").forEach(key -> loadValue(new TestBuild(key, 1)));
+    LongArray index = new LongArray(1);
+    index.moveInto(memory);
+
+    assertThat(index.isOnHeap()).isFalse();
+    assertThat(selectCachedKeys("a", "b", "c", "d")).containsExactly("b", "c", "d");
+  }
+
+  @Test
+  void evictedValueStaysReadableForItsReaderAndForTheJobThatItSeeds() {
+    Payload read = loadValue(new TestBuild("a", 1));
+    read.retain();
+    Payload outdated = loadValue(new TestBuild("b", 1));
+    var rebuilt = startLoad(new TestBuild("b", 2));
+    builds.discardPartition(0);
+
+    assertThat(read.toArray()).isEqualTo(outdated.toArray());
+    read.release();
+    scheduler.awaitResult(rebuilt, 1_000);
+    builds.discardPartition(0);
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void smallerHeapBudgetEvictsAtOnce() {
     List.of("a", "b", "c", "d").forEach(key -> loadValue(new TestBuild(key, 1)));
 
-    builds.setBudgetBytes(3 * VALUE_BYTES);
+    builds.setHeapBudgetBytes(builds.getHeapBytes() / 2);
 
     assertThat(selectCachedKeys("a", "b", "c", "d")).containsExactly("c", "d");
   }
@@ -124,7 +154,8 @@ final class SharedBuildsTest {
 
   @Test
   void statesOfResyncsUseOnlySpareMemoryOrTheirQuarter() {
-    builds.setBudgetBytes(9 * VALUE_BYTES);
+    memory = new NativeMemory(8 * VALUE_BYTES);
+    builds = new SharedBuilds(memory, VALUE_BYTES);
     String[] blocks =
         IntStream.range(0, 6).mapToObj(index -> "block" + index).toArray(String[]::new);
     String[] states =
@@ -138,7 +169,6 @@ final class SharedBuildsTest {
     Stream.of(blocks).forEach(key -> loadValue(new TestBuild(key, 1)));
     assertThat(selectCachedKeys(blocks)).containsExactly(blocks);
     assertThat(selectCachedKeys(states)).hasSize(2);
-    assertThat(builds.getUsedBytes()).isLessThanOrEqualTo(9 * VALUE_BYTES);
   }
 
   @Test
@@ -148,6 +178,7 @@ final class SharedBuildsTest {
     discarded.partition = 1;
     loadValue(discarded);
     builds.discardPartition(1);
+    assertThat(memory.getUsedBytes()).isEqualTo(VALUE_BYTES);
     loadValue(new TestBuild("c", 1));
     assertThat(selectCachedKeys("a", "b", "c")).containsExactly("a", "c");
   }
@@ -163,7 +194,7 @@ final class SharedBuildsTest {
 
   @Test
   void batchSharesItsValuesAndReportsADeletedOneAlone() {
-    SharedBuilds.Batch<byte[]> batch = builds.new Batch<>(createStore(0), EventLoop.Priority.READ);
+    SharedBuilds.Batch<Payload> batch = builds.new Batch<>(createStore(0), EventLoop.Priority.READ);
     TestBuild deleted = new TestBuild("a", 1);
     deleted.isDeleted = true;
     var deletedValue = batch.load(deleted);
@@ -181,11 +212,11 @@ final class SharedBuildsTest {
     return new StoreJobs(loop, partition, new InMemoryStore(), loop::halt);
   }
 
-  private CompletableFuture<Optional<SharedBuild.Stamped<byte[]>>> startLoad(TestBuild build) {
+  private CompletableFuture<Optional<SharedBuild.Stamped<Payload>>> startLoad(TestBuild build) {
     return builds.load(createStore(build.partition), build, EventLoop.Priority.READ);
   }
 
-  private byte[] loadValue(TestBuild build) {
+  private Payload loadValue(TestBuild build) {
     return scheduler.awaitResult(startLoad(build), 1_000).orElseThrow().value();
   }
 
