@@ -2,15 +2,18 @@ package io.epochsync.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.epochsync.client.PushJson;
 import io.epochsync.client.runtime.HttpTransport;
 import io.epochsync.client.runtime.Transport;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.client.wire.WriteStatus;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.PullRequest;
+import io.epochsync.protocol.PushCodec;
 import io.epochsync.protocol.TeamRoute;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,8 +50,10 @@ final class JsonTablet implements AutoCloseable {
   }
 
   void pushMutations(List<Mutation> mutations) {
-    byte[] response = postToLeader(RequestEncoder.PUSH_PATH, RequestEncoder.encodePush(mutations));
-    for (MutationResult result : ResponseDecoder.decodePushResults(response, mutations.size())) {
+    String json = PushJson.formatPush(PushCodec.encodePush(mutations));
+    byte[] response = postToLeader(RequestEncoder.PUSH_PATH, json.getBytes(StandardCharsets.UTF_8));
+    for (WriteStatus status : ResponseDecoder.decodeStatuses(response, mutations.size())) {
+      MutationResult result = status.result();
       if (result.status() != MutationResult.Status.APPLIED) {
         throw new AssertionError("a mutation was not applied: " + result);
       }

@@ -1,7 +1,6 @@
 package io.epochsync.client;
 
 import io.epochsync.client.store.LocalWrite;
-import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * Turns an edit into a mutation: chooses its key, its base, its dependencies and its routing hint.
  */
 final class MutationFactory {
-  /** What a dependency's version, or the index of the history, can add to a pushed mutation. */
-  private static final int MAX_NUMBER_MEMBER_BYTES = 32;
-
   private final SyncContext context;
   private final PatientReader patientReader;
   private final DependencyTracker tracker;
@@ -72,7 +68,7 @@ final class MutationFactory {
             createsPatient || edit.newPatientTeam() != null,
             base.history,
             Collections.unmodifiableList(after));
-    requireSizeWithinLimit(mutation, after.size());
+    requireSizeWithinLimit(mutation);
     return mutation;
   }
 
@@ -100,9 +96,8 @@ final class MutationFactory {
         && (edit.newPatientTeam() != null || !patientReader.listTeams(edit.patient()).isEmpty());
   }
 
-  private static void requireSizeWithinLimit(Mutation mutation, int dependencyCount) {
-    int byteCount =
-        RequestEncoder.measureMutation(mutation) + (dependencyCount + 1) * MAX_NUMBER_MEMBER_BYTES;
+  private static void requireSizeWithinLimit(Mutation mutation) {
+    int byteCount = mutation.estimateBytes();
     if (byteCount > Limits.MAX_MUTATION_BYTES) {
       throw new IllegalArgumentException(
           "the edit of patient "

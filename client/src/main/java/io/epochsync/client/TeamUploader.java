@@ -4,9 +4,8 @@ import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
-import io.epochsync.client.wire.ResponseDecoder;
-import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.PushCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * exceeds a quota waits for all other writes, and a new one ends the retry delay.
  */
 final class TeamUploader extends BatchLoop {
-  /** The typical size of an entry of {@code after}. */
-  private static final int DEPENDENCY_BYTES = 100;
-
   private final WriteQueue writeQueue;
   private final TreeMap<Long, String> patientsBySequence = new TreeMap<>();
   private final Map<String, Integer> writeCountsByPatient = new HashMap<>();
@@ -81,8 +77,8 @@ final class TeamUploader extends BatchLoop {
     if (!batch.isEmpty()) {
       send(
           RequestEncoder.PUSH_PATH,
-          JSON_MEDIA_TYPE,
-          RequestEncoder.encodePush(writeQueue.createPushedMutations(batch)));
+          PushCodec.MEDIA_TYPE,
+          PushCodec.encodePush(writeQueue.createPushedMutations(batch)));
     } else if (!deferredPatients.isEmpty()) {
       endDeferral();
     } else {
@@ -95,14 +91,13 @@ final class TeamUploader extends BatchLoop {
 
   @Override
   int estimateBytes(LocalWrite write) {
-    List<Dependency> after = write.mutation().after();
-    return write.mutation().operations().getByteCount()
-        + (after == null ? 0 : after.size() * DEPENDENCY_BYTES);
+    return write.mutation().estimateBytes();
   }
 
   @Override
   void handleResults(String baseUrl, byte[] body) {
-    List<MutationResult> results = ResponseDecoder.decodePushResults(body, batch.size());
+    List<MutationResult> results =
+        PushCodec.decodeResults(body, batch.get(0).mutation().key(), batch.size());
     int retryCount = 0;
     int overQuotaCount = 0;
     Set<String> restoredPatients = new HashSet<>();

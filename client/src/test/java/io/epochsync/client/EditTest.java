@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.client.store.MemoryStorage;
-import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import io.epochsync.protocol.PushCodec;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -76,8 +76,9 @@ final class EditTest {
                 List.of(text + "2", "alert")));
     JsonNode push =
         FixtureParser.JSON.readTree(
-            RequestEncoder.encodePush(
-                List.of(Mutation.of("k1", "p1", Operations.encode(edit.operations())))));
+            PushJson.formatPush(
+                PushCodec.encodePush(
+                    List.of(Mutation.of("k1", "p1", Operations.encode(edit.operations()))))));
     assertThat(push.at("/mutations/0/operations/0/set").get(text).asText()).isEqualTo(text);
     assertThat(push.at("/mutations/0/operations/0/unset").valueStream().map(JsonNode::asText))
         .containsExactly(text + "2", "alert");

@@ -20,6 +20,7 @@ import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Page;
+import io.epochsync.protocol.PushCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -190,8 +191,8 @@ final class FixtureTest {
 
   private void pushWrites(JsonNode step) throws IOException {
     List<LocalWrite> batch = client.listWrites().stream().filter(LocalWrite::isQueued).toList();
-    JsonNode push =
-        JSON.readTree(RequestEncoder.encodePush(client.queue.createPushedMutations(batch)));
+    byte[] body = PushCodec.encodePush(client.queue.createPushedMutations(batch));
+    JsonNode push = JSON.readTree(PushJson.formatPush(body));
     JsonNode mutations = push.get("mutations");
     for (JsonNode mutation : mutations) {
       for (JsonNode entry : mutation.get("after")) {
@@ -211,7 +212,11 @@ final class FixtureTest {
     }
     assertRequestEntries(mutations, step.get("expect"));
     Iterator<MutationResult> results =
-        ResponseDecoder.decodePushResults(JSON.writeValueAsBytes(step), batch.size()).iterator();
+        PushCodec.decodeResults(
+                PushJson.encodeResults(body, JSON.writeValueAsBytes(step)),
+                batch.isEmpty() ? "" : batch.get(0).mutation().key(),
+                batch.size())
+            .iterator();
     Map<Long, MutationResult> resultsBySequence = new TreeMap<>();
     batch.forEach(write -> resultsBySequence.put(write.sequence(), results.next()));
     Set<String> restoredPatients =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.runtime.Transport;
 import io.epochsync.protocol.Page;
+import io.epochsync.protocol.PushCodec;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -22,7 +23,11 @@ final class ManualTransport implements Transport {
       this.handler = handler;
     }
 
+    /** Returns the body as JSON, also for a push. */
     String getBody() {
+      if (isPush()) {
+        return PushJson.formatPush(request.body());
+      }
       return request.body() == null ? "" : new String(request.body(), StandardCharsets.UTF_8);
     }
 
@@ -38,7 +43,9 @@ final class ManualTransport implements Transport {
     void respond(int status, String retryAfter, byte[] body) {
       openExchanges.remove(this);
       handler.onHeaders(status, retryAfter);
-      handler.onData(ByteBuffer.wrap(body));
+      handler.onData(
+          ByteBuffer.wrap(
+              status == 200 && isPush() ? PushJson.encodeResults(request.body(), body) : body));
       handler.onEnd();
     }
 
@@ -57,6 +64,10 @@ final class ManualTransport implements Transport {
         handler.onFailure(e.getMessage());
         return null;
       }
+    }
+
+    private boolean isPush() {
+      return request.getContentType().equals(PushCodec.MEDIA_TYPE);
     }
 
     void resetConnection() {

@@ -131,6 +131,19 @@ public final class ByteReader {
     return new String(buffer, skip(length), length, StandardCharsets.UTF_8);
   }
 
+  /** As {@link #readString}, and refuses invalid UTF-8 instead of replacing it. */
+  String readValidString() {
+    int length = readCount();
+    int start = skip(length);
+    String value = new String(buffer, start, length, StandardCharsets.UTF_8);
+    if (value.indexOf('\uFFFD') >= 0
+        && !Arrays.equals(
+            value.getBytes(StandardCharsets.UTF_8), Arrays.copyOfRange(buffer, start, position))) {
+      throw new MalformedDataException("string at position " + start + " is not valid UTF-8");
+    }
+    return value;
+  }
+
   public @Nullable String readOptionalString() {
     String value = readString();
     return value.isEmpty() ? null : value;

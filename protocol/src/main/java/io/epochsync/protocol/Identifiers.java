@@ -25,11 +25,24 @@ public final class Identifiers {
       return false;
     }
     for (int index = 0; index < text.length(); index++) {
-      char next = text.charAt(index);
-      if (next >= FIRST_VALID_INDEXES.length || index < FIRST_VALID_INDEXES[next]) {
+      if (!isValidAt(text.charAt(index), index)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** As {@link #isValid(String)}, for {@code length} bytes of {@code utf8} from {@code start}. */
+  public static boolean isValid(byte[] utf8, int start, int length) {
+    for (int index = 0; index < length; index++) {
+      if (!isValidAt(utf8[start + index] & 0xFF, index)) {
+        return false;
+      }
+    }
+    return length > 0 && length <= Limits.MAX_IDENTIFIER_LENGTH;
+  }
+
+  private static boolean isValidAt(int character, int index) {
+    return character < FIRST_VALID_INDEXES.length && index >= FIRST_VALID_INDEXES[character];
   }
 }

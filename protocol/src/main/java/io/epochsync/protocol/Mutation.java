@@ -95,6 +95,21 @@ public record Mutation(
         policies);
   }
 
+  public Mutation withBaseVersion(long version) {
+    return new Mutation(
+        key,
+        patient,
+        operations,
+        version,
+        team,
+        holdOnConflict,
+        createPatient,
+        history,
+        after,
+        restoreCutoffMillis,
+        policies);
+  }
+
   public Mutation withAfter(List<Dependency> replacement) {
     return withBasis(history, replacement);
   }

@@ -88,6 +88,35 @@ public record MutationResult(
         Collections.emptyList());
   }
 
+  /**
+   * Returns the result that a response states, or throws {@link MalformedDataException} if its
+   * members contradict each other. The name of an unknown reason goes into {@code detail}.
+   */
+  public static MutationResult createFromResponse(
+      Status status,
+      @Nullable String reasonName,
+      long version,
+      boolean duplicate,
+      List<Conflict> conflicts,
+      @Nullable String detail,
+      List<String> purgedRecords) {
+    Reason reason = reasonName == null ? null : WireName.find(Reason.values(), reasonName);
+    boolean isConsistent =
+        status == Status.APPLIED
+            ? version > 0 && reason == null
+            : reasonName != null && (reason == null || reason.getStatus() == status);
+    if (!isConsistent) {
+      throw new MalformedDataException(
+          "result with status " + status + " has reason " + reason + " and version " + version);
+    }
+    String fullDetail =
+        reasonName == null || reason != null
+            ? detail
+            : detail == null ? reasonName : reasonName + ": " + detail;
+    return new MutationResult(
+        status, reason, version, duplicate, conflicts, fullDetail, purgedRecords);
+  }
+
   public MutationResult withPurgedRecords(List<String> records) {
     return new MutationResult(status, reason, version, duplicate, conflicts, detail, records);
   }

@@ -97,6 +97,11 @@ public final class Operations {
     return bytes;
   }
 
+  /** Returns the index in {@link #getBytes} at which the values start. */
+  public int getStructureLength() {
+    return structureLength;
+  }
+
   public int getByteCount() {
     return bytes.length;
   }
@@ -132,6 +137,21 @@ public final class Operations {
         }
       }
       operations.add(new Operation(scanner.getKind(), scanner.getRecord(), set, unset));
+    }
+    return operations;
+  }
+
+  /**
+   * As {@link #decode}, for untrusted bytes. Throws {@link MalformedDataException} unless they are
+   * exactly what {@link #encode} writes, so that they hide nothing.
+   */
+  public List<Operation> decodeStrictly() {
+    scan().validateAll();
+    List<Operation> operations = decode();
+    Operations encoded = encode(operations);
+    if (!encoded.equals(this) || encoded.structureLength != structureLength) {
+      throw new MalformedDataException(
+          "operations have unused bytes, a padded varint or a name that is not valid UTF-8");
     }
     return operations;
   }

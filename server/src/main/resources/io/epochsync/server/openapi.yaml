@@ -29,12 +29,15 @@ paths:
       security: [{token: ["device"]}, {token: ["admin:write"]}]
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/Push"}}}
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Push"}}
+          application/vnd.epochsync.push: {}
       responses:
         "200":
           description: Success
           content:
             application/json: {schema: {$ref: "#/components/schemas/PushResults"}}
+            application/vnd.epochsync.push: {}
         default: {$ref: "#/components/responses/Problem"}
   /v1/writes/status:
     post:

@@ -10,15 +10,13 @@ import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
 import io.epochsync.bench.net.Request;
 import io.epochsync.bench.net.Response;
 import io.epochsync.client.wire.Problem;
-import io.epochsync.client.wire.RequestEncoder;
-import io.epochsync.client.wire.ResponseDecoder;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
-import io.netty.handler.codec.http.HttpMethod;
+import io.epochsync.protocol.PushCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -179,30 +177,27 @@ final class PushLoad {
             .toList();
     Response finalResponse =
         caller.sendCall(
-            Request.createJson(
-                HttpMethod.POST,
-                RequestEncoder.PUSH_PATH,
-                tokens.apply(device),
-                RequestEncoder.encodePush(mutations)),
+            Request.createPush(tokens.apply(device), PushCodec.encodePush(mutations)),
             (url, start, response) -> {
-              List<Outcome> outcomes = decodeOutcomes(response, writes.size());
+              List<Outcome> outcomes = decodeOutcomes(response, mutations);
               caller.recordEntry(
                   new PushAttempt(start, response.receivedMicros(), url, device, writes, outcomes));
               return !outcomes.contains(Outcome.UNKNOWN);
             });
-    return decodeOutcomes(finalResponse, writes.size());
+    return decodeOutcomes(finalResponse, mutations);
   }
 
-  private static List<Outcome> decodeOutcomes(Response response, int mutationCount) {
+  private static List<Outcome> decodeOutcomes(Response response, List<Mutation> mutations) {
     Problem problem = response.problem();
     if (problem == null) {
-      return ResponseDecoder.decodePushResults(response.body(), mutationCount).stream()
+      return PushCodec.decodeResults(response.body(), mutations.getFirst().key(), mutations.size())
+          .stream()
           .map(Outcome::of)
           .toList();
     }
     if (!problem.isTransient()) {
       throw new IllegalStateException("a push got " + problem);
     }
-    return Collections.nCopies(mutationCount, Outcome.UNKNOWN);
+    return Collections.nCopies(mutations.size(), Outcome.UNKNOWN);
   }
 }

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -147,9 +148,9 @@ final class ReviewLoad {
     if (answer.isRefusal()) {
       return Collections.nCopies(keyCount, new Outcome(MutationResult.Reason.PURGED, 0, false));
     }
-    return ResponseDecoder.decodePushResults(ClusterCaller.formatJson(answer.body()), keyCount)
+    return ResponseDecoder.decodeStatuses(ClusterCaller.formatJson(answer.body()), keyCount)
         .stream()
-        .map(Outcome::of)
+        .map(status -> Outcome.of(Objects.requireNonNull(status.result())))
         .toList();
   }
 

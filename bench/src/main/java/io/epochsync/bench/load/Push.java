@@ -1,9 +1,9 @@
 package io.epochsync.bench.load;
 
 import io.epochsync.bench.plan.PlannedWrite;
-import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.PushCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -39,7 +39,7 @@ record Push(List<PlannedWrite> writes, List<Mutation> mutations, byte[] body) {
             new Push(
                 writes.subList(end - mutations.size(), end),
                 mutations,
-                RequestEncoder.encodePush(mutations)));
+                PushCodec.encodePush(mutations)));
         mutations = new ArrayList<>();
         byteCount = 0;
       }

@@ -8,10 +8,8 @@ import io.epochsync.bench.plan.PlannedWrite;
 import io.epochsync.bench.plan.Seeds;
 import io.epochsync.bench.report.Metrics;
 import io.epochsync.client.wire.Problem;
-import io.epochsync.client.wire.RequestEncoder;
-import io.epochsync.client.wire.ResponseDecoder;
 import io.epochsync.protocol.MutationResult;
-import io.netty.handler.codec.http.HttpMethod;
+import io.epochsync.protocol.PushCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -91,13 +89,11 @@ final class PushCall implements Call {
   @Override
   public Request startAttempt() {
     attemptCount++;
-    return Request.createJson(
-        HttpMethod.POST,
-        RequestEncoder.PUSH_PATH,
+    return Request.createPush(
         token,
         pendingIndexes.length == push.mutations().size()
             ? push.body()
-            : RequestEncoder.encodePush(
+            : PushCodec.encodePush(
                 Arrays.stream(pendingIndexes).mapToObj(push.mutations()::get).toList()));
   }
 
@@ -107,7 +103,8 @@ final class PushCall implements Call {
       return response.problem();
     }
     List<MutationResult> results =
-        ResponseDecoder.decodePushResults(response.body(), pendingIndexes.length);
+        PushCodec.decodeResults(
+            response.body(), push.mutations().get(pendingIndexes[0]).key(), pendingIndexes.length);
     int retryCount = 0;
     for (int position = 0; position < results.size(); position++) {
       MutationResult result = results.get(position);

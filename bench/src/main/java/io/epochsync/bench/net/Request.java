@@ -1,5 +1,7 @@
 package io.epochsync.bench.net;
 
+import io.epochsync.client.wire.RequestEncoder;
+import io.epochsync.protocol.PushCodec;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -23,6 +25,12 @@ public record Request(
 
   public static Request createGet(String path, String token) {
     return createJson(HttpMethod.GET, path, token, new byte[0]);
+  }
+
+  /** Returns the push whose {@code body} {@link PushCodec} has encoded. */
+  public static Request createPush(String token, byte[] body) {
+    return new Request(
+        HttpMethod.POST, RequestEncoder.PUSH_PATH, token, PushCodec.MEDIA_TYPE, body, null);
   }
 
   public static Request createJson(HttpMethod method, String path, String token, byte[] body) {

@@ -27,7 +27,6 @@ public final class HttpTransport implements Transport {
   /** How long a node may take to accept a TCP connection. */
   public static final int CONNECT_TIMEOUT_SECONDS = 5;
 
-  private static final MediaType JSON = MediaType.get("application/json");
   private static final int READ_BUFFER_BYTES = 16 << 10;
   private static final int WRITE_CHUNK_BYTES = 8 << 10;
 
@@ -86,19 +85,21 @@ public final class HttpTransport implements Transport {
     return Long.toString(Math.max(0, now.until(retryDate.toInstant(), ChronoUnit.SECONDS)));
   }
 
-  /** A JSON body that reports each chunk that the connection has accepted. */
+  /** A body that reports each chunk that the connection has accepted. */
   private static final class ProgressBody extends RequestBody {
+    private final MediaType mediaType;
     private final byte[] bytes;
     private final ResponseHandler handler;
 
-    ProgressBody(byte[] bytes, ResponseHandler handler) {
+    ProgressBody(String contentType, byte[] bytes, ResponseHandler handler) {
+      mediaType = MediaType.get(contentType);
       this.bytes = bytes;
       this.handler = handler;
     }
 
     @Override
     public MediaType contentType() {
-      return JSON;
+      return mediaType;
     }
 
     @Override
@@ -174,7 +175,10 @@ public final class HttpTransport implements Transport {
         builder.header("Authorization", "Bearer " + token);
       }
       byte[] body = request.body();
-      return (body == null ? builder : builder.post(new ProgressBody(body, handler))).build();
+      return (body == null
+              ? builder
+              : builder.post(new ProgressBody(request.getContentType(), body, handler)))
+          .build();
     }
   }
 }

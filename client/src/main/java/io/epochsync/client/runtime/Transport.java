@@ -1,5 +1,6 @@
 package io.epochsync.client.runtime;
 
+import io.epochsync.protocol.PushCodec;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ public interface Transport extends AutoCloseable {
   String CLIENT_VERSION = "java/0.3.0";
 
   /**
-   * A GET if {@code body} is null, otherwise a POST of JSON.
+   * A GET if {@code body} is null, otherwise a POST of the type {@link #getContentType}.
    *
    * @param tokenSupplier gives the bearer token, or null for a request without one; it can block,
    *     so {@link #send} must not wait for it. If it throws, the request must fail without being
@@ -21,7 +22,12 @@ public interface Transport extends AutoCloseable {
       String path,
       String accept,
       byte @Nullable [] body,
-      Supplier<@Nullable String> tokenSupplier) {}
+      Supplier<@Nullable String> tokenSupplier) {
+    /** Returns the media type of {@code body}. A push has that of its response. */
+    public String getContentType() {
+      return accept.equals(PushCodec.MEDIA_TYPE) ? accept : "application/json";
+    }
+  }
 
   /**
    * Receives {@link #onHeaders}, any number of {@link #onData} and {@link #onEnd}; or {@link

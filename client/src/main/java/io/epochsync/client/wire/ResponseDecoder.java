@@ -12,9 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResponseDecoder {
   private static final JsonFactory JSON = new JsonFactory();
-  private static final Map<String, MutationResult.Status> STATUSES =
-      indexByWireName(MutationResult.Status.values());
-  private static final Map<String, MutationResult.Reason> REASONS =
-      indexByWireName(MutationResult.Reason.values());
 
   private interface ElementReader<T> {
     T read(JsonParser parser) throws IOException;
@@ -35,15 +29,14 @@ public final class ResponseDecoder {
 
   private ResponseDecoder() {}
 
-  /** Returns the results of a push of {@code mutationCount} mutations, in order. */
-  public static List<MutationResult> decodePushResults(byte[] body, int mutationCount) {
-    return readResults(
-        body, mutationCount, parser -> requireMember(readStatus(parser).result(), "status"));
-  }
-
   /** Returns the results of a status call for {@code writeCount} writes, in order. */
   public static List<WriteStatus> decodeStatuses(byte[] body, int writeCount) {
-    return readResults(body, writeCount, ResponseDecoder::readStatus);
+    List<WriteStatus> results = readArrayMember(body, "results", ResponseDecoder::readStatus);
+    if (results.size() != writeCount) {
+      throw new MalformedDataException(
+          "response has " + results.size() + " results, expected " + writeCount);
+    }
+    return results;
   }
 
   /**
@@ -126,16 +119,6 @@ public final class ResponseDecoder {
     return new Problem(status, code, detail, replicas, retryAfterMillis);
   }
 
-  private static <T> List<T> readResults(
-      byte[] body, int expectedCount, ElementReader<T> elementReader) {
-    List<T> results = readArrayMember(body, "results", elementReader);
-    if (results.size() != expectedCount) {
-      throw new MalformedDataException(
-          "response has " + results.size() + " results, expected " + expectedCount);
-    }
-    return results;
-  }
-
   private static <T> List<T> readArrayMember(
       byte[] body, String memberName, ElementReader<T> elementReader) {
     List<T> elements = null;
@@ -180,22 +163,11 @@ public final class ResponseDecoder {
     if (statusName.equals("unknown")) {
       return new WriteStatus(null, purgedRecords);
     }
-    MutationResult.Status status = requireMember(STATUSES.get(statusName), "status");
-    MutationResult.Reason reason = reasonName == null ? null : REASONS.get(reasonName);
-    boolean isConsistent =
-        status == MutationResult.Status.APPLIED
-            ? version > 0 && reason == null
-            : reasonName != null && (reason == null || reason.getStatus() == status);
-    if (!isConsistent) {
-      throw new MalformedDataException(
-          "result with status " + status + " has reason " + reason + " and version " + version);
-    }
-    if (reasonName != null && reason == null) {
-      // A newer server has reasons for which this client has no constant.
-      detail = detail == null ? reasonName : reasonName + ": " + detail;
-    }
+    MutationResult.Status status =
+        requireMember(WireName.find(MutationResult.Status.values(), statusName), "status");
     return new WriteStatus(
-        new MutationResult(status, reason, version, duplicate, conflicts, detail, purgedRecords),
+        MutationResult.createFromResponse(
+            status, reasonName, version, duplicate, conflicts, detail, purgedRecords),
         purgedRecords);
   }
 
@@ -264,13 +236,5 @@ public final class ResponseDecoder {
           "response member \"" + name + "\" is missing or has an unknown value");
     }
     return value;
-  }
-
-  private static <T extends WireName> Map<String, T> indexByWireName(T[] values) {
-    Map<String, T> index = new HashMap<>();
-    for (T value : values) {
-      index.put(value.getWireName(), value);
-    }
-    return index;
   }
 }

@@ -4,6 +4,7 @@ import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationCodec;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.ScratchArray;
 import java.lang.reflect.AnnotatedParameterizedType;

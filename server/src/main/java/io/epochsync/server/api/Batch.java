@@ -82,6 +82,7 @@ final class Batch {
                     match,
                     request.principal(),
                     "",
+                    "",
                     null,
                     element.getJson("body"),
                     request.getCall().createPart(index),

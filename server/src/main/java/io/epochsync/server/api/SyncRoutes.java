@@ -21,7 +21,7 @@ import io.epochsync.server.http.Route;
 import io.epochsync.server.json.Documents;
 import io.epochsync.server.json.Parameters;
 import io.epochsync.server.json.Push;
-import io.epochsync.server.json.PushParser;
+import io.epochsync.server.json.PushFormat;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumMap;
@@ -72,7 +72,8 @@ final class SyncRoutes {
     if (request.body().length > WriteCost.MAX_LIVE_BODY_BYTES) {
       return pushInBulk(request, deadline);
     }
-    return PushParser.parseIfShort(request.body(), WriteCost.MAX_LIVE_MUTATIONS)
+    return getFormat(request)
+        .parseIfShort(request.body(), WriteCost.MAX_LIVE_MUTATIONS)
         .filter(push -> !WriteCost.of(push.mutations()).isBulk())
         .map(push -> executePush(request, push, deadline))
         .orElseGet(() -> pushInBulk(request, deadline));
@@ -83,11 +84,11 @@ final class SyncRoutes {
     return service
         .get()
         .admitBulkPush(
-            request.body().length,
+            getFormat(request).estimateJsonBytes(request.body()),
             deadline,
             () ->
                 CompletableFuture.supplyAsync(
-                    () -> executePush(request, PushParser.parse(request.body()), deadline),
+                    () -> executePush(request, getFormat(request).parse(request.body()), deadline),
                     workers))
         .thenCompose(response -> response);
   }
@@ -98,13 +99,21 @@ final class SyncRoutes {
         push.mutations().isEmpty()
             ? completedFuture(List.of())
             : service.get().push(request.getCaller(), push.mutations(), deadline);
+    PushFormat format = getFormat(request);
     return call.thenApply(
         results ->
-            Response.createJson(
+            new Response(
+                200,
+                format.getMediaType(),
+                "",
                 () -> {
                   countResults(push, results);
-                  return push.encodeResults(results);
+                  return format.encodeResults(push, results);
                 }));
+  }
+
+  private static PushFormat getFormat(Request request) {
+    return PushFormat.select(request.contentType());
   }
 
   private void countResults(Push push, List<MutationResult> results) {

@@ -61,6 +61,7 @@ final class Exchange {
       @Nullable Principal principal,
       Admission.@Nullable Reservation reservation,
       String acceptHeader,
+      String contentType,
       @Nullable String clientHeader,
       int maxBodyBytes) {}
 
@@ -179,7 +180,7 @@ final class Exchange {
       corsHeaders = Cors.ANY_ORIGIN_HEADERS;
     }
     if (route.permissions().isEmpty()) {
-      return new AdmittedRequest(match, null, null, "", null, 0);
+      return new AdmittedRequest(match, null, null, "", "", null, 0);
     }
     String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
     Principal principal = null;
@@ -204,6 +205,7 @@ final class Exchange {
         principal,
         principal == null ? null : server.admission().admitRequest(principal),
         isGated ? head.headers().get(HttpHeaderNames.ACCEPT, "") : "",
+        head.headers().get(HttpHeaderNames.CONTENT_TYPE, ""),
         isGated ? head.headers().get(PullRequest.CLIENT_HEADER) : null,
         (int) declaredBytes);
   }
@@ -250,6 +252,7 @@ final class Exchange {
               admitted.match,
               admitted.principal,
               admitted.acceptHeader,
+              admitted.contentType,
               admitted.clientHeader,
               receivedBytes == body.length ? body : Arrays.copyOf(body, (int) receivedBytes),
               null,

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param principal null if the route needs no token, or if it accepts an expired one and got none
  * @param acceptHeader the {@code Accept} header if the route returns record data, or else empty
+ * @param contentType the {@code Content-Type} header, or empty
  * @param clientHeader the client's name and version, if the route returns record data
  * @param call null unless the route is an administrator's change
  * @param isAbandoned returns, on any thread, whether the client has closed the connection
@@ -26,6 +27,7 @@ public record Request(
     Router.Match match,
     @Nullable Principal principal,
     String acceptHeader,
+    String contentType,
     @Nullable String clientHeader,
     byte[] body,
     @Nullable AdminCall call,
@@ -51,7 +53,8 @@ public record Request(
   }
 
   Request withCall(AdminCall newCall) {
-    return new Request(match, principal, acceptHeader, clientHeader, body, newCall, isAbandoned);
+    return new Request(
+        match, principal, acceptHeader, contentType, clientHeader, body, newCall, isAbandoned);
   }
 
   /** Returns the subject of the token. */

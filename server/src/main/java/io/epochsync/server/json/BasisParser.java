@@ -1,9 +1,7 @@
 package io.epochsync.server.json;
 
 import com.fasterxml.jackson.core.JsonToken;
-import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Dependency;
-import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import java.util.ArrayList;
@@ -24,9 +22,9 @@ final class BasisParser {
   private boolean hasUnresolvedHistory;
 
   /** What faults call the parts of the member {@code name}. They are built once, not per write. */
-  record FieldsLabels(String name, String eachName, String eachMember, String eachField) {
+  record FieldsLabels(String name, String eachMember, String eachField) {
     FieldsLabels(String name) {
-      this(name, "each member name of " + name, "each member of " + name, "each field of " + name);
+      this(name, "each member of " + name, "each field of " + name);
     }
   }
 
@@ -40,27 +38,21 @@ final class BasisParser {
     return hasUnresolvedHistory ? histories : null;
   }
 
-  /** Reads {@code histories}. A fault refuses the whole request. */
-  void readHistories() {
+  List<Mutation.History> readHistories() {
     List<Mutation.History> parsed = new ArrayList<>(1);
     if (!input.isAt(JsonToken.VALUE_NULL)
         && input.expectToken(JsonToken.START_ARRAY, "histories", "an array")) {
       while (input.nextElement()) {
         if (parsed.size() == Limits.MAX_MUTATIONS_PER_PUSH) {
-          throw new ApiException(
-              ErrorCode.TOO_LARGE,
-              "histories has more than " + Limits.MAX_MUTATIONS_PER_PUSH + " elements");
+          throw PushBuilder.createCountError("histories");
         }
         if (input.expectToken(JsonToken.START_OBJECT, "each element of histories", "an object")) {
           parsed.add(readHistoryElement());
         }
       }
     }
-    String fault = input.takeFault();
-    if (fault != null) {
-      throw JsonInput.createInvalid(fault);
-    }
     histories = parsed;
+    return parsed;
   }
 
   /** Reads a mutation's index into {@code histories}. Returns null after a fault. */
@@ -102,11 +94,8 @@ final class BasisParser {
         default -> input.skipValue();
       }
     }
-    if (cursor.isEmpty()) {
-      input.addFault("each element of histories must have a cursor");
-    }
-    return new Mutation.History(
-        input.checkIdentifier("the team of each element of histories", team), cursor);
+
+    return new Mutation.History(team, cursor);
   }
 
   private Dependency readEntry() {
@@ -127,8 +116,8 @@ final class BasisParser {
         default -> input.skipValue();
       }
     }
-    input.countFieldBytes(key.length());
-    return new Dependency(input.checkIdentifier("after.key", key), version, fields, deletions);
+    input.countFieldBytes(Long.BYTES + key.length());
+    return new Dependency(key, version, fields, deletions);
   }
 
   /** Reads an object that lists field names by record. */
@@ -138,11 +127,11 @@ final class BasisParser {
       for (String record = input.nextMember(List.of());
           record != null;
           record = input.nextMember(List.of())) {
-        input.checkIdentifier(labels.eachName, record);
+
         if (input.expectToken(JsonToken.START_ARRAY, labels.eachMember, "an array")) {
           while (input.nextElement()) {
             String field = input.readString(labels.eachField);
-            input.checkFieldName(labels.name, field);
+
             input.countFieldBytes(Long.BYTES + field.length());
             if (!input.hasFault()) {
               fields.add(new Dependency.RecordField(record, field));
@@ -159,7 +148,7 @@ final class BasisParser {
     List<String> records = new ArrayList<>(1);
     if (input.expectToken(JsonToken.START_ARRAY, member, "an array")) {
       while (input.nextElement()) {
-        String record = input.readIdentifier("each element of " + member);
+        String record = input.readString("each element of " + member);
         input.countFieldBytes(Long.BYTES + record.length());
         if (!input.hasFault()) {
           records.add(record);

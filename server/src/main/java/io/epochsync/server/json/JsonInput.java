@@ -4,11 +4,9 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Field;
-import io.epochsync.protocol.Identifiers;
 import io.epochsync.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +19,13 @@ import org.jspecify.annotations.Nullable;
  * line and continue. Each read method starts at the value's first token and stops at its last one.
  * Not thread-safe.
  */
-final class JsonInput {
+final class JsonInput extends InputCheck {
 
   private static final int MAX_QUOTED_LENGTH = 64;
-  private static final Comparator<Field> FIELD_ORDER = Comparator.comparing(Field::name);
 
   private final JsonTokenizer tokens;
   private final JsonOutput value = new JsonOutput(128);
-  private @Nullable String fault;
+
   private long remainingBytes = Long.MAX_VALUE;
 
   private JsonInput(JsonTokenizer tokens) {
@@ -91,13 +88,6 @@ final class JsonInput {
     return tokens.nextToken() != JsonToken.END_ARRAY;
   }
 
-  /** Records {@code detail} unless an earlier fault is pending. */
-  void addFault(String detail) {
-    if (fault == null) {
-      fault = detail;
-    }
-  }
-
   /**
    * Makes it a fault if the fields that follow exceed {@code maxBytes}, so that the excess is not
    * built.
@@ -116,17 +106,6 @@ final class JsonInput {
 
   boolean exceedsFieldLimit() {
     return remainingBytes < 0;
-  }
-
-  boolean hasFault() {
-    return fault != null;
-  }
-
-  /** Returns the pending fault, or null, and clears it. */
-  @Nullable String takeFault() {
-    String result = fault;
-    fault = null;
-    return result;
   }
 
   /** Skips the current value because of {@code detail}. */
@@ -201,13 +180,6 @@ final class JsonInput {
     return checkIdentifier(name, readString(name));
   }
 
-  String checkIdentifier(String name, String text) {
-    if (!hasFault() && !Identifiers.isValid(text)) {
-      addFault(name + " must match " + Identifiers.PATTERN);
-    }
-    return text;
-  }
-
   /** Reads an object of field values, and returns them in canonical form and in name order. */
   List<Field> readFields(String name) {
     List<Field> fields = new ArrayList<>(2);
@@ -227,34 +199,8 @@ final class JsonInput {
     if (hasFault()) {
       return List.of();
     }
-    fields.sort(FIELD_ORDER);
-    for (int index = 1; index < fields.size() && !hasFault(); index++) {
-      if (fields.get(index).name().equals(fields.get(index - 1).name())) {
-        addFault(name + " has a field name twice");
-      }
-    }
+    sortFields(name, fields);
     return fields;
-  }
-
-  void checkFieldName(String name, String fieldName) {
-    int byteCount = 0;
-    int index = 0;
-    while (index < fieldName.length() && !hasFault()) {
-      int codePoint = fieldName.codePointAt(index);
-      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-        addFault(name + " has a field name with a lone surrogate");
-      }
-      byteCount += codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
-      index += Character.charCount(codePoint);
-    }
-    if (!hasFault() && (byteCount == 0 || byteCount > Limits.MAX_FIELD_NAME_BYTES)) {
-      addFault(
-          name
-              + " has a field name of "
-              + byteCount
-              + " bytes, expected 1 to "
-              + Limits.MAX_FIELD_NAME_BYTES);
-    }
   }
 
   /** Reads any value, and returns its canonical text unless there is a fault. */

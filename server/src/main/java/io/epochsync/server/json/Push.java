@@ -29,19 +29,26 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
   /** A mutation's key and, if the parser refused the mutation, its result. */
   public record Entry(String key, @Nullable MutationResult rejection) {}
 
-  /** Returns the response body, given one result for each element of {@link #mutations}. */
-  public byte[] encodeResults(List<MutationResult> results) {
+  /** Returns the result of each entry, given one for each element of {@link #mutations}. */
+  List<MutationResult> addRejections(List<MutationResult> results) {
     if (results.size() != mutations.size()) {
       throw new IllegalArgumentException(
           "results has " + results.size() + " elements, expected " + mutations.size());
     }
-    JsonOutput output = startResponse(entries.size());
+    if (results.size() == entries.size()) {
+      return results;
+    }
     Iterator<MutationResult> remainingResults = results.iterator();
-    for (Entry entry : entries) {
-      writeResult(
-          output.writeSeparator(),
-          entry.key(),
-          entry.rejection() == null ? remainingResults.next() : entry.rejection());
+    return entries.stream()
+        .map(entry -> entry.rejection() == null ? remainingResults.next() : entry.rejection())
+        .toList();
+  }
+
+  /** Returns the JSON response, given the result of each entry. */
+  byte[] encodeJsonResults(List<MutationResult> results) {
+    JsonOutput output = startResponse(entries.size());
+    for (int index = 0; index < entries.size(); index++) {
+      writeResult(output.writeSeparator(), entries.get(index).key(), results.get(index));
     }
     return output.writeSymbol(']').writeSymbol('}').toByteArray();
   }

@@ -1,26 +1,24 @@
 package io.epochsync.server.json;
 
 import com.fasterxml.jackson.core.JsonToken;
-import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ConflictPolicies;
 import io.epochsync.protocol.Dependency;
-import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Identifiers;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
-import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the body of a push into canonical mutations. */
-public final class PushParser {
+/** Parses the JSON body of a push into canonical mutations. */
+final class PushParser {
   private static final List<String> BODY_MEMBERS = List.of("mutations", "histories");
   private static final List<String> MUTATION_MEMBERS =
       List.of(
@@ -41,7 +39,7 @@ public final class PushParser {
 
   private final JsonInput input;
   private final BasisParser basisParser;
-  private final Push push = new Push(new ArrayList<>(), new ArrayList<>());
+  private final PushBuilder builder;
 
   /** The last valid team, if any, which the next mutation probably repeats. */
   private List<String> expectedTeams = List.of();
@@ -59,20 +57,11 @@ public final class PushParser {
   private PushParser(JsonInput input, @Nullable List<Mutation.History> histories) {
     this.input = input;
     basisParser = new BasisParser(input, histories);
+    builder = new PushBuilder(input);
   }
 
-  /** Returns the push, or throws {@link ApiException} if the whole request is refused. */
-  public static Push parse(byte[] body) {
-    return parseIfShort(body, Limits.MAX_MUTATIONS_PER_PUSH)
-        .orElseThrow(
-            () ->
-                new ApiException(
-                    ErrorCode.TOO_LARGE,
-                    "mutations has more than " + Limits.MAX_MUTATIONS_PER_PUSH + " elements"));
-  }
-
-  /** As {@link #parse}, but stops and returns empty after {@code maxMutations} if more follow. */
-  public static Optional<Push> parseIfShort(byte[] body, int maxMutations) {
+  /** See {@link PushFormat#parseIfShort}. */
+  static Optional<Push> parseIfShort(byte[] body, int maxMutations) {
     try {
       return Optional.of(readDocument(body, maxMutations));
     } catch (MutationLimitException _) {
@@ -83,7 +72,8 @@ public final class PushParser {
   private static Push readDocument(byte[] body, int maxMutations) {
     PushParser parser = runParser(body, maxMutations, null);
     List<Mutation.History> lateHistories = parser.basisParser.findLateHistories();
-    return lateHistories == null ? parser.push : runParser(body, maxMutations, lateHistories).push;
+    return (lateHistories == null ? parser : runParser(body, maxMutations, lateHistories))
+        .builder.getPush();
   }
 
   private static PushParser runParser(
@@ -104,7 +94,7 @@ public final class PushParser {
         readMutations(maxMutations);
       } else if (name.equals("histories") && !hasHistories) {
         hasHistories = true;
-        basisParser.readHistories();
+        builder.checkHistories(basisParser.readHistories());
       } else {
         break;
       }
@@ -122,7 +112,7 @@ public final class PushParser {
       throw JsonInput.createInvalid("mutations must be an array");
     }
     while (input.nextElement()) {
-      if (push.entries().size() == maxMutations) {
+      if (builder.getPush().entries().size() == maxMutations) {
         throw new MutationLimitException();
       }
       readMutation();
@@ -152,7 +142,7 @@ public final class PushParser {
         case "key" ->
             key =
                 input.expectToken(JsonToken.VALUE_STRING, name, "a string")
-                    ? input.readIdentifier(name)
+                    ? input.readString(name)
                     : key;
         case "patient" -> patient = input.readString(name);
         case "operations" -> operations = readOperations();
@@ -170,21 +160,20 @@ public final class PushParser {
     }
     if (key == null) {
       throw JsonInput.createInvalid(
-          "mutations[" + push.entries().size() + "] must be an object with a string key");
+          "mutations["
+              + builder.getPush().entries().size()
+              + "] must be an object with a string key");
     }
-    input.checkIdentifier("patient", patient);
-    if (operations.isEmpty()) {
-      input.addFault("operations must have at least one element");
+    if (input.exceedsFieldLimit()) {
+      builder.rejectTooLarge(key, after != null);
+      return;
     }
-    if (createPatient && team == null) {
-      input.addFault("createPatient requires team");
-    }
-    addMutation(
+    builder.addMutation(
         new Mutation(
             key,
             patient,
             input.hasFault() ? Operations.EMPTY : Operations.encode(operations),
-            createPatient && baseVersion == 0 ? Mutation.UNSEEN_PATIENT : baseVersion,
+            baseVersion,
             team,
             holdOnConflict,
             createPatient,
@@ -196,30 +185,10 @@ public final class PushParser {
                 : new ConflictPolicies(overwriteFields, wholeRecords)));
   }
 
-  private void addMutation(Mutation mutation) {
-    String fault = input.takeFault();
-    MutationResult rejection = null;
-    if (input.exceedsFieldLimit() || mutation.estimateBytes() > Limits.MAX_MUTATION_BYTES) {
-      rejection =
-          MutationResult.refused(
-              MutationResult.Reason.TOO_LARGE,
-              (mutation.after() == null ? "operations" : "operations and after")
-                  + " exceed the limit of "
-                  + Limits.MAX_MUTATION_BYTES
-                  + " bytes");
-    } else if (fault != null) {
-      rejection = MutationResult.refused(MutationResult.Reason.INVALID, fault);
-    } else {
-      push.mutations().add(mutation);
-    }
-    push.entries().add(new Push.Entry(mutation.key(), rejection));
-  }
-
   private String readTeam() {
     String team = input.readString("team", expectedTeams);
     if (!expectedTeams.contains(team)) {
-      input.checkIdentifier("team", team);
-      expectedTeams = input.hasFault() ? List.of() : List.of(team);
+      expectedTeams = Identifiers.isValid(team) ? List.of(team) : List.of();
     }
     return team;
   }
@@ -251,7 +220,7 @@ public final class PushParser {
     String kindName = "";
     String record = "";
     List<Field> set = List.of();
-    List<String> unset = List.of();
+    Set<String> unset = Set.of();
     int seenMask = 0;
     for (String name = input.nextMember(OPERATION_MEMBERS);
         name != null;
@@ -273,23 +242,20 @@ public final class PushParser {
         };
     if (kind == Operation.Kind.DELETE && !kindName.equals("delete")) {
       input.addFault("op must be create, update or delete");
-    } else if (kind == Operation.Kind.DELETE && !(set.isEmpty() && unset.isEmpty())) {
-      input.addFault("a delete must not have set or unset");
     }
-    return new Operation(kind, input.checkIdentifier("record", record), set, unset);
+    return builder.createOperation(kind, record, set, unset);
   }
 
-  private List<String> readFieldNames() {
-    SortedSet<String> names = new TreeSet<>();
+  private Set<String> readFieldNames() {
+    Set<String> names = new TreeSet<>();
     if (input.expectToken(JsonToken.START_ARRAY, "unset", "an array")) {
       while (input.nextElement()) {
         String name = input.readString("each element of unset");
-        input.checkFieldName("unset", name);
         if (!input.hasFault() && names.add(name)) {
           input.countFieldBytes(name.length() + 1);
         }
       }
     }
-    return new ArrayList<>(names);
+    return names;
   }
 }

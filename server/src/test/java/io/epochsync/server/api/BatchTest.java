@@ -56,6 +56,7 @@ class BatchTest {
             new Principal(
                 new Caller("admin", "", false, Long.MAX_VALUE), Set.of(Permission.ACCESS), 0),
             "",
+            "",
             null,
             Documents.encode(Map.of("requests", calls)),
             AdminCall.of("admin"),

@@ -52,8 +52,8 @@ class PushParserTest {
     byte[] body =
         "{\"mutations\":[{\"key\":\"a\"},{\"key\":\"b\"}]}".getBytes(StandardCharsets.UTF_8);
 
-    assertThat(PushParser.parseIfShort(body, 1)).isEmpty();
-    assertThat(PushParser.parseIfShort(body, 2).orElseThrow().entries()).hasSize(2);
+    assertThat(PushFormat.JSON.parseIfShort(body, 1)).isEmpty();
+    assertThat(PushFormat.JSON.parseIfShort(body, 2).orElseThrow().entries()).hasSize(2);
   }
 
   @Test
@@ -114,7 +114,8 @@ class PushParserTest {
                 + "]");
 
     Mutation mutation =
-        PushParser.parse(body.replace('\'', '"').getBytes(StandardCharsets.UTF_8))
+        PushFormat.JSON
+            .parse(body.replace('\'', '"').getBytes(StandardCharsets.UTF_8))
             .mutations()
             .getFirst();
 
@@ -157,7 +158,7 @@ class PushParserTest {
         "{'mutations':[{'key':'k','x':01}]}"
       })
   void refusesTheWholeBodyWithoutQuotingValues(String body) {
-    assertThatThrownBy(() -> PushParser.parse(encodeText(body)))
+    assertThatThrownBy(() -> PushFormat.JSON.parse(encodeText(body)))
         .isInstanceOfSatisfying(
             ApiException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST))
@@ -172,7 +173,7 @@ class PushParserTest {
         ("{'mutations':[" + createMutation("'" + invalid + "'") + "]}")
             .replace('\'', '"')
             .getBytes(StandardCharsets.ISO_8859_1);
-    assertThatThrownBy(() -> PushParser.parse(body)).hasMessageContaining("UTF-8");
+    assertThatThrownBy(() -> PushFormat.JSON.parse(body)).hasMessageContaining("UTF-8");
   }
 
   @Test
@@ -192,7 +193,7 @@ class PushParserTest {
       body[random.nextInt(body.length)] =
           random.nextBoolean() ? (byte) random.nextInt() : body[random.nextInt(body.length)];
       try {
-        Push push = PushParser.parse(body);
+        Push push = PushFormat.JSON.parse(body);
         assertThat(mapper.readTree(body).get("mutations")).hasSameSizeAs(push.entries());
         for (Mutation mutation : push.mutations()) {
           JsonOutput output = new JsonOutput(16);
@@ -221,7 +222,7 @@ class PushParserTest {
   }
 
   private static Push parseMutations(String mutations) {
-    return PushParser.parse(encodeText("{'mutations':[" + mutations + "]}"));
+    return PushFormat.JSON.parse(encodeText("{'mutations':[" + mutations + "]}"));
   }
 
   private static byte[] encodeText(String text) {

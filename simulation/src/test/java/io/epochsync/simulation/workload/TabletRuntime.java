@@ -19,7 +19,7 @@ import io.epochsync.protocol.PullRequest;
 import io.epochsync.server.http.Request;
 import io.epochsync.server.json.Documents;
 import io.epochsync.server.json.Push;
-import io.epochsync.server.json.PushParser;
+import io.epochsync.server.json.PushFormat;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.cluster.SimulatedSocket;
@@ -101,14 +101,14 @@ final class TabletRuntime implements Transport, Scheduler {
           teams -> Documents.encode(Map.of("teams", teams)),
           handler);
     } else if (request.path().equals(RequestEncoder.PUSH_PATH)) {
-      Push push = PushParser.parse(request.body());
+      Push push = PushFormat.BINARY.parse(request.body());
       // A delayed push can arrive after the client has repeated it.
       schedule(
           drawFault(0.1) ? choices.drawLogUniform(10, 10_000) : 1,
           () ->
               forwardResponse(
                   cluster.pushMutations(node, author, push.mutations()),
-                  push::encodeResults,
+                  results -> PushFormat.BINARY.encodeResults(push, results),
                   handler));
     } else if (request.path().equals(RequestEncoder.STATUS_PATH)) {
       List<SyncService.WriteQuery> queries =

@@ -1,19 +1,13 @@
-package io.epochsync.core.model;
+package io.epochsync.protocol;
 
-import io.epochsync.protocol.ByteReader;
-import io.epochsync.protocol.ByteWriter;
-import io.epochsync.protocol.ConflictPolicies;
-import io.epochsync.protocol.Dependency;
-import io.epochsync.protocol.Mutation;
-import io.epochsync.protocol.Operations;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The encoding of a mutation in commands. Every replica decodes every mutation, so it avoids
- * reflection. It leaves out {@code team}, {@code createPatient} and {@code history}, which only the
- * receiving node uses.
+ * The encoding of a mutation in the log and in a binary push. It leaves out {@code team}, {@code
+ * createPatient} and {@code history}, which only the receiving node uses.
  */
-final class MutationCodec {
+public final class MutationCodec {
   private static final int HOLD_ON_CONFLICT_FLAG = 1;
   private static final int HAS_AFTER_FLAG = 2;
   private static final int HAS_CUTOFF_FLAG = 4;
@@ -21,7 +15,7 @@ final class MutationCodec {
 
   private MutationCodec() {}
 
-  static void writeMutation(Mutation mutation, ByteWriter writer) {
+  public static void writeMutation(Mutation mutation, ByteWriter writer) {
     List<Dependency> after = mutation.after();
     Long cutoffMillis = mutation.restoreCutoffMillis();
     ConflictPolicies policies = mutation.policies();
@@ -46,7 +40,15 @@ final class MutationCodec {
     }
   }
 
-  static Mutation readMutation(ByteReader reader) {
+  public static Mutation readMutation(ByteReader reader) {
+    return readMutation(reader, null, false, null);
+  }
+
+  static Mutation readMutation(
+      ByteReader reader,
+      @Nullable String team,
+      boolean createPatient,
+      Mutation.@Nullable History history) {
     String key = reader.readString();
     String patient = reader.readString();
     Operations operations = Operations.read(reader);
@@ -57,10 +59,10 @@ final class MutationCodec {
         patient,
         operations,
         baseVersion,
-        null,
+        team,
         (flags & HOLD_ON_CONFLICT_FLAG) != 0,
-        false,
-        null,
+        createPatient,
+        history,
         (flags & HAS_AFTER_FLAG) == 0 ? null : reader.readList(MutationCodec::readDependency),
         (flags & HAS_CUTOFF_FLAG) == 0 ? null : reader.readVarint(),
         (flags & HAS_POLICIES_FLAG) == 0
@@ -90,6 +92,6 @@ final class MutationCodec {
   }
 
   private static Dependency.RecordField readField(ByteReader reader) {
-    return new Dependency.RecordField(reader.readString(), reader.readString());
+    return new Dependency.RecordField(reader.readString(), reader.readValidString());
   }
 }

@@ -1,0 +1,62 @@
+package io.epochsync.server.json;
+
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.PushCodec;
+import java.util.List;
+import java.util.Optional;
+
+/** An encoding of a push and of its response. */
+public enum PushFormat {
+  JSON("application/json", 1),
+  BINARY(PushCodec.MEDIA_TYPE, 3);
+
+  private final String mediaType;
+
+  /** Ordinary mutations take about this many times as many bytes in JSON. */
+  private final int jsonSizeFactor;
+
+  PushFormat(String mediaType, int jsonSizeFactor) {
+    this.mediaType = mediaType;
+    this.jsonSizeFactor = jsonSizeFactor;
+  }
+
+  /** Returns the format of a body with the header {@code contentType}. */
+  public static PushFormat select(String contentType) {
+    return contentType.regionMatches(
+            true, 0, PushCodec.MEDIA_TYPE, 0, PushCodec.MEDIA_TYPE.length())
+        ? BINARY
+        : JSON;
+  }
+
+  public String getMediaType() {
+    return mediaType;
+  }
+
+  /** Returns about the size of {@code body} in JSON, by which a push is admitted. */
+  public int estimateJsonBytes(byte[] body) {
+    return jsonSizeFactor * body.length;
+  }
+
+  /** Returns the push, or throws {@link ApiException} if the whole request is refused. */
+  public Push parse(byte[] body) {
+    return parseIfShort(body, Limits.MAX_MUTATIONS_PER_PUSH)
+        .orElseThrow(() -> PushBuilder.createCountError("mutations"));
+  }
+
+  /** As {@link #parse}, but returns empty if the push has more than {@code maxMutations}. */
+  public Optional<Push> parseIfShort(byte[] body, int maxMutations) {
+    return this == JSON
+        ? PushParser.parseIfShort(body, maxMutations)
+        : BinaryPushParser.parseIfShort(body, maxMutations);
+  }
+
+  /** Returns the response body, given one result for each valid mutation of {@code push}. */
+  public byte[] encodeResults(Push push, List<MutationResult> results) {
+    List<MutationResult> allResults = push.addRejections(results);
+    return this == JSON
+        ? push.encodeJsonResults(allResults)
+        : PushCodec.encodeResults(
+            push.entries().isEmpty() ? "" : push.entries().getFirst().key(), allResults);
+  }
+}
