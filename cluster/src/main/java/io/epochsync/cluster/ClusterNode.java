@@ -2,6 +2,7 @@ package io.epochsync.cluster;
 
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
@@ -92,6 +93,10 @@ public final class ClusterNode {
 
   public ReportService getReportService() {
     return getJoinedNode().getDataPlane().getReportService();
+  }
+
+  public ExportService getExportService() {
+    return getJoinedNode().getDataPlane().getExportService();
   }
 
   public HeldWriteService getHeldWriteService() {

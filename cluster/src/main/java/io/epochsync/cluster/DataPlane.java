@@ -1,6 +1,7 @@
 package io.epochsync.cluster;
 
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
@@ -65,6 +66,9 @@ public interface DataPlane {
 
   /** Any thread may call this method. */
   HeldWriteService getHeldWriteService();
+
+  /** Any thread may call this method. */
+  ExportService getExportService();
 
   /** Returns the number of pulls that this node has passed to a follower. */
   default long getMovedReaderCount() {

@@ -52,6 +52,9 @@ public final class RpcTypes {
   public static final int RUN_ADMIN_CALL = 98;
   public static final int FIND_DEVICE = 99;
 
+  // Export, backup and restore.
+  public static final int START_SNAPSHOT = 112;
+
   /** Returns the digests of the receiver's replicas at the log indexes in the request. */
   public static final int READ_DIGESTS = 128;
 

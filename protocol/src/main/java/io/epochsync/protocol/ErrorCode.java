@@ -27,7 +27,9 @@ public enum ErrorCode implements WireName {
   /** The node has no capacity for the request. Repeat it after {@code Retry-After}. */
   OVERLOADED(503),
   /** The release lacks held writes of its groups. Review them again. */
-  INCOMPLETE_GROUP(409);
+  INCOMPLETE_GROUP(409),
+  /** The export no longer has the events after the cursor. Start again with a snapshot. */
+  EXPORT_CURSOR_EXPIRED(409);
 
   private final int httpStatus;
 

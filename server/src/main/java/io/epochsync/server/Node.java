@@ -213,6 +213,7 @@ public final class Node implements AutoCloseable {
             clusterNode::getAdminService,
             clusterNode::getReportService,
             clusterNode::getHeldWriteService,
+            clusterNode::getExportService,
             clusterNode::getClusterService,
             clusterNode::getReadiness);
     HttpServer.Dependencies dependencies =

@@ -488,6 +488,58 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/export:
+    post:
+      operationId: startExport
+      summary: Start recording events, and return the start of a snapshot for each stream
+      security: [{token: ["admin:export"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ExportStart"}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: stopExport
+      summary: Stop recording events, which expires every export cursor
+      security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {type: object}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/export/pages:
+    post:
+      operationId: readExportPage
+      summary: Read the events after an export cursor
+      security: [{token: ["admin:export"]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ExportRequest"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ExportPage"}}
+            application/vnd.epochsync.export.v1: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/export/patients/{patient}:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+    get:
+      operationId: exportPatient
+      summary: Read the state of a patient that moved during a snapshot
+      security: [{token: ["admin:export"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ExportPage"}}
+            application/vnd.epochsync.export.v1: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/cluster:
     get:
       operationId: getCluster
@@ -700,7 +752,7 @@ components:
       required: [status, code, detail]
       properties:
         status: {type: integer}
-        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, patient_purged, conflict, incomplete_group, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
+        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, patient_purged, conflict, incomplete_group, export_cursor_expired, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
         detail: {type: string}
         serverTime: {$ref: "#/components/schemas/Time"}
         replicas: {type: array, items: {type: string}}
@@ -1230,6 +1282,42 @@ components:
         removalCount: {type: integer, format: int64}
         gainedPatientCount: {type: integer, format: int64}
         changeCount: {type: integer, format: int64}
+    ExportStart:
+      type: object
+      required: [streams]
+      properties:
+        streams:
+          type: array
+          items:
+            type: object
+            required: [cursor, replicas]
+            properties:
+              cursor: {type: string}
+              replicas: {type: array, items: {type: string}}
+    ExportRequest:
+      type: object
+      required: [cursor]
+      additionalProperties: false
+      properties:
+        cursor: {type: string}
+        maxBytes: {type: integer, minimum: 1024, maximum: 8388608}
+        waitSeconds: {type: integer, minimum: 0, maximum: 60}
+      examples: [{cursor: AQEx, waitSeconds: 10}]
+    ExportPage:
+      type: object
+      required: [events, cursor, isSnapshot, heartbeat]
+      properties:
+        events:
+          type: array
+          items:
+            type: object
+            description: docs/export.md has the members of each type.
+            required: [type]
+            properties:
+              type: {enum: [state, created, change, held, discarded, release_refused, record_purged, write_purged, redacted, patient_access, user_access, purge, audit]}
+        cursor: {type: [string, "null"]}
+        isSnapshot: {type: boolean}
+        heartbeat: {type: [string, "null"], format: date-time}
     Truncation:
       type: object
       required: [before]

@@ -22,6 +22,9 @@ public sealed interface GatedResponse {
       String patient, List<String> teams, long assignmentEpoch, long version, Operations records)
       implements GatedResponse {}
 
+  /** A response that is encoded already. */
+  record Document(String mediaType, byte[] body) implements GatedResponse {}
+
   /** A held or discarded mutation as an administrator reads it. */
   record HeldWrite(HeldWriteService.HeldSummary summary, HeldReview review)
       implements GatedResponse {}

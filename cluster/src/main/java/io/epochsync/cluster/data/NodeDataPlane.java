@@ -4,6 +4,7 @@ import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.QueueStatistics;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
@@ -18,6 +19,7 @@ import io.epochsync.cluster.data.admin.Purges;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.erasure.SweepPreparation;
+import io.epochsync.cluster.data.export.NodeExportService;
 import io.epochsync.cluster.data.fence.GateRequest;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.maintenance.CacheWarmer;
@@ -65,6 +67,7 @@ public final class NodeDataPlane implements DataPlane {
           Purges.FIND_DISCARDED_WRITE,
           StatusJob.READ,
           Retention.TRUNCATE,
+          NodeExportService.START_SNAPSHOT,
           Purges.READ,
           PurgeListing.LIST,
           AuditTrail.LIST,
@@ -80,6 +83,7 @@ public final class NodeDataPlane implements DataPlane {
   private final AdminService adminService;
   private final ReportService reportService;
   private final HeldWriteService heldWriteService;
+  private final ExportService exportService;
 
   public NodeDataPlane(EventLoop loop, RaftHost host, ClusterView view, DataPlaneConfig config) {
     context = new DataContext(loop, host, view, config);
@@ -87,6 +91,7 @@ public final class NodeDataPlane implements DataPlane {
     adminService = new NodeAdminService(context);
     reportService = new NodeReportService(context);
     heldWriteService = new HeldWrites(context);
+    exportService = new NodeExportService(context);
     CALLS.forEach(context.router::register);
     GateRequest.registerHandler(context);
     new CheckpointScheduler(context).schedule();
@@ -138,6 +143,11 @@ public final class NodeDataPlane implements DataPlane {
   @Override
   public HeldWriteService getHeldWriteService() {
     return heldWriteService;
+  }
+
+  @Override
+  public ExportService getExportService() {
+    return exportService;
   }
 
   @Override

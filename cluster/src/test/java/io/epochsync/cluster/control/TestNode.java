@@ -11,6 +11,7 @@ import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
@@ -184,6 +185,11 @@ final class TestNode implements DataPlane {
   @Override
   public AdminService getAdminService() {
     throw new AssertionError("the control plane must not use the admin service");
+  }
+
+  @Override
+  public ExportService getExportService() {
+    throw new UnsupportedOperationException();
   }
 
   @Override

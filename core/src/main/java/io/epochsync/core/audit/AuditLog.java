@@ -13,6 +13,7 @@ import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -31,6 +32,7 @@ public final class AuditLog extends Persistent {
   private final List<Entry> unstoredEntries = new ArrayList<>();
   private long storedCount;
   private long lastOrderMillis;
+  private Consumer<AuditEvent> listener = _ -> {};
 
   /**
    * An event and its position.
@@ -67,9 +69,18 @@ public final class AuditLog extends Persistent {
         });
   }
 
+  public void setListener(Consumer<AuditEvent> eventListener) {
+    listener = eventListener;
+  }
+
+  public long getEntryCount() {
+    return storedCount + unstoredEntries.size();
+  }
+
   public void append(AuditEvent event) {
+    listener.accept(event);
     lastOrderMillis = Math.max(lastOrderMillis, event.timeMillis());
-    unstoredEntries.add(new Entry(lastOrderMillis, storedCount + unstoredEntries.size(), event));
+    unstoredEntries.add(new Entry(lastOrderMillis, getEntryCount(), event));
     changes.markDirty(this);
   }
 

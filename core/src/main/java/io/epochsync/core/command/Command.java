@@ -121,6 +121,12 @@ public sealed interface Command {
   /** Moves the tombstone horizon of {@code team} forward to {@code offset}. */
   record Truncate(String team, long offset) implements Command {}
 
+  /** Starts or stops recording the events of the change export. */
+  record SetExport(boolean isEnabled) implements Command {}
+
+  /** Moves the horizon of the change export forward to {@code offset}. */
+  record TruncateExport(long offset) implements Command {}
+
   /** Moves the directory's first {@code purgeCount} purges to {@code stage}, unless erased. */
   record AdvancePurges(long purgeCount, Purge.Stage stage) implements Command {}
 

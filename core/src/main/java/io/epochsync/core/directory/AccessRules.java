@@ -2,6 +2,7 @@ package io.epochsync.core.directory;
 
 import io.epochsync.core.message.Message;
 import io.epochsync.core.message.MessageSender;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Assignment;
@@ -9,7 +10,7 @@ import io.epochsync.core.patient.LegacyImage;
 import io.epochsync.core.patient.PatientCopy;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,17 +21,17 @@ final class AccessRules {
   private final TeamRef unassignedTeam;
   private final MessageSender sender;
   private final Predicate<String> isPurgeRecorded;
-  private final BooleanSupplier usesInitialRules;
+  private final IntSupplier featureLevel;
 
   AccessRules(
       int partition,
       MessageSender sender,
       Predicate<String> isPurgeRecorded,
-      BooleanSupplier usesInitialRules) {
+      IntSupplier featureLevel) {
     this.unassignedTeam = TeamRef.getUnassigned(partition);
     this.sender = sender;
     this.isPurgeRecorded = isPurgeRecorded;
-    this.usesInitialRules = usesInitialRules;
+    this.featureLevel = featureLevel;
   }
 
   /** Starts {@code request}. If {@code isRepeat}, it has run before and must not run again. */
@@ -161,7 +162,7 @@ final class AccessRules {
       long timeMillis) {
     Assignment assignment = patient.assignment();
     if (patient.isPurged() || isPurgeRecorded.test(purge.purge())) {
-      boolean keepsId = isPurgeRecorded.test(purge.purge()) || !usesInitialRules.getAsBoolean();
+      boolean keepsId = isPurgeRecorded.test(purge.purge()) || !usesInitialRules();
       return Progress.finish(
           new AccessOutcome(
               AccessOutcome.Status.UNCHANGED,
@@ -177,11 +178,20 @@ final class AccessRules {
           new Message.PurgeRecords(
               home.name(), entry.target.id(), purge.records(), actor, timeMillis));
     }
+    // Any former team can have been the home, whose export log keeps the changes.
+    List<TeamRef> exporters =
+        featureLevel.getAsInt() < FeatureLevel.DEPENDENT_WRITES
+            ? List.of()
+            : patient.getCurrentAndFormerTeams();
+    List<Integer> partitions = exporters.stream().map(TeamRef::partition).distinct().toList();
+    for (int partition : partitions) {
+      sender.sendMessage(partition, new Message.PurgeExport(entry.target.id(), purge.records()));
+    }
     return Progress.await(
         new AccessOutcome(AccessOutcome.Status.CHANGED, assignment.epoch(), purge.purge()),
-        assignment.teams().size(),
+        assignment.teams().size() + partitions.size(),
         null,
-        assignment.teams());
+        Lists.union(assignment.teams(), exporters));
   }
 
   private Progress setMembership(DirectoryEntry entry, AccessOperation.SetMembership membership) {
@@ -248,6 +258,10 @@ final class AccessRules {
         AccessOutcome.of(AccessOutcome.Status.CHANGED, 0), user.teams().size(), null, user.teams());
   }
 
+  private boolean usesInitialRules() {
+    return featureLevel.getAsInt() == FeatureLevel.INITIAL;
+  }
+
   private List<TeamRef> normalizeTeams(List<TeamRef> teams) {
     return teams.isEmpty() ? List.of(unassignedTeam) : teams.stream().distinct().toList();
   }
@@ -258,7 +272,7 @@ final class AccessRules {
     if (sourceVersion == null || storedVersion == null) {
       return false;
     }
-    return (addsAccess || usesInitialRules.getAsBoolean())
+    return (addsAccess || usesInitialRules())
         ? sourceVersion <= storedVersion
         : sourceVersion < storedVersion;
   }

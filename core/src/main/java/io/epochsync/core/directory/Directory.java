@@ -4,7 +4,6 @@ import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.message.MessageSender;
-import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.model.TeamRef;
@@ -19,7 +18,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class Directory {
   private final ChangeTracker changes;
   private final MessageSender sender;
   private final Listener listener;
+  private final ChangeListener changeListener;
   private final AccessRules rules;
   private final PagedMap<DirectoryEntry.Row, DirectoryEntry> patients;
   private final PagedMap<DirectoryEntry.Row, DirectoryEntry> users;
@@ -54,6 +56,15 @@ public final class Directory {
     void onRequestFinished(long requestId, AccessOutcome outcome);
   }
 
+  /** Receives each new value of an entry, and each purge. */
+  public interface ChangeListener {
+    void onPatientChanged(String patient, PatientEntry entry);
+
+    void onUserChanged(String user, UserEntry entry);
+
+    void onPurgeFenced(Purge purge);
+  }
+
   /** A request that only awaits the fences of {@code partitions}. */
   public record PendingFence(Target target, long requestId, List<Integer> partitions) {}
 
@@ -62,6 +73,7 @@ public final class Directory {
       CachedStore store,
       MessageSender sender,
       Listener listener,
+      ChangeListener changeListener,
       AuditLog auditLog,
       IntSupplier featureLevel) {
     this.store = store;
@@ -70,15 +82,11 @@ public final class Directory {
     users = createEntries(store, Target.Kind.USER);
     this.sender = sender;
     this.listener = listener;
+    this.changeListener = changeListener;
     this.auditLog = auditLog;
     purges = new PurgeLedger(store);
     calls = new CallLedger(changes);
-    rules =
-        new AccessRules(
-            partition,
-            sender,
-            purges::containsPurge,
-            () -> featureLevel.getAsInt() == FeatureLevel.INITIAL);
+    rules = new AccessRules(partition, sender, purges::containsPurge, featureLevel);
   }
 
   public void load(Store store) {
@@ -102,6 +110,19 @@ public final class Directory {
   public UserEntry getUser(String user) {
     DirectoryEntry entry = findEntry(Target.ofUser(user));
     return entry == null ? UserEntry.EMPTY : entry.user;
+  }
+
+  /** Maps the patients whose IDs follow {@code id}, in ID order. */
+  public <T> Stream<T> streamPatientsAfter(String id, BiFunction<String, PatientEntry, T> mapper) {
+    return patients
+        .streamValuesAfter(id)
+        .filter(entry -> entry.patient != null)
+        .map(entry -> mapper.apply(entry.getKey(), Objects.requireNonNull(entry.patient)));
+  }
+
+  /** Maps the users whose IDs follow {@code id}, in ID order. */
+  public <T> Stream<T> streamUsersAfter(String id, BiFunction<String, UserEntry, T> mapper) {
+    return users.streamValuesAfter(id).map(entry -> mapper.apply(entry.getKey(), entry.user));
   }
 
   /** Looks up what the queued requests of {@code target} and {@code newRequests} will read. */
@@ -238,7 +259,16 @@ public final class Directory {
           Lists.append(
               ids.subList(ids.size() < REMEMBERED_REQUEST_COUNT ? 0 : 1, ids.size()), request.id());
     }
-    return rules.start(entry, request, isRepeat, timeMillis);
+    PatientEntry previousPatient = entry.patient;
+    UserEntry previousUser = entry.user;
+    Progress progress = rules.start(entry, request, isRepeat, timeMillis);
+    if (entry.patient != null && !entry.patient.equals(previousPatient)) {
+      changeListener.onPatientChanged(entry.target.id(), entry.patient);
+    }
+    if (!entry.user.equals(previousUser)) {
+      changeListener.onUserChanged(entry.target.id(), entry.user);
+    }
+    return progress;
   }
 
   private void finishHead(DirectoryEntry entry, AccessOutcome outcome, long timeMillis) {
@@ -271,11 +301,12 @@ public final class Directory {
     if (!purges.containsPurge(purge.purge())) {
       AccessRequest request = entry.queue.getFirst();
       auditLog.append(AuditEvent.ofRequest(entry.target, request, timeMillis));
-      purges.addPurge(entry, request.actor(), purge, timeMillis);
+      changeListener.onPurgeFenced(purges.addPurge(entry, request.actor(), purge, timeMillis));
     }
     PatientEntry patient = Objects.requireNonNull(entry.patient);
     if (purge.records().isEmpty() && !patient.isPurged()) {
       entry.patient = patient.withPurge(purge.purge());
+      changeListener.onPatientChanged(entry.target.id(), entry.patient);
     }
     List<String> missingRecords = purges.listMissingRecords(entry, purge.records());
     AccessOutcome.Status status = outcome.status();

@@ -147,10 +147,10 @@ public final class PurgeLedger {
         .toList();
   }
 
-  void addPurge(
+  Purge addPurge(
       DirectoryEntry entry, String actor, AccessOperation.PurgePatient operation, long timeMillis) {
     PatientEntry patient = requireNonNull(entry.patient);
-    indexPurge(
+    Purge purge =
         new Purge(
             operation.purge(),
             purgeCount,
@@ -162,7 +162,9 @@ public final class PurgeLedger {
             patient.getCurrentAndFormerTeams(),
             Purge.Stage.FENCED,
             0,
-            listMissingRecords(entry, operation.records())));
+            listMissingRecords(entry, operation.records()));
+    indexPurge(purge);
+    return purge;
   }
 
   private void indexPurge(Purge purge) {

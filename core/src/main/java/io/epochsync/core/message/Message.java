@@ -38,6 +38,12 @@ public sealed interface Message {
       String team, String patient, List<String> records, String actor, long timeMillis)
       implements Message {}
 
+  /**
+   * From the directory to the partition of each current and former team, after the message to the
+   * home: hide {@code records} from the export, or the whole patient if there are none.
+   */
+  record PurgeExport(String patient, List<String> records) implements Message {}
+
   /** From the home to a mirror: an applied mutation. */
   record Mirror(
       String team,

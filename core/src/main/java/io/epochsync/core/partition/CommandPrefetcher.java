@@ -67,6 +67,8 @@ record CommandPrefetcher(
           Command.Trim _,
           Command.RecordCall _,
           Command.AdvancePurges _,
+          Command.SetExport _,
+          Command.TruncateExport _,
           Command.Truncate _ -> {}
     }
   }
@@ -93,7 +95,11 @@ record CommandPrefetcher(
           prefetchHome(purge.team(), purge.patient(), image -> image.loadRecords(purge.records()));
       case Message.Report report -> prefetchTarget(report.target());
       case Message.ReportFindings report -> prefetchTarget(Target.ofPatient(report.patient()));
-      case Message.Announce _, Message.Grant _, Message.Revoke _, Message.RevokeDevices _ -> {}
+      case Message.Announce _,
+          Message.PurgeExport _,
+          Message.Grant _,
+          Message.Revoke _,
+          Message.RevokeDevices _ -> {}
     }
   }
 

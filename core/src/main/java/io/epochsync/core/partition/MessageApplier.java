@@ -2,6 +2,7 @@ package io.epochsync.core.partition;
 
 import io.epochsync.core.directory.PurgeFindings;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Hashes;
@@ -51,6 +52,14 @@ final class MessageApplier {
             ReceivedPatient.unpackTransfer(admit.transfer(), partition.allocateContentId());
         partition.changes.addBufferedBytes(admit.transfer().image().length);
         admitPatient(admit.team(), admit.patient(), received);
+        partition
+            .getExportLog()
+            .append(
+                new ExportEvent.Creation(
+                    admit.patient(),
+                    admit.transfer().assignment().home(),
+                    admit.transfer().image(),
+                    List.of()));
       }
       case Message.Announce announcement ->
           partition.incomingHandoffs.addAnnouncement(announcement);
@@ -78,6 +87,7 @@ final class MessageApplier {
       case Message.PurgeRecords purge ->
           updateCopy(
               purge.team(), purge.patient(), (team, copy) -> purgeRecords(team, copy, purge));
+      case Message.PurgeExport purge -> purgeExport(purge);
       case Message.Grant grant ->
           updateTeam(
               grant.team(),
@@ -215,6 +225,15 @@ final class MessageApplier {
         mirror ->
             new Message.PurgeRecords(
                 mirror, purge.patient(), recordIds, purge.actor(), purge.timeMillis()));
+  }
+
+  private void purgeExport(Message.PurgeExport purge) {
+    partition.getExportLog().addPurge(purge.patient(), purge.records());
+    Team team = partition.findExportTeam();
+    if (team != null) {
+      partition.listener.onRemoval(team, team.recordWritePurge(purge.patient()));
+    }
+    sendToDirectory(purge.patient(), new Message.Report(Target.ofPatient(purge.patient())));
   }
 
   /** A record also exists if only a held or discarded write names it. */

@@ -7,6 +7,8 @@ import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.directory.CallLedger;
 import io.epochsync.core.directory.Directory;
+import io.epochsync.core.export.ExportEvent;
+import io.epochsync.core.export.ExportLog;
 import io.epochsync.core.message.Inbox;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.message.Outbox;
@@ -57,6 +59,7 @@ public final class Partition {
   private final BuildCache cache;
   private final Timeline timeline = new Timeline();
   private final AuditLog auditLog = new AuditLog(changes);
+  private final ExportLog exportLog;
   private final Directory directory;
   private final NavigableMap<String, Team> teams = new TreeMap<>();
   private final HeldListing heldListing;
@@ -85,12 +88,16 @@ public final class Partition {
     storage =
         new PatientStorage(store, config.hashes(), config.contentSizes(), this::getAppliedIndex);
     heldListing = new HeldListing(this);
+    exportLog = new ExportLog(changes, config.hashes());
+    storage.setJournalListener(exportLog);
+    auditLog.setListener(event -> exportLog.append(new ExportEvent.Audit(event)));
     directory =
         new Directory(
             config.partition(),
             store,
             this::sendMessage,
             listener,
+            exportLog,
             auditLog,
             this::getFeatureLevel);
     outboxBudget = new OutboxBudget(config.partitionCount());
@@ -119,6 +126,7 @@ public final class Partition {
     partition.timeline.load(store);
     partition.directory.load(store);
     partition.auditLog.load(store);
+    partition.exportLog.load(store);
     Outbox.loadOutboxes(store, partition::getOutbox);
     Inbox.loadInboxes(store, partition::getInbox);
     partition.heldListing.load(store);
@@ -184,6 +192,18 @@ public final class Partition {
 
   public AuditLog getAuditLog() {
     return auditLog;
+  }
+
+  public ExportLog getExportLog() {
+    return exportLog;
+  }
+
+  /**
+   * Returns the team under which pages of the export pass the send gate, or null if the export was
+   * never started. It has no members, and gets a removal for each purge that concerns the export.
+   */
+  public @Nullable Team findExportTeam() {
+    return findTeam(TeamRef.getUnassigned(config.partition()).name());
   }
 
   public Directory getDirectory() {
@@ -278,6 +298,7 @@ public final class Partition {
     }
     highestFeatureLevel = Math.max(highestFeatureLevel, featureLevel);
     directory.getCallLedger().advanceClock(entry.timeMillis());
+    exportLog.setClock(entry.timeMillis());
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
     for (Command command : entry.commands()) {
       results.add(applyCommand(command, entry.timeMillis()));
@@ -422,6 +443,11 @@ public final class Partition {
       case Command.RecordSyncs batch -> applyCommand(batch.toPulls(), timeMillis);
       case Command.RecordPulls batch ->
           batch.syncs().forEach(sync -> getOrCreateTeam(sync.team()).recordSync(sync));
+      case Command.SetExport export -> {
+        exportLog.setEnabled(export.isEnabled());
+        changes.markDirty(getOrCreateTeam(TeamRef.getUnassigned(config.partition()).name()));
+      }
+      case Command.TruncateExport truncate -> exportLog.truncate(truncate.offset());
       case Command.Truncate truncate ->
           getOrCreateTeam(truncate.team()).getFeed().truncate(truncate.offset());
     }

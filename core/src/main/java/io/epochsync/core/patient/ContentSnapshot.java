@@ -168,22 +168,23 @@ public record ContentSnapshot(
       PatientImage.Scope scope,
       long keyHorizonMillis,
       BiConsumer<byte[], byte[]> sink) {
-    return readImage(
-        store,
-        scope,
-        image -> {
-          PageChanges changes = new PageChanges(hashes, sizes, lastEntry);
-          Map<byte[], byte[]> folded = new TreeMap<>(Arrays::compareUnsigned);
-          folded.put(
-              rows.createKey(IMAGE_POSITION),
-              encodeImageRow(lastEntry, image.encodeForStorage(keyHorizonMillis, changes)));
-          changes.keptIds.forEach(
-              id -> folded.put(rows.createPageKey(id), rows.readPage(store, id, _ -> {})));
-          changes.addedRows.forEach((id, row) -> folded.put(rows.createPageKey(id), row));
-          folded.forEach(sink);
-          return new PatientContent.Header(
-              contentId(), lastEntry, 0, 0, image.getRecords().getBytesBound());
-        });
+    return readImage(store, scope, image -> exportImage(store, image, keyHorizonMillis, sink));
+  }
+
+  /** As {@link #exportFoldedRows}, for an {@code image} that can have later entries. */
+  PatientContent.Header exportImage(
+      Store store, PatientImage image, long keyHorizonMillis, BiConsumer<byte[], byte[]> sink) {
+    PageChanges changes = new PageChanges(hashes, sizes, image.entryCount);
+    Map<byte[], byte[]> folded = new TreeMap<>(Arrays::compareUnsigned);
+    folded.put(
+        rows.createKey(IMAGE_POSITION),
+        encodeImageRow(image.entryCount, image.encodeForStorage(keyHorizonMillis, changes)));
+    changes.keptIds.forEach(
+        id -> folded.put(rows.createPageKey(id), rows.readPage(store, id, _ -> {})));
+    changes.addedRows.forEach((id, row) -> folded.put(rows.createPageKey(id), row));
+    folded.forEach(sink);
+    return new PatientContent.Header(
+        contentId(), image.entryCount, 0, 0, image.getRecords().getBytesBound());
   }
 
   /** As {@link #exportFoldedRows}, but passes the stored rows without decoding them. */

@@ -99,6 +99,22 @@ public record JournalEntry(
         null);
   }
 
+  /** Returns this entry with only {@code remaining} of its operations, and without conflicts. */
+  public JournalEntry redact(Operations remaining) {
+    return new JournalEntry(
+        kind,
+        key,
+        version,
+        authorHash,
+        NO_CONFLICTS,
+        remaining,
+        held,
+        timeMillis,
+        baseVersion,
+        user,
+        basis);
+  }
+
   JournalEntry withOperations(Operations replacement) {
     return new JournalEntry(
         kind,

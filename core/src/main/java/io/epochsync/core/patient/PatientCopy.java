@@ -360,6 +360,9 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     }
     content.countEntry(entry);
     segment.appendEntry(this, entry, change);
+    if (role != Role.MIRROR) {
+      storage.journalListener.onEntry(patient, content.getEntryCount(), entry);
+    }
     // restoreEntry repeats all that these two kinds do to the row.
     if (entry.kind() != JournalEntry.Kind.APPLIED && entry.kind() != JournalEntry.Kind.MIRRORED) {
       markDirty();

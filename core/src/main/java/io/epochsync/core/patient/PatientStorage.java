@@ -16,6 +16,12 @@ public final class PatientStorage {
   final AssignmentInterner assignments = new AssignmentInterner();
 
   final PendingEntries pendingEntries = new PendingEntries();
+  JournalListener journalListener = (_, _, _) -> {};
+
+  /** Receives each journal entry of a home, with its number. */
+  public interface JournalListener {
+    void onEntry(String patient, long sequence, JournalEntry entry);
+  }
 
   public PatientStorage(
       CachedStore store, Hashes hashes, ContentSizes sizes, LongSupplier appliedIndex) {
@@ -24,6 +30,10 @@ public final class PatientStorage {
     this.sizes = sizes;
     this.appliedIndex = appliedIndex;
     changes = store.changes;
+  }
+
+  public void setJournalListener(JournalListener listener) {
+    journalListener = listener;
   }
 
   /** Forgets the decisions that have not been applied, because they may never commit. */

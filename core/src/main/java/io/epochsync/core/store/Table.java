@@ -42,7 +42,10 @@ public enum Table {
   PURGE_HEAD,
   UNERASED_PURGE,
   SEGMENT,
-  SEGMENT_HEAD;
+  SEGMENT_HEAD,
+  EXPORT_HEAD,
+  EXPORT_BLOCK,
+  EXPORT_PURGE;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

@@ -253,8 +253,8 @@ public final class Team extends Persistent {
   }
 
   /**
-   * Returns the removal for a purge of discarded writes of {@code patient}. Only reviewers can read
-   * those, so it is counted and not added to the access log.
+   * Returns the removal for a purge of discarded or exported writes of {@code patient}. No tablet
+   * reads those, so it is counted and not added to the access log.
    */
   public Removal recordWritePurge(String patient) {
     writePurgeCount++;

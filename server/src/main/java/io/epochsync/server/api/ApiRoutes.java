@@ -20,6 +20,7 @@ public final class ApiRoutes {
             new PatientRoutes(services.admin()).getRoutes(),
             new HeldRoutes(services.heldWrites()).getRoutes(),
             new ErasureRoutes(services).getRoutes(),
+            new ExportRoutes(services.export()).getRoutes(),
             new ReportRoutes(services).getRoutes(),
             new ClusterRoutes(services.cluster()).getRoutes(),
             FileRoutes.createRoutes(),

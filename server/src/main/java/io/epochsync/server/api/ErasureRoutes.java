@@ -1,13 +1,12 @@
 package io.epochsync.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.epochsync.core.directory.Purge;
-import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.server.auth.Permission;
 import io.epochsync.server.http.Request;
 import io.epochsync.server.http.Response;
 import io.epochsync.server.http.Route;
+import io.epochsync.server.json.AuditDocuments;
 import io.epochsync.server.json.Documents;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +41,7 @@ final class ErasureRoutes {
         .get()
         .listPurges(request.findQuery("after"), request.getLimit())
         .thenApply(
-            listing -> Response.createListing("purges", listing, ErasureRoutes::describePurge));
+            listing -> Response.createListing("purges", listing, AuditDocuments::describePurge));
   }
 
   private CompletableFuture<Response> getPurge(Request request) {
@@ -55,7 +54,7 @@ final class ErasureRoutes {
                 Response.createJson(
                     () ->
                         encodeWithDevices(
-                            describePurge(status.purge())
+                            AuditDocuments.describePurge(status.purge())
                                 .putPOJO("pendingReplicas", status.pendingReplicas()),
                             status.pendingDevices())));
   }
@@ -81,27 +80,6 @@ final class ErasureRoutes {
         .thenApply(
             devices ->
                 Response.createJson(() -> encodeWithDevices(Documents.createObject(), devices)));
-  }
-
-  private static ObjectNode describePurge(Purge purge) {
-    boolean isErased = purge.stage() == Purge.Stage.ERASED;
-    String key =
-        purge.records().isEmpty() ? null : HeldWrite.findPurgedKey(purge.records().getFirst());
-    ObjectNode description = Documents.createObject().put("purge", purge.id());
-    if (key == null) {
-      description.put("scope", purge.records().isEmpty() ? "patient" : "records");
-    } else {
-      description.put("scope", "write").put("key", key);
-    }
-    return description
-        .put("patient", purge.patient())
-        .putPOJO("records", key == null ? purge.records() : List.of())
-        .putPOJO("missingRecords", purge.listMissingRecords())
-        .put("status", isErased ? "erased" : "fenced")
-        .put("actor", purge.actor())
-        .put("reference", purge.reference())
-        .put("fencedAt", Documents.formatTime(purge.fencedAtMillis()))
-        .put("erasedAt", isErased ? Documents.formatTime(purge.erasedAtMillis()) : null);
   }
 
   private static byte[] encodeWithDevices(ObjectNode document, List<DeviceSync> devices) {

@@ -2,7 +2,6 @@ package io.epochsync.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cluster.api.ReportService;
-import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
@@ -13,6 +12,7 @@ import io.epochsync.server.auth.Permission;
 import io.epochsync.server.http.Request;
 import io.epochsync.server.http.Response;
 import io.epochsync.server.http.Route;
+import io.epochsync.server.json.AuditDocuments;
 import io.epochsync.server.json.Documents;
 import io.epochsync.server.json.Parameters;
 import java.util.List;
@@ -98,7 +98,7 @@ final class ReportRoutes {
         .get()
         .listAuditEvents(filter, request.findQuery("after"), request.getLimit())
         .thenApply(
-            listing -> Response.createListing("events", listing, ReportRoutes::describeEvent));
+            listing -> Response.createListing("events", listing, AuditDocuments::describeEvent));
   }
 
   private CompletableFuture<Response> explainCursor(Request request) {
@@ -137,20 +137,5 @@ final class ReportRoutes {
         .put("user", member.user())
         .put("membershipEpoch", member.epoch())
         .putPOJO("revokedDevices", member.revokedDevices());
-  }
-
-  private static ObjectNode describeEvent(AuditEvent event) {
-    boolean isPatient = event.target().kind() == Target.Kind.PATIENT;
-    return Documents.createObject()
-        .put("at", Documents.formatTime(event.timeMillis()))
-        .put("actor", event.actor())
-        .put("action", event.action().getWireName())
-        .put("patient", isPatient ? event.target().id() : null)
-        .put("user", isPatient ? null : event.target().id())
-        .putPOJO("teams", event.teams())
-        .putPOJO("records", event.records())
-        .put("device", event.device())
-        .put("key", event.key())
-        .put("purge", event.purge());
   }
 }

@@ -3,9 +3,11 @@ package io.epochsync.server.api;
 import io.epochsync.cluster.Readiness;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.protocol.ApiException;
 import java.util.function.Supplier;
 
 /**
@@ -17,5 +19,6 @@ public record Services(
     Supplier<AdminService> admin,
     Supplier<ReportService> reports,
     Supplier<HeldWriteService> heldWrites,
+    Supplier<ExportService> export,
     Supplier<ClusterService> cluster,
     Supplier<Readiness> readiness) {}

@@ -12,6 +12,8 @@ public enum Permission {
   WRITE("admin:write"),
   /** Purge data and read the progress of purges. */
   PURGE("admin:purge"),
+  /** Read the change export, which has every patient. */
+  EXPORT("admin:export"),
   /** Operate the cluster. */
   CLUSTER("admin:cluster");
 

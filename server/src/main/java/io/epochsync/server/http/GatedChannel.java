@@ -184,7 +184,12 @@ final class GatedChannel implements ResponseChannel {
     isEnded =
         isComplete
             && !(transmission.getResponse() instanceof GatedResponse.Frames page && !page.isLast());
-    addFraming(buffers, json == null ? Frame.MEDIA_TYPE : Response.JSON);
+    String mediaType = json == null ? Frame.MEDIA_TYPE : Response.JSON;
+    addFraming(
+        buffers,
+        transmission.getResponse() instanceof GatedResponse.Document document
+            ? document.mediaType()
+            : mediaType);
     Runnable onWritten =
         isComplete
             ? this::completeCurrent

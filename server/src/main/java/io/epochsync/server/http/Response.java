@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * @param body called once, on an I/O thread, so that the state thread encodes nothing
  */
 public record Response(int status, String contentType, String headers, Supplier<byte[]> body) {
-  static final String JSON = "application/json";
+  public static final String JSON = "application/json";
   public static final String PROBLEM_JSON = "application/problem+json";
 
   /** Returns status 200 with the JSON text that {@code encoder} supplies. */

@@ -52,6 +52,7 @@ public final class GatedJson {
   public void encodePart() {
     switch (response) {
       case GatedResponse.Frames page -> encodeFrames(page.frames());
+      case GatedResponse.Document document -> addEnd(document.body());
       case GatedResponse.Patient patient -> addEnd(Documents.encodePatient(patient));
       case GatedResponse.HeldWrite heldWrite -> addEnd(HeldDocuments.encodeWrite(heldWrite));
     }

@@ -41,6 +41,7 @@ class AuthorizationTest {
           "admin:write",
           "admin:purge",
           "admin:cluster",
+          "admin:export",
           "",
           "administrator",
           "admin:",
@@ -228,8 +229,12 @@ class AuthorizationTest {
   }
 
   private void assertAccepted(Endpoint endpoint, String token) throws Exception {
-    HttpResponse<String> response =
-        node.sendRequest(createTarget(endpoint), endpoint.getExampleBody(), token);
+    String body = endpoint.getExampleBody();
+    if (endpoint.path().contains("/export/")) {
+      JsonNode cursor = node.callAsAdmin("POST /v1/admin/export", "").at("/streams/0/cursor");
+      body = endpoint.path().endsWith("/pages") ? "{'cursor':" + cursor + "}" : body;
+    }
+    HttpResponse<String> response = node.sendRequest(createTarget(endpoint), body, token);
     // The only node of a cluster cannot leave it, and no held write has an expired key or the key
     // of an example.
     assertThat(response.statusCode())

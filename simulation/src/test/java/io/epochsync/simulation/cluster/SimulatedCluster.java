@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.api.WriteCost;
@@ -15,13 +16,16 @@ import io.epochsync.consensus.simulated.SimulatedClock;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.partition.WriteStatus;
+import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.PullRequest;
 import io.epochsync.protocol.TeamRoute;
 import io.epochsync.simulation.check.Checkers;
+import io.epochsync.simulation.check.ExportChecker;
 import io.epochsync.simulation.check.ResponseChecker;
 import io.epochsync.simulation.check.WriteChecker;
 import java.util.ArrayList;
@@ -213,6 +217,18 @@ public final class SimulatedCluster {
             ? (process, socket) -> process.getAdminService().readPatient(patient, socket)
             : (process, socket) ->
                 process.getHeldWriteService().readHeldWrite(patient, key, socket));
+  }
+
+  public SimulatedSocket startExportRead(
+      SimulatedNode node, ExportCursor cursor, SimulatedSocket.Receiver receiver) {
+    return openSocket(
+        node,
+        new ExportChecker(checkers),
+        receiver,
+        (process, socket) ->
+            process
+                .getExportService()
+                .readPage(cursor, Limits.MIN_PAGE_BYTES, 0, ExportService.BINARY_ENCODER, socket));
   }
 
   /** Returns the state of each node and replica, for the message of a timeout. */

@@ -62,6 +62,7 @@ public final class SimulatedSocket implements ResponseChannel {
           switch (response) {
             case GatedResponse.Frames page ->
                 page.frames().stream().mapToInt(PageFrame::getByteCount).sum();
+            case GatedResponse.Document document -> document.body().length;
             case GatedResponse.Patient patient -> patient.records().getByteCount();
             case GatedResponse.HeldWrite write -> write.review().held().operations().getByteCount();
           };

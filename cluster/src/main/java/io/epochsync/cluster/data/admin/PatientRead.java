@@ -102,7 +102,7 @@ final class PatientRead implements GatedTransmission.Sender {
                                   EventLoop.Priority.READ,
                                   store -> extractResponse(assignment, snapshot, store))
                               .thenCompose(extraction -> extraction)
-                              .thenCompose(response -> keepUntilGateOpens(replica, response))
+                              .thenCompose(replica::keepUntilGateOpens)
                               .thenApply(
                                   extracted ->
                                       extracted.filter(
@@ -118,13 +118,6 @@ final class PatientRead implements GatedTransmission.Sender {
                                     }
                                   }));
             });
-  }
-
-  /** A read that has outlasted its lease is not repeated, because the repeat can do the same. */
-  private static <T> CompletableFuture<T> keepUntilGateOpens(PartitionReplica replica, T response) {
-    return replica.gate.isOpen()
-        ? completedFuture(response)
-        : replica.leases.acquire().thenApply(_ -> response);
   }
 
   /** The response holds the whole patient, so a large one waits for its memory, or is refused. */

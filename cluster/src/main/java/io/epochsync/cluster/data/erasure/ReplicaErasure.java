@@ -9,11 +9,11 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Store;
-import io.epochsync.core.team.FeedScrub;
 import io.epochsync.core.team.Team;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +49,12 @@ final class ReplicaErasure {
       return completedFuture(null);
     }
     Partition state = replica.getState();
-    Deque<FeedScrub> scrubs = new ArrayDeque<>();
+    Deque<Supplier<@Nullable Checkpoint>> scrubs = new ArrayDeque<>();
+    scrubs.add(state.getExportLog().startScrub());
     for (String name : task.teams()) {
       Team team = state.findTeam(name);
       if (team != null) {
-        scrubs.add(team.getFeed().startScrub());
+        scrubs.add(team.getFeed().startScrub()::captureBatch);
       }
     }
     CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -84,7 +85,9 @@ final class ReplicaErasure {
   }
 
   private void rewriteBlocks(
-      Partition state, Deque<FeedScrub> scrubs, CompletableFuture<Void> completion) {
+      Partition state,
+      Deque<Supplier<@Nullable Checkpoint>> scrubs,
+      CompletableFuture<Void> completion) {
     if (scrubs.isEmpty()) {
       completion.complete(null);
       return;
@@ -96,8 +99,8 @@ final class ReplicaErasure {
         completion::completeExceptionally);
   }
 
-  private static @Nullable Checkpoint captureBatch(Deque<FeedScrub> scrubs) {
-    Checkpoint batch = scrubs.getFirst().captureBatch();
+  private static @Nullable Checkpoint captureBatch(Deque<Supplier<@Nullable Checkpoint>> scrubs) {
+    Checkpoint batch = scrubs.getFirst().get();
     if (batch == null) {
       scrubs.removeFirst();
     }

@@ -270,6 +270,7 @@ public final class PageMemory {
   private static List<Payload> listPayloads(GatedResponse response) {
     return switch (response) {
       case GatedResponse.Frames page -> page.frames().stream().map(PageFrame::payload).toList();
+      case GatedResponse.Document document -> List.of(Payload.wrap(document.body()));
       case GatedResponse.Patient patient -> List.of(Payload.wrap(patient.records().getBytes()));
       case GatedResponse.HeldWrite held ->
           held.review().listRecordData().stream()

@@ -11,9 +11,15 @@ import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
+import io.epochsync.core.export.ExportBlocks;
+import io.epochsync.core.partition.Partition;
 import io.epochsync.core.store.Store;
+import io.epochsync.core.team.Team;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
 /** Moves tombstone horizons, on request and as changes outlive the retention period. */
@@ -30,6 +36,10 @@ public final class Retention {
   public record Request(long beforeMillis, CommandDeadline deadline) {}
 
   public record Answer(boolean hasDroppedChanges) {}
+
+  /** A feed or an export log. {@code search} finds its new horizon on any thread. */
+  private record Log(
+      ToLongFunction<Store> search, LongSupplier horizon, LongFunction<Command> truncation) {}
 
   private Retention() {}
 
@@ -60,23 +70,36 @@ public final class Retention {
         .thenCompose(
             _ ->
                 Futures.callAll(
-                    replica.getState().getTeams(),
-                    team -> {
-                      ToLongFunction<Store> search =
-                          team.getFeed().createHorizonSearch(beforeMillis);
-                      return replica
-                          .store
-                          .runJob(EventLoop.Priority.BULK_READ, search::applyAsLong)
-                          .thenCompose(
-                              offset ->
-                                  offset > team.getFeed().getHorizon()
-                                      ? commands
-                                          .commit(
-                                              new Command.Truncate(team.getName(), offset),
-                                              deadline)
-                                          .thenApply(_ -> true)
-                                      : completedFuture(false));
-                    }))
+                    listLogs(replica.getState(), beforeMillis),
+                    log ->
+                        replica
+                            .store
+                            .runJob(EventLoop.Priority.BULK_READ, log.search::applyAsLong)
+                            .thenCompose(
+                                offset ->
+                                    offset > log.horizon.getAsLong()
+                                        ? commands
+                                            .commit(log.truncation.apply(offset), deadline)
+                                            .thenApply(_ -> true)
+                                        : completedFuture(false))))
         .thenApply(truncated -> new Answer(truncated.contains(true)));
+  }
+
+  private static List<Log> listLogs(Partition state, long beforeMillis) {
+    List<Log> logs = new ArrayList<>();
+    for (Team team : state.getTeams()) {
+      logs.add(
+          new Log(
+              team.getFeed().createHorizonSearch(beforeMillis),
+              team.getFeed()::getHorizon,
+              offset -> new Command.Truncate(team.getName(), offset)));
+    }
+    ExportBlocks blocks = state.getExportLog().captureBlocks();
+    logs.add(
+        new Log(
+            store -> blocks.findHorizon(store, beforeMillis),
+            state.getExportLog()::getHorizon,
+            Command.TruncateExport::new));
+    return logs;
   }
 }

@@ -175,6 +175,13 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     return isServing() && getState().equals(state);
   }
 
+  /** A read that has outlasted its lease is not repeated, because the repeat can do the same. */
+  public <T> CompletableFuture<T> keepUntilGateOpens(T response) {
+    return gate.isOpen()
+        ? CompletableFuture.completedFuture(response)
+        : leases.acquire().thenApply(_ -> response);
+  }
+
   public void addLoad(long units) {
     loadCounter += units;
   }

@@ -1,0 +1,216 @@
+package io.epochsync.cluster.data.export;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.api.ApiCalls;
+import io.epochsync.cluster.api.ExportService;
+import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.fence.GatedTransmission;
+import io.epochsync.cluster.data.fence.PageMemory;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.cursor.PageScope;
+import io.epochsync.core.export.ExportLog;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.recovery.ExportCursor;
+import io.epochsync.core.recovery.ExportPage;
+import io.epochsync.core.recovery.ExportPlanner;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.team.SizeEstimator;
+import io.epochsync.core.team.Team;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request for a page of the export, which a local replica sends through its gate. Any thread
+ * may start it, and it then runs on the event loop.
+ */
+final class ExportRead implements GatedTransmission.Sender {
+  /** A waiting reader polls, so that a write notifies nobody. */
+  private static final long POLL_MILLIS = 100;
+
+  private final DataContext context;
+  private final ExportService.PageEncoder encoder;
+  private final ResponseChannel channel;
+
+  /** Runs the request from its start. */
+  private Runnable attempt = () -> {};
+
+  /** An encoded page, and the patients whose purge must stop it. */
+  private record Result(GatedResponse response, Set<String> patients) {}
+
+  /** A plan, and the {@link Team#getWritePurgeCount} of {@code gateTeam} when it was made. */
+  private record Planned(ExportPlanner.Plan plan, Team gateTeam, long purgeCount) {}
+
+  ExportRead(DataContext context, ExportService.PageEncoder encoder, ResponseChannel channel) {
+    this.context = context;
+    this.encoder = encoder;
+    this.channel = channel;
+  }
+
+  void startPage(ExportCursor cursor, int maxBytes, long waitMillis) {
+    long deadlineMillis = context.loop.getMonotonicMillis() + waitMillis;
+    start(() -> readPage(cursor, maxBytes, deadlineMillis));
+  }
+
+  void startPatient(String patient) {
+    start(
+        () ->
+            context
+                .directories
+                .callHome(patient, home -> readPatient(home, patient))
+                .thenApply(_ -> true));
+  }
+
+  @Override
+  public void onWritten() {}
+
+  @Override
+  public void onWithdrawn() {
+    attempt.run();
+  }
+
+  /** Runs {@code read} until it has sent its page. */
+  private void start(Supplier<CompletableFuture<Boolean>> read) {
+    attempt =
+        () ->
+            ApiCalls.runOnLoop(context.loop, read)
+                .whenComplete(
+                    (isSent, failure) -> {
+                      if (failure != null) {
+                        channel.fail(ApiCalls.toApiException(failure));
+                      } else if (!isSent && channel.isOpen()) {
+                        attempt.run();
+                      }
+                    });
+    attempt.run();
+  }
+
+  private CompletableFuture<Boolean> readPage(
+      ExportCursor cursor, int maxBytes, long deadlineMillis) {
+    if (cursor.stream() >= context.view.getPartitionCount()) {
+      throw new ApiException(
+          ErrorCode.EXPORT_CURSOR_EXPIRED,
+          "the cursor of stream " + cursor.stream() + " is from another cluster");
+    }
+    PartitionReplica replica = context.getReadableReplica(cursor.stream());
+    ExportLog log = replica.getState().getExportLog();
+    if (!cursor.isInSnapshot()
+        && cursor.offset() == log.getHead()
+        && context.loop.getMonotonicMillis() < deadlineMillis) {
+      CompletableFuture<Boolean> delay = new CompletableFuture<>();
+      context.loop.schedule(POLL_MILLIS, () -> delay.complete(false));
+      return delay;
+    }
+    long heartbeatMillis = context.loop.getWallMillis();
+    return sendPage(
+        replica,
+        cursor::checkAgainst,
+        state -> new ExportPlanner(state, cursor, maxBytes, heartbeatMillis).planPage());
+  }
+
+  /** Returns empty if the home is moving. */
+  private CompletableFuture<Optional<Boolean>> readPatient(TeamRef home, String patient) {
+    return sendPage(
+            context.getReadableReplica(home.partition()),
+            _ -> {},
+            state -> {
+              PatientCopy copy = state.findCopy(home.name(), patient);
+              return copy == null || copy.getRole() == PatientCopy.Role.MIRROR
+                  ? null
+                  : ExportPlanner.planPatient(copy);
+            })
+        .thenApply(isSent -> isSent ? Optional.of(true) : Optional.empty());
+  }
+
+  /**
+   * Returns false if the read must be repeated.
+   *
+   * @param check throws {@link ApiException} if the page cannot be served, also after its read
+   */
+  private CompletableFuture<Boolean> sendPage(
+      PartitionReplica replica,
+      Consumer<Partition> check,
+      Function<Partition, ExportPlanner.@Nullable Plan> planner) {
+    Partition state = replica.getState();
+    return replica
+        .leases
+        .acquire()
+        .thenRun(() -> check.accept(replica.getState()))
+        .thenCompose(
+            _ ->
+                replica.loader.runQuery(
+                    current -> {
+                      Team team = requireGateTeam(current);
+                      return Optional.ofNullable(planner.apply(current))
+                          .map(plan -> new Planned(plan, team, team.getWritePurgeCount()));
+                    }))
+        .thenCompose(
+            planned ->
+                planned.isEmpty()
+                    ? completedFuture(false)
+                    : sendPlanned(replica, state, planned.get(), check));
+  }
+
+  private CompletableFuture<Boolean> sendPlanned(
+      PartitionReplica replica, Partition state, Planned planned, Consumer<Partition> check) {
+    long byteCount = planned.plan.estimatedBytes();
+    Team team = planned.gateTeam;
+    return context
+        .pageMemory
+        .reserve(new PageMemory.Demand(byteCount, SizeEstimator.JSON.estimateBytes(byteCount, 1)))
+        .thenCompose(
+            memory ->
+                replica
+                    .store
+                    .runJob(EventLoop.Priority.BULK_READ, store -> encodePage(planned.plan, store))
+                    .thenCompose(replica::keepUntilGateOpens)
+                    .thenApply(
+                        result -> {
+                          if (result.isEmpty()
+                              || !replica.isServing(state)
+                              || team.getWritePurgeCount() != planned.purgeCount) {
+                            return false;
+                          }
+                          check.accept(state);
+                          PageScope scope =
+                              new PageScope(
+                                  team, null, team.getAccessEpoch(), result.get().patients, 0, 0);
+                          return replica.gate.trySend(
+                              result.get().response, scope, memory, channel, this);
+                        })
+                    .whenComplete(
+                        (isSent, failure) -> {
+                          if (failure != null || !isSent) {
+                            memory.release();
+                          }
+                        }));
+  }
+
+  /** Returns empty if the only patient of the page has left. */
+  private Optional<Result> encodePage(ExportPlanner.Plan plan, Store store) {
+    ExportPage page = plan.reader().apply(store);
+    return page.cursor() == null && page.records().isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Result(encoder.encodePage(page, context.hashes), page.collectPatients()));
+  }
+
+  private static Team requireGateTeam(Partition state) {
+    Team team = state.findExportTeam();
+    if (team == null || !state.getExportLog().isEnabled()) {
+      throw new ApiException(ErrorCode.CONFLICT, "the export has not been started");
+    }
+    return team;
+  }
+}

@@ -1,0 +1,80 @@
+package io.epochsync.cluster.data.export;
+
+import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.cluster.api.ApiCalls;
+import io.epochsync.cluster.api.ExportService;
+import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.recovery.ExportCursor;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Starts and stops the export, and serves its pages. */
+public final class NodeExportService implements ExportService {
+  public static final PartitionCall<PartitionCall.Empty, ExportCursor> START_SNAPSHOT =
+      PartitionCall.create(
+          RpcTypes.START_SNAPSHOT,
+          PartitionCall.Empty.class,
+          ExportCursor.class,
+          (replica, _) ->
+              replica
+                  .getGroup()
+                  .confirmLeadership()
+                  .thenApply(
+                      _ -> ExportCursor.startSnapshot(replica.partition, replica.getState())));
+
+  private final DataContext context;
+
+  public NodeExportService(DataContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public CompletableFuture<List<StreamStart>> startExport(AdminCall call) {
+    // No snapshot starts before every partition records, so no state precedes a missing event.
+    return ApiCalls.runOnLoop(
+        context.loop,
+        () ->
+            commitEverywhere(call, new Command.SetExport(true))
+                .thenCompose(
+                    _ -> context.router.callAllLeaders(START_SNAPSHOT, PartitionCall.EMPTY))
+                .thenApply(cursors -> cursors.stream().map(this::describeStart).toList()));
+  }
+
+  @Override
+  public CompletableFuture<Void> stopExport(AdminCall call) {
+    return ApiCalls.runOnLoop(
+        context.loop, () -> commitEverywhere(call, new Command.SetExport(false)));
+  }
+
+  @Override
+  public void readPage(
+      ExportCursor cursor,
+      int maxBytes,
+      long waitMillis,
+      PageEncoder encoder,
+      ResponseChannel channel) {
+    new ExportRead(context, encoder, channel).startPage(cursor, maxBytes, waitMillis);
+  }
+
+  @Override
+  public void readPatient(String patient, PageEncoder encoder, ResponseChannel channel) {
+    new ExportRead(context, encoder, channel).startPatient(patient);
+  }
+
+  private StreamStart describeStart(ExportCursor cursor) {
+    return new StreamStart(cursor.encode(), context.getReplicaUrls(cursor.stream()));
+  }
+
+  private CompletableFuture<Void> commitEverywhere(AdminCall call, Command command) {
+    return Futures.callAll(
+            IntStream.range(0, context.view.getPartitionCount()).boxed().toList(),
+            partition -> context.adminRouter.executeCommand(call, partition, command))
+        .thenAccept(_ -> {});
+  }
+}

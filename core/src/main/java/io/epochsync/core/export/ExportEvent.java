@@ -1,0 +1,81 @@
+package io.epochsync.core.export;
+
+import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.Assignment;
+import io.epochsync.core.patient.DetachedPatient;
+import io.epochsync.core.patient.JournalEntry;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.protocol.Operations;
+import java.util.List;
+
+/** One item of the change export. Backups store this encoding. */
+public sealed interface ExportEvent {
+  /** Returns the ID of the patient or user that the event concerns. */
+  default String getSubject() {
+    return switch (this) {
+      case Creation creation -> creation.patient();
+      case Entry entry -> entry.patient();
+      case Redacted redacted -> redacted.patient();
+      case State state -> state.patient();
+      case PatientAccess access -> access.patient();
+      case UserAccess access -> access.user();
+      case FencedPurge fenced -> fenced.purge().patient();
+      case Audit audit -> audit.event().target().id();
+    };
+  }
+
+  /** Returns whether the event can have values of its patient's records. */
+  default boolean hasValues() {
+    return this instanceof Entry || this instanceof Creation || this instanceof State;
+  }
+
+  /**
+   * A new patient, whose home is {@code team}.
+   *
+   * @param purgedRecords what later purges have removed from {@code image}
+   */
+  record Creation(String patient, TeamRef team, byte[] image, List<String> purgedRecords)
+      implements ExportEvent {
+    /** Returns a {@code CREATE} operation for each record. */
+    public Operations readRecords(Hashes hashes) {
+      return DetachedPatient.ofImage(image, hashes)
+          .openDraft(PatientImage.Scope.RECORDS, hashes)
+          .image
+          .getRecords()
+          .encodeAll();
+    }
+  }
+
+  /**
+   * A journal entry of the patient's home.
+   *
+   * @param sequence counts the patient's entries from 1, without gaps and across all of its homes
+   * @param purgedRecords what later purges have removed from {@code entry}
+   */
+  record Entry(String patient, long sequence, JournalEntry entry, List<String> purgedRecords)
+      implements ExportEvent {}
+
+  /** Replaces an event of a purged patient, so that the patient's sequence has no gap. */
+  record Redacted(String patient, long sequence) implements ExportEvent {}
+
+  /** A patient in a snapshot. */
+  record State(String patient, Assignment assignment, DetachedPatient content)
+      implements ExportEvent {}
+
+  /** The whole entry of a patient in its directory. */
+  record PatientAccess(String patient, PatientEntry entry) implements ExportEvent {}
+
+  /** The whole entry of a user in its directory. */
+  record UserAccess(String user, UserEntry entry) implements ExportEvent {}
+
+  /** A purge that has been fenced. */
+  record FencedPurge(Purge purge) implements ExportEvent {}
+
+  /** An event of the audit trail. */
+  record Audit(AuditEvent event) implements ExportEvent {}
+}

@@ -1,0 +1,93 @@
+package io.epochsync.core.patient;
+
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.store.Store;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a patient's home outside any store, as a backup holds them. Immutable.
+ *
+ * @param pieces as in a handoff
+ */
+public record DetachedPatient(
+    List<ContentRows.Piece> pieces, long keyHorizonMillis, List<String> purgedRecords) {
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+
+  /** Returns work for any thread that reads {@code home}, or returns null once it is deleted. */
+  public static Function<Store, @Nullable DetachedPatient> captureHome(PatientCopy home) {
+    ContentExport export = new ContentExport(home, PatientCopy.Role.HOME);
+    long keyHorizonMillis = home.getKeyHorizonMillis();
+    List<String> purgedRecords = List.copyOf(home.getPurgedRecords());
+    return store -> {
+      List<ContentChunk> chunks = export.readChunks(store, MAX_CHUNK_BYTES);
+      return chunks.isEmpty() ? null : ofChunks(chunks, keyHorizonMillis, purgedRecords);
+    };
+  }
+
+  /** Returns a new patient whose first image is {@code image}. */
+  public static DetachedPatient ofImage(byte[] image, Hashes hashes) {
+    ContentChunk.Splitter splitter = new ContentChunk.Splitter(MAX_CHUNK_BYTES, hashes);
+    new ContentSnapshot(ContentRows.ofStored(0), image, List.of(), 0, hashes, ContentSizes.DEFAULT)
+        .writeUnstoredImage(splitter::addRow);
+    return ofChunks(splitter.createChunks(new PatientContent.Header(0, 0, 0, 0, 0)), 0, List.of());
+  }
+
+  public static DetachedPatient ofChunks(
+      List<ContentChunk> chunks, long keyHorizonMillis, List<String> purgedRecords) {
+    return new DetachedPatient(
+        chunks.stream().flatMap(chunk -> chunk.pieces().stream()).toList(),
+        keyHorizonMillis,
+        purgedRecords);
+  }
+
+  public long countBytes() {
+    return pieces.stream().mapToLong(piece -> piece.value().length).sum();
+  }
+
+  public Draft openDraft(PatientImage.Scope scope, Hashes hashes) {
+    return new Draft(
+        new ContentSnapshot(
+            new ContentRows(0, pieces, false, () -> pieces),
+            null,
+            List.of(),
+            0,
+            hashes,
+            ContentSizes.DEFAULT),
+        scope,
+        keyHorizonMillis);
+  }
+
+  /** The decoded rows, which take further entries. Not thread-safe. */
+  public static final class Draft {
+    public final PatientImage image;
+
+    private final ContentSnapshot snapshot;
+    private final long keyHorizonMillis;
+
+    private Draft(ContentSnapshot snapshot, PatientImage.Scope scope, long keyHorizonMillis) {
+      this.snapshot = snapshot;
+      this.keyHorizonMillis = keyHorizonMillis;
+      image = Objects.requireNonNull(snapshot.loadImage(new EmptyStore(), scope));
+    }
+
+    /** Returns the number of journal entries that the image includes. */
+    public long getEntryCount() {
+      return image.entryCount;
+    }
+
+    public void applyEntry(JournalEntry entry) {
+      image.apply(entry);
+    }
+
+    /** Returns the chunks of a handoff. Afterwards the image cannot be read. */
+    public List<ContentChunk> encodeChunks() {
+      ContentChunk.Splitter splitter =
+          new ContentChunk.Splitter(MAX_CHUNK_BYTES, snapshot.hashes());
+      return splitter.createChunks(
+          snapshot.exportImage(new EmptyStore(), image, keyHorizonMillis, splitter::addRow));
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.epochsync.core.patient;
+
+import io.epochsync.core.store.RowBatch;
+import io.epochsync.core.store.Store;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A read-only store without rows, for content whose rows are all in memory. */
+final class EmptyStore implements Store {
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return null;
+  }
+
+  @Override
+  public void scanPrefix(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {}
+
+  @Override
+  public void write(RowBatch batch) {
+    throw new UnsupportedOperationException("an empty store is read-only");
+  }
+
+  @Override
+  public void sync() {}
+
+  @Override
+  public void eraseDeletedRows() {}
+
+  @Override
+  public Export openExport() {
+    throw new UnsupportedOperationException("an empty store has no export");
+  }
+
+  @Override
+  public Import beginImport() {
+    throw new UnsupportedOperationException("an empty store is read-only");
+  }
+}

@@ -1,0 +1,115 @@
+package io.epochsync.core.recovery;
+
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.partition.Partition;
+import io.epochsync.core.partition.Timeline;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.MalformedDataException;
+import java.util.Base64;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A position in the export of one partition, which is a <em>stream</em>: first the phases of a
+ * snapshot, and then the changes from {@code offset} on.
+ *
+ * @param auditCount the audit events that the snapshot has. Later ones are among the changes.
+ */
+public record ExportCursor(
+    int stream, Timeline.Position timeline, long offset, long auditCount, Phase phase, Key after) {
+  private static final int FORMAT_VERSION = 1;
+  private static final RecordCodec<ExportCursor> CODEC = RecordCodec.of(ExportCursor.class);
+
+  /** The parts of a stream in their order, which is part of the storage format. */
+  public enum Phase {
+    PATIENTS,
+    PATIENT_ACCESS,
+    USER_ACCESS,
+    PURGES,
+    AUDIT,
+    CHANGES
+  }
+
+  /** The last item that a phase has returned. Each phase uses only some of the members. */
+  public record Key(String team, String id, long timeMillis, long number) {
+    static final Key FIRST = new Key("", "", 0, 0);
+  }
+
+  /** Returns the start of a snapshot of {@code state}, whose export must be enabled. */
+  public static ExportCursor startSnapshot(int stream, Partition state) {
+    return new ExportCursor(
+        stream,
+        state.getTimelinePosition(),
+        state.getExportLog().getHead(),
+        state.getAuditLog().getEntryCount(),
+        Phase.PATIENTS,
+        Key.FIRST);
+  }
+
+  /** Throws {@link ApiException} unless {@code text} is a result of {@link #encode}. */
+  public static ExportCursor decode(String text) {
+    try {
+      ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(text));
+      reader.readFormatVersion("export cursor", FORMAT_VERSION);
+      int checksum = reader.readInt();
+      byte[] content = reader.readRaw(reader.getRemaining());
+      if (checksum == computeChecksum(content)) {
+        return CODEC.decode(content);
+      }
+    } catch (IllegalArgumentException | MalformedDataException e) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "cursor is not an export cursor: " + e.getMessage());
+    }
+    throw new ApiException(ErrorCode.INVALID_REQUEST, "cursor has an invalid checksum");
+  }
+
+  public String encode() {
+    byte[] content = CODEC.encode(this);
+    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
+    writer.writeInt(computeChecksum(content)).writeRaw(content);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+  }
+
+  public boolean isInSnapshot() {
+    return phase != Phase.CHANGES;
+  }
+
+  /** Throws {@link ApiException} unless {@code state} can continue this cursor without a gap. */
+  public void checkAgainst(Partition state) {
+    if (!state.hasInHistory(timeline) || offset > state.getExportLog().getHead()) {
+      throw new ApiException(
+          ErrorCode.EXPORT_CURSOR_EXPIRED,
+          "the cursor of stream "
+              + stream
+              + " is from another cluster, or from a history that a restore has lost");
+    }
+    if (offset < state.getExportLog().getHorizon()) {
+      throw new ApiException(
+          ErrorCode.EXPORT_CURSOR_EXPIRED,
+          "the cursor of stream "
+              + stream
+              + " is behind the retention horizon, or the export was stopped");
+    }
+  }
+
+  /** Returns the cursor after {@code last}, or at the next phase if that is null. */
+  ExportCursor advanceSnapshot(Timeline.Position position, @Nullable Key last) {
+    Phase next = last == null ? Phase.values()[phase.ordinal() + 1] : phase;
+    return new ExportCursor(
+        stream, position, offset, auditCount, next, Objects.requireNonNullElse(last, Key.FIRST));
+  }
+
+  ExportCursor advanceChanges(Timeline.Position position, long nextOffset) {
+    return new ExportCursor(stream, position, nextOffset, 0, phase, after);
+  }
+
+  private static int computeChecksum(byte[] content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,168 @@
+package io.epochsync.server.json;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.export.ExportEvent;
+import io.epochsync.core.export.ExportRecord;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.DetachedPatient;
+import io.epochsync.core.patient.HeldMutation;
+import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.patient.JournalEntry;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.recovery.ExportPage;
+import io.epochsync.protocol.Operations;
+import java.util.List;
+import java.util.Objects;
+
+/** Encodes the pages of the change export. */
+public final class ExportDocuments {
+  private final JsonOutput output = new JsonOutput(4096);
+  private final Hashes hashes;
+
+  private ExportDocuments(Hashes hashes) {
+    this.hashes = hashes;
+  }
+
+  public static byte[] encodePage(ExportPage page, Hashes hashes) {
+    ExportDocuments documents = new ExportDocuments(hashes);
+    JsonOutput output = documents.output.writeSymbol('{').writeName("events").writeSymbol('[');
+    page.records().forEach(documents::writeRecord);
+    output.writeSymbol(']');
+    Long heartbeatMillis = page.heartbeatMillis();
+    documents.writeMembers(
+        Documents.createObject()
+            .put("cursor", page.cursor())
+            .put("isSnapshot", page.isSnapshot())
+            .put(
+                "heartbeat",
+                heartbeatMillis == null ? null : Documents.formatTime(heartbeatMillis)));
+    return output.writeSymbol('}').toByteArray();
+  }
+
+  private void writeRecord(ExportRecord record) {
+    output.writeSeparator().writeSymbol('{');
+    switch (record.event()) {
+      case ExportEvent.Entry entry -> writeEntry(entry);
+      case ExportEvent.State state -> writeState(state);
+      case ExportEvent.Creation creation -> {
+        startPatientEvent("created", creation.patient(), 0).writeName("version").writeNumber(0);
+        EventWriter.writeRecords(output.writeName("records"), creation.readRecords(hashes));
+        writePurgedRecords(creation.purgedRecords());
+      }
+      case ExportEvent.Redacted redacted ->
+          startPatientEvent("redacted", redacted.patient(), redacted.sequence());
+      case ExportEvent.PatientAccess(String patient, PatientEntry entry) ->
+          writeObject(
+              "patient_access",
+              Documents.createObject()
+                  .put("patient", patient)
+                  .putPOJO("teams", entry.assignment().getTeamNames())
+                  .putPOJO("formerTeams", listNames(entry.formerTeams()))
+                  .put("assignmentEpoch", entry.assignment().epoch())
+                  .put("purge", entry.purge()));
+      case ExportEvent.UserAccess(String user, UserEntry entry) ->
+          writeObject(
+              "user_access",
+              Documents.createObject()
+                  .put("user", user)
+                  .putPOJO("teams", listNames(entry.teams()))
+                  .putPOJO("formerTeams", listNames(entry.formerTeams()))
+                  .putPOJO("revokedDevices", entry.revokedDevices()));
+      case ExportEvent.FencedPurge(Purge purge) ->
+          writeObject("purge", AuditDocuments.describePurge(purge));
+      case ExportEvent.Audit(AuditEvent event) ->
+          writeObject("audit", AuditDocuments.describeEvent(event));
+    }
+    if (record.timeMillis() != 0) {
+      output.writeName("committedAt").writeTime(record.timeMillis());
+    }
+    output.writeSymbol('}');
+  }
+
+  private void writeEntry(ExportEvent.Entry event) {
+    JournalEntry entry = event.entry();
+    boolean isPurge = entry.kind() == JournalEntry.Kind.RECORD_PURGED;
+    String key = isPurge ? HeldWrite.findPurgedKey(entry.key()) : entry.key();
+    String type =
+        switch (entry.kind()) {
+          case APPLIED, MIRRORED, RELEASED -> "change";
+          case HELD -> "held";
+          case DISCARDED -> "discarded";
+          case RELEASE_REFUSED -> "release_refused";
+          case RECORD_PURGED -> key == null ? "record_purged" : "write_purged";
+        };
+    startPatientEvent(type, event.patient(), event.sequence())
+        .writeName("version")
+        .writeNumber(entry.version())
+        .writeMember(key == null ? "record" : "key", Objects.requireNonNullElse(key, entry.key()));
+    if (entry.held() != null) {
+      writeHeldWrite(entry.held(), entry.operations());
+    } else if (!entry.user().isEmpty()) {
+      output.writeMember("user", entry.user());
+    }
+    if (type.equals("change")) {
+      output.writeName("wasHeld").writeBoolean(entry.kind() == JournalEntry.Kind.RELEASED);
+      EventWriter.writeOperations(output.writeName("operations"), entry.operations());
+    }
+    writePurgedRecords(event.purgedRecords());
+  }
+
+  private void writeState(ExportEvent.State state) {
+    DetachedPatient.Draft draft =
+        state.content().openDraft(PatientImage.Scope.RECORDS_AND_LEDGER, hashes);
+    startPatientEvent("state", state.patient(), draft.getEntryCount())
+        .writeName("version")
+        .writeNumber(draft.image.getVersion());
+    EventWriter.writeRecords(output.writeName("records"), draft.image.getRecords().encodeAll());
+    output.writeName("held").writeSymbol('[');
+    for (HeldMutation held : draft.image.getLedger().getHeldMutations()) {
+      output.writeSeparator().writeSymbol('{').writeMember("key", held.write().key());
+      writeHeldWrite(held.write(), held.operations());
+      output.writeSymbol('}');
+    }
+    output.writeSymbol(']');
+  }
+
+  private void writeHeldWrite(HeldWrite write, Operations operations) {
+    output
+        .writeMember("user", write.author().user())
+        .writeMember("device", write.author().device())
+        .writeMember("reason", write.reason().getWireName());
+    EventWriter.writeOperations(output.writeName("operations"), operations);
+  }
+
+  private JsonOutput startPatientEvent(String type, String patient, long sequence) {
+    return output
+        .writeMember("type", type)
+        .writeMember("patient", patient)
+        .writeName("sequence")
+        .writeNumber(sequence);
+  }
+
+  private void writePurgedRecords(List<String> purgedIds) {
+    if (!purgedIds.isEmpty()) {
+      List<String> records =
+          purgedIds.stream().filter(id -> HeldWrite.findPurgedKey(id) == null).toList();
+      writeMembers(Documents.createObject().putPOJO("purgedRecords", records));
+    }
+  }
+
+  private void writeObject(String type, ObjectNode members) {
+    output.writeMember("type", type);
+    writeMembers(members);
+  }
+
+  private void writeMembers(ObjectNode members) {
+    byte[] json = Documents.encode(members);
+    output.writeSeparator().writeRaw(json, 1, json.length - 2);
+  }
+
+  private static List<String> listNames(List<TeamRef> teams) {
+    return teams.stream().filter(team -> !team.isUnassigned()).map(TeamRef::name).toList();
+  }
+}
