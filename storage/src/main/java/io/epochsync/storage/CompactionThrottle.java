@@ -6,13 +6,14 @@ import org.rocksdb.RateLimiterMode;
 /**
  * Limits the rate at which compactions read, so that they leave the CPU and the disk to live
  * writes. Flushes and the callers' reads are not limited. The rate doubles with each level-0 file
- * beyond those that start a compaction, so the limit is gone long before RocksDB delays a write.
+ * beyond those that start a compaction, so the limit is gone long before a write waits.
  * Thread-safe.
  */
 final class CompactionThrottle implements AutoCloseable {
-  static final long MIN_BYTES_PER_SECOND = 48L << 20;
+  static final long BACKGROUND_BYTES_PER_SECOND = 16L << 20;
+  static final long MIN_ERASURE_BYTES_PER_SECOND = 48L << 20;
 
-  /** The rate allows reading all files in this time, so that no sweep is delayed by much more. */
+  /** An erasure can read all files in this time, so that no sweep is delayed by much more. */
   static final long MAX_FULL_READ_SECONDS = 300;
 
   private static final int MAX_DOUBLING_COUNT = 10;
@@ -20,13 +21,20 @@ final class CompactionThrottle implements AutoCloseable {
 
   private final RateLimiter limiter =
       new RateLimiter(
-          MIN_BYTES_PER_SECOND,
+          BACKGROUND_BYTES_PER_SECOND,
           REFILL_PERIOD_MICROS,
           RateLimiter.DEFAULT_FAIRNESS,
           RateLimiterMode.READS_ONLY);
+  private final int[] demandCounts = new int[Urgency.values().length];
   private int levelZeroFileCount;
   private long tableBytes;
-  private boolean isSuspended;
+
+  /** The most urgent compaction that runs or waits sets the rate. */
+  enum Urgency {
+    BACKGROUND,
+    ERASURE,
+    UNLIMITED
+  }
 
   RateLimiter getLimiter() {
     return limiter;
@@ -38,8 +46,9 @@ final class CompactionThrottle implements AutoCloseable {
     updateRate();
   }
 
-  synchronized void setSuspended(boolean suspended) {
-    isSuspended = suspended;
+  /** Adds {@code count}, which can be negative, to the compactions that have {@code urgency}. */
+  synchronized void addDemand(Urgency urgency, int count) {
+    demandCounts[urgency.ordinal()] += count;
     updateRate();
   }
 
@@ -49,14 +58,21 @@ final class CompactionThrottle implements AutoCloseable {
   }
 
   private void updateRate() {
+    long bytesPerSecond =
+        hasDemand(Urgency.ERASURE)
+            ? Math.max(MIN_ERASURE_BYTES_PER_SECOND, tableBytes / MAX_FULL_READ_SECONDS)
+            : BACKGROUND_BYTES_PER_SECOND;
     int doublingCount =
-        isSuspended
+        hasDemand(Urgency.UNLIMITED)
             ? MAX_DOUBLING_COUNT
             : Math.clamp(
-                levelZeroFileCount - (long) Tuning.COMPACTION_TRIGGER_FILE_COUNT,
+                levelZeroFileCount - (long) CompactionPlanner.SPLIT_FILE_COUNT,
                 0,
                 MAX_DOUBLING_COUNT);
-    limiter.setBytesPerSecond(
-        Math.max(MIN_BYTES_PER_SECOND, tableBytes / MAX_FULL_READ_SECONDS) << doublingCount);
+    limiter.setBytesPerSecond(bytesPerSecond << doublingCount);
+  }
+
+  private boolean hasDemand(Urgency urgency) {
+    return demandCounts[urgency.ordinal()] > 0;
   }
 }

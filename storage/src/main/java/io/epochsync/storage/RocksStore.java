@@ -30,6 +30,8 @@ final class RocksStore implements Store {
   RocksStore(Database database, int groupId) {
     this.database = database;
     this.groupId = groupId;
+    // The start of the provider deletes rows without a store.
+    this.lastBatchNumber = database.getBatchCount();
     this.lastAllocatedGeneration = readGeneration(database, groupId);
     this.prefix = Keys.encodeRowPrefix(groupId, lastAllocatedGeneration);
   }
@@ -43,7 +45,7 @@ final class RocksStore implements Store {
   public byte @Nullable [] get(byte[] key) {
     while (true) {
       byte[] readPrefix = getPrefix();
-      byte[] value = database.get(Keys.concatenate(readPrefix, key));
+      byte[] value = database.get(Keys.encodeRowKey(readPrefix, key));
       if (readPrefix == prefix) {
         return value;
       }
@@ -55,11 +57,11 @@ final class RocksStore implements Store {
     boolean isComplete;
     do {
       byte[] readPrefix = getPrefix();
-      byte[] startKey = Keys.concatenate(readPrefix, keyPrefix);
       isComplete =
           database.scan(
-              startKey,
-              Keys.computePrefixEnd(startKey),
+              keyPrefix.length == 0
+                  ? Keys.listRangesFrom(readPrefix, keyPrefix)
+                  : List.of(Keys.Range.ofPrefix(Keys.encodeRowKey(readPrefix, keyPrefix))),
               readPrefix.length,
               () -> readPrefix == prefix,
               (key, value) -> {
@@ -87,7 +89,7 @@ final class RocksStore implements Store {
   @Override
   public void eraseDeletedRows() {
     getPrefix();
-    database.erasePrefix(Keys.encodeGroupKey(Keys.ROW_TABLE, groupId));
+    database.eraseGroup(groupId, lastBatchNumber, CompactionThrottle.Urgency.ERASURE);
   }
 
   @Override
@@ -128,10 +130,9 @@ final class RocksStore implements Store {
   void destroy() {
     synchronized (writeLock) {
       prefix = null;
-      byte[] groupPrefix = Keys.encodeGroupKey(Keys.ROW_TABLE, groupId);
       database.write(
           batch -> {
-            batch.deleteRange(groupPrefix, Keys.computePrefixEnd(groupPrefix));
+            Database.addRowDeletion(batch, Keys.encodeGroupKey(Keys.ROW_TABLE, groupId));
             batch.delete(Keys.encodeGroupKey(Keys.GENERATION_TABLE, groupId));
             batch.put(Keys.encodeGroupKey(Keys.PENDING_ERASURE_TABLE, groupId), new byte[0]);
           });
@@ -179,7 +180,7 @@ final class RocksStore implements Store {
         long batchNumber = database.write(batch -> batch.put(generationKey, generationValue));
         prefix = importPrefix;
         openExports.forEach(export -> export.fail("an import replaced the rows"));
-        database.deletePrefix(replacedPrefix);
+        lastBatchNumber = database.deleteRows(replacedPrefix);
         database.flush(batchNumber);
       }
     }
@@ -189,7 +190,7 @@ final class RocksStore implements Store {
       synchronized (writeLock) {
         // After a destroy, a new store of this group can use the same generation.
         if (!finished && prefix != null && database.isOpen()) {
-          database.deletePrefix(importPrefix);
+          lastBatchNumber = database.deleteRows(importPrefix);
         }
         finished = true;
       }

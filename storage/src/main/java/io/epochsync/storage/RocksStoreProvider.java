@@ -6,6 +6,7 @@ import io.epochsync.core.store.StoreProvider;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +41,8 @@ public final class RocksStoreProvider implements StoreProvider {
   public static RocksStoreProvider open(Path directory) {
     RocksStoreProvider provider = new RocksStoreProvider(Database.open(directory));
     try {
-      provider.database.verifyTableFiles();
-      provider.database.verifyIfMarkedCorrupt();
-      provider.deleteUnusedGenerations();
+      provider.deleteUnusedGenerations(Keys.ROW_TABLE);
+      provider.deleteUnusedGenerations(Keys.SHORT_LIVED_ROW_TABLE);
       provider.finishInterruptedDestroys();
     } catch (RuntimeException e) {
       provider.close();
@@ -91,7 +91,7 @@ public final class RocksStoreProvider implements StoreProvider {
 
   /** A rate limit would block the threads of all further destroys, which checkpoints also need. */
   private void eraseDestroyedRows(int groupId) {
-    database.erasePrefixUnthrottled(Keys.encodeGroupKey(Keys.ROW_TABLE, groupId));
+    database.eraseGroup(groupId, database.getBatchCount(), CompactionThrottle.Urgency.UNLIMITED);
     database.write(batch -> batch.delete(Keys.encodeGroupKey(Keys.PENDING_ERASURE_TABLE, groupId)));
   }
 
@@ -102,14 +102,14 @@ public final class RocksStoreProvider implements StoreProvider {
   }
 
   /** Deletes what an interrupted import left, with one seek per generation that has rows. */
-  private void deleteUnusedGenerations() {
-    List<byte[]> keys = readKeys(new byte[] {Keys.ROW_TABLE}, 1);
+  private void deleteUnusedGenerations(byte table) {
+    List<byte[]> keys = readKeys(new byte[] {table}, 1);
     while (!keys.isEmpty()) {
       int groupId = Keys.decodeGroupId(keys.getFirst());
       int generation = Keys.decodeGeneration(keys.getFirst());
-      byte[] prefix = Keys.encodeRowPrefix(groupId, generation);
+      byte[] prefix = Arrays.copyOf(keys.getFirst(), Keys.ROW_PREFIX_LENGTH);
       if (generation != RocksStore.readGeneration(database, groupId)) {
-        database.deletePrefix(prefix);
+        database.deleteRows(prefix);
       }
       keys = readKeys(Keys.computePrefixEnd(prefix), 1);
     }
@@ -119,8 +119,7 @@ public final class RocksStoreProvider implements StoreProvider {
   private List<byte[]> readKeys(byte[] startKey, int maxCount) {
     List<byte[]> keys = new ArrayList<>();
     database.scan(
-        startKey,
-        Keys.computePrefixEnd(new byte[] {startKey[0]}),
+        List.of(new Keys.Range(startKey, Keys.computePrefixEnd(new byte[] {startKey[0]}))),
         0,
         () -> true,
         (key, _) -> keys.add(key) && keys.size() < maxCount);

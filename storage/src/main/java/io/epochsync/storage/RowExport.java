@@ -37,7 +37,7 @@ final class RowExport {
           && Arrays.compareUnsigned(write.key(), nextKey) >= 0
           && !savedRows.containsKey(write.key())) {
         byte[] key = write.key().clone();
-        var row = new RowBatch.Write(key, database.get(Keys.concatenate(prefix, key)));
+        var row = new RowBatch.Write(key, database.get(Keys.encodeRowKey(prefix, key)));
         savedRows.put(key, row);
         savedBytes += computeSize(row);
         if (savedBytes > MAX_SAVED_BYTES) {
@@ -58,8 +58,7 @@ final class RowExport {
     }
     RowChunk chunk = new RowChunk();
     database.scan(
-        Keys.concatenate(prefix, nextKey),
-        Keys.computePrefixEnd(prefix),
+        Keys.listRangesFrom(prefix, nextKey),
         prefix.length,
         () -> true,
         (key, value) -> {

@@ -4,12 +4,10 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
-import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
-import org.rocksdb.Priority;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 
 /**
@@ -19,7 +17,6 @@ import org.rocksdb.SstPartitionerFixedPrefixFactory;
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
   static final long MEMTABLE_BYTES = 64 * MIB;
-  static final int COMPACTION_TRIGGER_FILE_COUNT = 8;
 
   private final Cache blockCache =
       new LRUCache(
@@ -40,9 +37,7 @@ final class Tuning implements AutoCloseable {
     options.setInfoLogLevel(InfoLogLevel.WARN_LEVEL).setMaxLogFileSize(MIB).setKeepLogFileNum(2);
     options.setStatsDumpPeriodSec(0).setStatsPersistPeriodSec(0);
 
-    // One flush thread and one compaction thread. Only the flush delays a caller.
     options.setMaxBackgroundJobs(2).setMaxFileOpeningThreads(2).setMaxOpenFiles(4_096);
-    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
     // Steady writeback, so that an fsync of the Raft log does not wait behind a whole table file.
     options.setBytesPerSync(MIB);
     options.setRateLimiter(throttle.getLimiter());
@@ -50,17 +45,15 @@ final class Tuning implements AutoCloseable {
     // Large values arrive compressed. Blob files mix groups, so erasing one would rewrite them all.
     options.setCompressionType(CompressionType.NO_COMPRESSION);
     options.setWriteBufferSize(MEMTABLE_BYTES).setMaxWriteBufferNumber(3);
-    options.setTargetFileSizeBase(32 * MIB);
-    options.setMaxBytesForLevelBase(512 * MIB);
-    options.setMaxCompactionBytes(1024 * MIB);
-    // Below level 0, a file holds one group, so erasing a group rewrites no neighbor.
+    // The Compactor starts all compactions, and delays writes if they fall behind.
+    options.setDisableAutoCompactions(true).setNumLevels(CompactionPlanner.LEVEL_COUNT);
+    options.setLevelCompactionDynamicLevelBytes(false);
+    // Below level 0, a file holds one key range, so merging a range rewrites no neighbor.
     options.setSstPartitionerFactory(filePartitioner);
-    options.setLevel0FileNumCompactionTrigger(COMPACTION_TRIGGER_FILE_COUNT);
-    options.setLevel0SlowdownWritesTrigger(48).setLevel0StopWritesTrigger(64);
     // Without filters, reading a patient costs one block of every level-0 file.
     options.useCappedPrefixExtractor(Keys.FILTER_PREFIX_LENGTH);
     options.setMemtablePrefixBloomSizeRatio(0.01);
-    // Nearly every read finds its row, so filters in the last level would exclude nothing.
+    // Nearly every read finds its row, so filters in the oldest run would exclude nothing.
     options.setOptimizeFiltersForHits(true);
     options.setTableFormatConfig(
         new BlockBasedTableConfig()

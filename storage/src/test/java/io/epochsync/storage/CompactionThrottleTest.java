@@ -1,8 +1,9 @@
 package io.epochsync.storage;
 
-import static io.epochsync.storage.CompactionThrottle.MIN_BYTES_PER_SECOND;
+import static io.epochsync.storage.CompactionThrottle.BACKGROUND_BYTES_PER_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.storage.CompactionThrottle.Urgency;
 import org.junit.jupiter.api.Test;
 import org.rocksdb.RateLimiter;
 
@@ -10,31 +11,31 @@ class CompactionThrottleTest {
   private static final long UNREACHABLE_BYTES_PER_SECOND = 10L << 30;
 
   @Test
-  void limitGrowsWithALargeDatabase() {
+  void limitOfAnErasureGrowsWithALargeDatabase() {
     NativeLibrary.load();
     try (CompactionThrottle throttle = new CompactionThrottle()) {
       throttle.setDatabaseSize(0, CompactionThrottle.MAX_FULL_READ_SECONDS << 30);
+      throttle.addDemand(Urgency.ERASURE, 1);
 
       assertThat(throttle.getLimiter().getBytesPerSecond()).isEqualTo(1 << 30);
     }
   }
 
   @Test
-  void limitEndsWithABacklogOrASuspensionAndThenReturns() {
+  void limitEndsWithABacklogOrAnUnlimitedCompactionAndThenReturns() {
     NativeLibrary.load();
-    try (Tuning tuning = new Tuning()) {
-      CompactionThrottle throttle = tuning.getThrottle();
+    try (CompactionThrottle throttle = new CompactionThrottle()) {
       RateLimiter limiter = throttle.getLimiter();
 
-      throttle.setDatabaseSize(tuning.getOptions().level0SlowdownWritesTrigger() / 2, 0);
+      throttle.setDatabaseSize(Compactor.MAX_LEVEL_ZERO_FILE_COUNT / 2, 0);
       assertThat(limiter.getBytesPerSecond()).isGreaterThan(UNREACHABLE_BYTES_PER_SECOND);
 
-      throttle.setSuspended(true);
-      throttle.setDatabaseSize(Tuning.COMPACTION_TRIGGER_FILE_COUNT, 0);
+      throttle.addDemand(Urgency.UNLIMITED, 1);
+      throttle.setDatabaseSize(CompactionPlanner.SPLIT_FILE_COUNT, 0);
       assertThat(limiter.getBytesPerSecond()).isGreaterThan(UNREACHABLE_BYTES_PER_SECOND);
 
-      throttle.setSuspended(false);
-      assertThat(limiter.getBytesPerSecond()).isEqualTo(MIN_BYTES_PER_SECOND);
+      throttle.addDemand(Urgency.UNLIMITED, -1);
+      assertThat(limiter.getBytesPerSecond()).isEqualTo(BACKGROUND_BYTES_PER_SECOND);
     }
   }
 }

@@ -16,7 +16,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -124,6 +127,46 @@ class RocksStoreTest extends StoreContract {
       assertThat(isOnDisk("old-value")).isFalse();
     }
     otherWrites.join();
+  }
+
+  @Test
+  void erasureRewritesNoFileOfAnotherGroup() {
+    writeRows(provider.openStore(2), "a", "other group", "\377a", "other group");
+    provider.openStore(2).eraseDeletedRows();
+    List<Path> otherFiles = listFiles(".sst");
+    writeRows(store, "a", "deleted-value", "b", "1");
+    store.sync();
+    writeRows(store, "a", null);
+
+    store.eraseDeletedRows();
+
+    assertThat(listFiles(".sst")).containsAll(otherFiles).hasSize(otherFiles.size() + 1);
+  }
+
+  /** The flushes exceed the limit of level 0 several times, so they end only if it is merged. */
+  @Test
+  void keepsTheNewestRowsThroughAllKindsOfCompaction() {
+    Random random = new Random(1);
+    List<Map<String, String>> expected = List.of(new HashMap<>(), new HashMap<>(), new HashMap<>());
+    expected.getLast().put("base", "x".repeat(400_000));
+    writeRows(provider.openStore(2), "base", expected.getLast().get("base"));
+    for (int index = 0; index < 4 * Compactor.MAX_LEVEL_ZERO_FILE_COUNT; index++) {
+      int group = random.nextInt(expected.size());
+      String key = (random.nextBoolean() ? "" : "\377") + random.nextInt(20);
+      String value = random.nextInt(4) == 0 ? null : (index + " ").repeat(500);
+      writeRows(provider.openStore(group), key, value);
+      expected.get(group).compute(key, (_, _) -> value);
+      provider.openStore(group).sync();
+      if (index == 70) {
+        provider.destroyStore(1);
+        expected.get(1).clear();
+      }
+    }
+    crashAndRestart();
+
+    for (int group = 0; group < expected.size(); group++) {
+      assertThat(readRows(provider.openStore(group))).isEqualTo(expected.get(group));
+    }
   }
 
   /** The Bloom filters have the first 9 bytes of each key. */

@@ -50,7 +50,7 @@ public final class TeamSegments {
         Table.SEGMENT.getPrefix(),
         (key, row) -> {
           ByteReader reader = new ByteReader(key);
-          reader.readVarint();
+          reader.skip(Table.SEGMENT.getPrefix().length);
           String team = reader.readString();
           getSegment(team)
               .restoreRow(reader.readLong(), row, patient -> copies.apply(team, patient));

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * is thread-safe and can block. Damaged data causes a {@link CorruptStoreException}.
  */
 public interface Store {
+  /** Starts the keys of rows that are soon deleted, which the store keeps apart from the others. */
+  byte SHORT_LIVED_PREFIX = (byte) 0xFF;
+
   /**
    * A consistent copy of all rows. It keeps overwritten rows in memory, so close it promptly.
    * {@link #readChunk} throws {@link IllegalStateException} once those pass 256 MiB, or an import

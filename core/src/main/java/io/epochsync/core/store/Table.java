@@ -49,7 +49,8 @@ public enum Table {
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {
-    return new ByteWriter(32).writeEnum(this);
+    ByteWriter key = new ByteWriter(32);
+    return (this == SEGMENT ? key.writeByte(Store.SHORT_LIVED_PREFIX) : key).writeEnum(this);
   }
 
   public byte[] getPrefix() {

@@ -73,7 +73,7 @@ final class AppendLogTest {
         Table.SEGMENT.getPrefix(),
         (key, row) ->
             log.restoreRow(
-                new ByteReader(key, 1, Long.BYTES).readLong(),
+                new ByteReader(key, key.length - Long.BYTES, Long.BYTES).readLong(),
                 row,
                 (record, position) -> restored.put(position, record)));
     return restored;

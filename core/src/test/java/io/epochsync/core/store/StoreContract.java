@@ -119,6 +119,28 @@ public abstract class StoreContract {
   }
 
   @Test
+  void erasesShortLivedRowsAfterADeletionAnImportAndADestroy() {
+    writeRows(store, "\377a", "deleted-value", "\377b", "replaced-value");
+    store.sync();
+    writeRows(store, "\377a", null);
+    store.eraseDeletedRows();
+    assertThat(isOnDisk("deleted-value")).isFalse();
+
+    beginImport("\377c", "interrupted-value");
+    writeRows(store, "\377d", "1");
+    store.sync();
+    crashAndRestart();
+    beginImport("\377e", "destroyed-value").commit();
+    store.eraseDeletedRows();
+    assertThat(readRows(store)).containsOnlyKeys("\377e");
+    assertThat(isOnDisk("replaced-value")).isFalse();
+    assertThat(isOnDisk("interrupted-value")).isFalse();
+
+    provider.destroyStore(1);
+    assertThat(isOnDisk("destroyed-value")).isFalse();
+  }
+
+  @Test
   void exportIsUnaffectedByWritesAndErasureBetweenChunks() {
     Random random = new Random(1);
     writeRandomRows(random, 600);
@@ -226,7 +248,7 @@ public abstract class StoreContract {
   private void writeRandomRows(Random random, int rowCount) {
     for (int index = 0; index < rowCount; index++) {
       String value = random.nextInt(4) == 0 ? null : (random.nextLong() + " ").repeat(1000);
-      writeRows(store, Integer.toString(random.nextInt(600)), value);
+      writeRows(store, (random.nextBoolean() ? "" : "\377") + random.nextInt(300), value);
     }
   }
 
