@@ -9,11 +9,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored and buffered content of one patient copy: an image and a journal. The newest entries
  * are buffered in a {@link TeamSegment}, whose flush stores them as one row. It merges the rows
- * when they are many, and folds the journal into the image when it is long. Owned by the state
- * thread.
+ * when they are many and small, and folds the journal into the image when it is long. Owned by the
+ * state thread.
  */
 public final class PatientContent {
   private static final int MIN_ROWS_TO_MERGE = 8;
+
+  /** Merging rows of this size saves little disk space and load time, and must read them all. */
+  private static final int EFFICIENT_ROW_BYTES = 1024;
+
   private static final int MAX_JOURNAL_BYTES = 1 << 20;
   private static final int MAX_ENTRIES_TO_SEARCH = 512;
 
@@ -218,8 +222,10 @@ public final class PatientContent {
       storedRowCount++;
       storedJournalBytes += flushingChain.byteCount();
     }
-    // The threshold depends on the ID so that patients with equal histories do not fold together.
-    boolean hasManyRows = storedRowCount > MIN_ROWS_TO_MERGE + id % MIN_ROWS_TO_MERGE;
+    // The threshold depends on the ID so that patients with equal histories do not merge together.
+    boolean hasManyRows =
+        storedRowCount
+            > MIN_ROWS_TO_MERGE + id % MIN_ROWS_TO_MERGE + storedJournalBytes / EFFICIENT_ROW_BYTES;
     // A fold copies every held write, so the journal must outweigh them.
     if (hasPurgedData
         || (hasLongJournal(snapshot.sizes()) && storedJournalBytes > heldBytes * 2)
