@@ -93,7 +93,7 @@ final class CompactionPlanner {
         > MIN_GROWTH_FRACTION * (1 + spread) * sumBytes(runs.lastEntry().getValue());
   }
 
-  private Map<Long, TreeMap<Integer, List<TableFile>>> groupRuns() {
+  private Map<Long, NavigableMap<Integer, List<TableFile>>> groupRuns() {
     return files.stream()
         .filter(file -> file.level() > 0)
         .collect(
