@@ -30,7 +30,7 @@ class CompactionPlannerTest {
       assertThat(listRuns(3)).hasSizeLessThanOrEqualTo(8);
     }
 
-    assertThat(writtenBytes).isLessThan(8 * flushCount * FLUSH_BYTES);
+    assertThat(writtenBytes).isLessThan(8L * flushCount * FLUSH_BYTES);
   }
 
   @Test
@@ -49,7 +49,7 @@ class CompactionPlannerTest {
   @Test
   void freesTheRecentLevelsOfALeveledStore() {
     for (int level = 1; level < 7; level++) {
-      addFile(0, level, 1L << 4 * level);
+      addFile(0, level, 1L << (4 * level));
     }
     for (int flush = 0; flush < CompactionPlanner.SPLIT_FILE_COUNT; flush++) {
       addFile(0, 0, GROUP_COUNT);
