@@ -31,8 +31,17 @@ final class SymbolSequence {
   final IntList ids = new IntList();
 
   private final IntList importedIds = new IntList();
-  private final IntList useCounts = new IntList();
+
+  /** Whether {@link #importedIds} maps each ID to itself. */
+  private boolean hasSourceIds;
+
+  /** Two elements for each ID: the number of its uses, and the index of the first. */
+  private final IntList uses = new IntList();
+
   private final IntList usedIds = new IntList();
+
+  /** A bit for each element, which is set at the first use of a symbol. */
+  private final IntList firstUseBits = new IntList();
 
   /** For each used symbol, {@code length << CLASS_BITS | frequencyClass}. */
   private final IntList descriptors = new IntList();
@@ -50,10 +59,19 @@ final class SymbolSequence {
 
   /** Prepares {@link #addRange} for ranges of {@code source}. */
   void importSymbols(SymbolSequence source) {
-    table.importSymbols(source.table, importedIds);
+    hasSourceIds = table.getIdLimit() == 1;
+    if (hasSourceIds) {
+      table.copySymbols(source.table);
+    } else {
+      table.importSymbols(source.table, importedIds);
+    }
   }
 
   void addRange(SymbolSequence source, int start, int end) {
+    if (hasSourceIds) {
+      ids.addRange(source.ids, start, end);
+      return;
+    }
     int[] target = ids.reserve(end - start);
     int[] sourceIds = source.ids.values;
     int[] idMap = importedIds.values;
@@ -64,25 +82,22 @@ final class SymbolSequence {
     ids.size += end - start;
   }
 
-  /** Writes the columns of descriptors, symbols, codes and suffixes. */
+  /** Writes the columns of descriptors, symbols, codes and suffixes, and overwrites the IDs. */
   void writeColumns(ColumnWriter output) {
     countUses();
-    descriptors.size = 0;
-    for (int index = 1; index < usedIds.size; index++) {
-      int id = usedIds.values[index];
-      int frequencyClass = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(useCounts.values[id]);
-      descriptors.add(table.getLength(id) << CLASS_BITS | Math.min(MAX_CLASS, frequencyClass));
-    }
+    describeUsedSymbols();
     descriptors.writeVarints(output.startColumn());
     writeSymbols(output.startColumn());
-    int[] referencesById = references.fillZeros(table.getIdLimit());
+    int[] encodings = references.fillZeros(table.getIdLimit() + 1);
     int[] nextReferences = computeFirstReferences();
-    for (int index = 0; index < descriptors.size; index++) {
-      referencesById[usedIds.values[index + 1]] =
-          nextReferences[descriptors.values[index] & MAX_CLASS]++;
+    int[] used = usedIds.values;
+    int[] described = descriptors.values;
+    for (int index = 0, count = usedIds.size; index < count; index++) {
+      encodings[used[index]] = encodeReference(nextReferences[described[index] & MAX_CLASS]++);
     }
-    referencesById[PREDICTED] = PREDICTED_REFERENCE;
-    writeReferences(referencesById, output.startColumn(), output.startColumn());
+    encodings[PREDICTED] = PREDICTED_REFERENCE;
+    encodings[table.getIdLimit()] = NEW_REFERENCE;
+    writeReferences(encodings, output.startColumn(), output.startColumn());
   }
 
   /** Replaces the content with what {@link #writeColumns} wrote. */
@@ -110,20 +125,61 @@ final class SymbolSequence {
     }
   }
 
-  /** Fills {@link #useCounts}, and {@link #usedIds} with 0 and then the IDs by first use. */
   private void countUses() {
-    int[] counts = useCounts.fillZeros(table.getIdLimit());
-    int[] used = usedIds.fillZeros(table.getIdLimit() + 1);
+    int[] entries = uses.fillZeros(2 * table.getIdLimit());
     int[] elements = ids.values;
-    int usedCount = 1;
-    counts[PREDICTED] = 1;
-    for (int index = 0, size = ids.size; index < size; index++) {
-      int id = elements[index];
-      used[usedCount] = id;
-      // This loop and the two that code references avoid branches, which would be unpredictable.
-      usedCount += (counts[id]++ - 1) >>> 31;
+    int index = ids.size;
+    // The loads of four elements precede the stores, which they would otherwise wait for.
+    for (; index >= 4; index -= 4) {
+      int fourth = elements[index - 1];
+      int third = elements[index - 2];
+      int second = elements[index - 3];
+      int first = elements[index - 4];
+      countUse(entries, fourth, index - 1);
+      countUse(entries, third, index - 2);
+      countUse(entries, second, index - 3);
+      countUse(entries, first, index - 4);
+    }
+    for (; index > 0; index--) {
+      countUse(entries, elements[index - 1], index - 1);
+    }
+  }
+
+  private static void countUse(int[] entries, int id, int index) {
+    entries[2 * id]++;
+    entries[2 * id + 1] = index;
+  }
+
+  /**
+   * Fills {@link #usedIds} and {@link #descriptors} in order of first use, and replaces each first
+   * use by the table's ID limit.
+   */
+  private void describeUsedSymbols() {
+    int[] entries = uses.values;
+    int[] bits = firstUseBits.fillZeros(ids.size / Integer.SIZE + 1);
+    int idLimit = table.getIdLimit();
+    for (int id = 1; id < idLimit; id++) {
+      int index = entries[2 * id + 1];
+      bits[index >>> 5] |= (-entries[2 * id] >>> 31) << index;
+    }
+    int[] used = usedIds.fillZeros(idLimit);
+    int[] described = descriptors.fillZeros(idLimit);
+    int[] elements = ids.values;
+    int[] starts = table.starts.values;
+    int usedCount = 0;
+    for (int word = 0; word < firstUseBits.size; word++) {
+      for (int remaining = bits[word]; remaining != 0; remaining &= remaining - 1) {
+        int index = word * Integer.SIZE + Integer.numberOfTrailingZeros(remaining);
+        int id = elements[index];
+        int frequencyClass = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(entries[2 * id]);
+        described[usedCount] =
+            (starts[id + 1] - starts[id]) << CLASS_BITS | Math.min(MAX_CLASS, frequencyClass);
+        used[usedCount++] = id;
+        elements[index] = idLimit;
+      }
     }
     usedIds.size = usedCount;
+    descriptors.size = usedCount;
   }
 
   /** Returns the first reference of each frequency class. Higher classes come first. */
@@ -144,7 +200,7 @@ final class SymbolSequence {
 
   private void writeSymbols(ByteWriter output) {
     int[] used = usedIds.values;
-    for (int index = 1; index < usedIds.size; ) {
+    for (int index = 0; index < usedIds.size; ) {
       int firstId = used[index++];
       int endId = firstId + 1;
       for (; index < usedIds.size && used[index] == endId; index++) {
@@ -155,13 +211,7 @@ final class SymbolSequence {
     }
   }
 
-  private void writeReferences(int[] referencesById, ByteWriter codes, ByteWriter suffixes) {
-    int[] encodings = referencesById;
-    for (int id = 0; id < references.size; id++) {
-      encodings[id] = encodeReference(referencesById[id]);
-    }
-    int[] nextEncodings = useCounts.fillZeros(table.getIdLimit());
-    nextEncodings[PREDICTED] = PREDICTED_REFERENCE;
+  private void writeReferences(int[] encodings, ByteWriter codes, ByteWriter suffixes) {
     int[] elements = ids.values;
     int size = ids.size;
     boolean hasEscapes = FIRST_RANK_REFERENCE + descriptors.size > FIRST_ESCAPED_REFERENCE;
@@ -169,9 +219,7 @@ final class SymbolSequence {
     byte[] suffixArray = suffixes.reserve(hasEscapes ? Integer.BYTES * size : size);
     int suffixCount = 0;
     for (int index = 0; index < size; index++) {
-      int id = elements[index];
-      int encoding = nextEncodings[id];
-      nextEncodings[id] = encodings[id];
+      int encoding = encodings[elements[index]];
       if (encoding >= 0) {
         codeArray[index] = (byte) encoding;
         suffixArray[suffixCount] = (byte) (encoding >>> Byte.SIZE);

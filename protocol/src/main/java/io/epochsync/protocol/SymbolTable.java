@@ -88,17 +88,18 @@ final class SymbolTable {
     return hashedIdLimit++;
   }
 
+  /** Adds the symbols of {@code source} to this empty table, with the same IDs. */
+  void copySymbols(SymbolTable source) {
+    bytes.writeRaw(source.bytes);
+    starts.addRange(source.starts, 2, source.starts.size);
+  }
+
   /** Adds the symbols of {@code source}, and fills {@code idMap} with the ID here of each. */
   void importSymbols(SymbolTable source, IntList idMap) {
     int[] ids = idMap.fillZeros(source.getIdLimit());
-    boolean isEmpty = getIdLimit() == 1;
-    if (isEmpty) {
-      bytes.writeRaw(source.bytes);
-      starts.addRange(source.starts, 2, source.starts.size);
-    }
     byte[] array = source.bytes.getArray();
     for (int id = 1; id < idMap.size; id++) {
-      ids[id] = isEmpty ? id : internSymbol(array, source.getStart(id), source.getLength(id));
+      ids[id] = internSymbol(array, source.getStart(id), source.getLength(id));
     }
   }
 
