@@ -29,7 +29,11 @@ public enum ErrorCode implements WireName {
   /** The release lacks held writes of its groups. Review them again. */
   INCOMPLETE_GROUP(409),
   /** The export no longer has the events after the cursor. Start again with a snapshot. */
-  EXPORT_CURSOR_EXPIRED(409);
+  EXPORT_CURSOR_EXPIRED(409),
+  /** The path exists, but only for the methods in {@code Allow}. */
+  METHOD_NOT_ALLOWED(405),
+  /** The body has a {@code Content-Encoding}. Send it uncompressed. */
+  UNSUPPORTED_ENCODING(415);
 
   private final int httpStatus;
 

@@ -2,11 +2,14 @@ package io.epochsync.server.http;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.epochsync.cluster.api.Caller;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
 import io.epochsync.server.auth.Principal;
 import io.epochsync.server.config.NodeConfig;
+import java.util.Arrays;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,10 @@ final class Admission {
 
   private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Anyone can send a request without a token, so all of them together have a limit. */
+  static final int MAX_TOKENLESS_REQUESTS = 1024;
+
+  private final Semaphore tokenlessPermits = new Semaphore(MAX_TOKENLESS_REQUESTS);
   private final NodeConfig.Limits limits;
   private final long budgetBytes;
   private final long maxDeviceBodyBytes;
@@ -44,15 +51,32 @@ final class Admission {
 
   /** Returns the reservation of a new request, or throws {@link ApiException}. */
   Reservation admitRequest(Principal principal) {
-    if (!principal.isDeviceOnly()) {
-      return new Reservation(null);
+    Caller caller = principal.caller();
+    return new Reservation(
+        principal.isDeviceOnly()
+            ? startRequest(new DeviceKey(caller.user(), caller.device()))
+            : null,
+        false);
+  }
+
+  /**
+   * As {@link #admitRequest}. The device in {@code body} is an unverified claim, so the limits of a
+   * device apply to the whole body, whose cursor only its tablet knows.
+   */
+  Reservation admitTokenlessRequest(byte[] body) {
+    DeviceUsage usage = startRequest(new DeviceKey("", Integer.toString(Arrays.hashCode(body))));
+    if (!tokenlessPermits.tryAcquire()) {
+      usage.finishRequest(0);
+      throw createRefusal(
+          "the node has " + MAX_TOKENLESS_REQUESTS + " requests without a token in progress");
     }
-    DeviceUsage usage =
-        devices.get(
-            new DeviceKey(principal.caller().user(), principal.caller().device()),
-            _ -> new DeviceUsage());
+    return new Reservation(usage, true);
+  }
+
+  private DeviceUsage startRequest(DeviceKey key) {
+    DeviceUsage usage = devices.get(key, _ -> new DeviceUsage());
     usage.startRequest();
-    return new Reservation(usage);
+    return usage;
   }
 
   private static ApiException createRefusal(String detail) {
@@ -62,9 +86,11 @@ final class Admission {
   /** What one request holds until its response is written. Owned by its I/O thread. */
   final class Reservation {
     private final @Nullable DeviceUsage device;
+    private final boolean isTokenless;
     private int byteCount;
 
-    private Reservation(@Nullable DeviceUsage device) {
+    private Reservation(@Nullable DeviceUsage device, boolean isTokenless) {
+      this.isTokenless = isTokenless;
       this.device = device;
     }
 
@@ -88,6 +114,9 @@ final class Admission {
     }
 
     void release() {
+      if (isTokenless) {
+        tokenlessPermits.release();
+      }
       if (byteCount > 0) {
         reservedBytes.addAndGet(-byteCount);
       }

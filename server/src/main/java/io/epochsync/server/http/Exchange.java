@@ -45,6 +45,7 @@ final class Exchange {
   /** Null unless the request was admitted and is unfinished. */
   private @Nullable AdmittedRequest admitted;
 
+  private Admission.@Nullable Reservation reservation;
   private @Nullable GatedChannel gatedChannel;
   private UnaryOperator<Request> attachCall = UnaryOperator.identity();
   private String corsHeaders = "";
@@ -59,7 +60,6 @@ final class Exchange {
   private record AdmittedRequest(
       Router.Match match,
       @Nullable Principal principal,
-      Admission.@Nullable Reservation reservation,
       String acceptHeader,
       String contentType,
       @Nullable String clientHeader,
@@ -72,6 +72,10 @@ final class Exchange {
 
   boolean isRequestComplete() {
     return isRequestComplete;
+  }
+
+  boolean omitsResponseBody() {
+    return omitsResponseBody;
   }
 
   /** Takes the request's head or a part of its body. */
@@ -92,7 +96,11 @@ final class Exchange {
     } catch (ApiException error) {
       if (!isResponseStarted) {
         releaseRequest();
-        sendResponse(Response.createProblem(error));
+        Response problem = Response.createProblem(error);
+        sendResponse(
+            error.getCode() == ErrorCode.METHOD_NOT_ALLOWED && message instanceof HttpRequest head
+                ? problem.withHeader("allow", server.router().formatAllowedMethods(head.uri()))
+                : problem);
       }
     }
     if (wasAnswered && isRequestComplete) {
@@ -124,6 +132,7 @@ final class Exchange {
             + "\r\ncontent-type: "
             + contentType
             + "\r\ncache-control: no-store\r\n"
+            + HttpSyntax.getDateHeader()
             + headers
             + corsHeaders
             + (isKeepAlive ? "\r\n" : "connection: close\r\n\r\n"))
@@ -166,7 +175,6 @@ final class Exchange {
     }
     admitted = admitRequest(head);
     server.metrics().startRequest(admitted.match.route());
-    connection.markBusy();
     if (expectsContinue) {
       isKeepAlive = HttpSyntax.isKeepAlive(head);
       connection.getWriter().writeUnguarded(() -> {}, CONTINUE);
@@ -180,7 +188,7 @@ final class Exchange {
       corsHeaders = Cors.ANY_ORIGIN_HEADERS;
     }
     if (route.permissions().isEmpty()) {
-      return new AdmittedRequest(match, null, null, "", "", null, 0);
+      return new AdmittedRequest(match, null, "", "", null, 0);
     }
     String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
     Principal principal = null;
@@ -194,16 +202,20 @@ final class Exchange {
           ErrorCode.INVALID_REQUEST,
           route.getName() + " needs HTTP/1.1, because its response is chunked");
     }
+    HttpSyntax.requireIdentityEncoding(head);
     int limitBytes = isGated ? Admission.SMALL_BODY_BYTES : Limits.MAX_REQUEST_BYTES;
     long declaredBytes = HttpUtil.getContentLength(head, (long) limitBytes);
     requireBodySize(declaredBytes, limitBytes);
     if (route.isAdminChange()) {
       prepareCall(CallHeaders.parse(head.headers()));
     }
+    if (principal != null) {
+      reservation = server.admission().admitRequest(principal);
+      connection.markBusy();
+    }
     return new AdmittedRequest(
         match,
         principal,
-        principal == null ? null : server.admission().admitRequest(principal),
         isGated ? head.headers().get(HttpHeaderNames.ACCEPT, "") : "",
         head.headers().get(HttpHeaderNames.CONTENT_TYPE, ""),
         isGated ? head.headers().get(PullRequest.CLIENT_HEADER) : null,
@@ -239,8 +251,8 @@ final class Exchange {
       int capacity =
           (int) Math.min(admitted.maxBodyBytes, Math.max(INITIAL_BODY_BYTES, 2 * receivedBytes));
       // A request without a token has none, and only a small body.
-      if (admitted.reservation != null) {
-        admitted.reservation.reserveBody(capacity);
+      if (reservation != null) {
+        reservation.reserveBody(capacity);
       }
       body = Arrays.copyOf(body, capacity);
     }
@@ -264,6 +276,12 @@ final class Exchange {
 
   private void dispatchRequest(Request request) {
     Route route = request.match().route();
+    if (request.principal() == null) {
+      if (!route.permissions().isEmpty()) {
+        reservation = server.admission().admitTokenlessRequest(request.body());
+      }
+      connection.markBusy();
+    }
     switch (route.action()) {
       case Route.GatedHandler handler -> {
         gatedChannel = new GatedChannel(this, connection, server, request.acceptsFrames());
@@ -299,8 +317,8 @@ final class Exchange {
 
   private void releaseRequest() {
     if (admitted != null) {
-      if (admitted.reservation != null) {
-        admitted.reservation.release();
+      if (reservation != null) {
+        reservation.release();
       }
       server.metrics().finishRequest(admitted.match.route(), System.nanoTime() - startNanos);
       admitted = null;

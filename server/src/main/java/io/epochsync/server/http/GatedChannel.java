@@ -105,6 +105,14 @@ final class GatedChannel implements ResponseChannel {
       transmission.onFinished(Transmission.Outcome.RESET);
       return;
     }
+    if (exchange.omitsResponseBody()) {
+      isEnded = true;
+      byte[] head = exchange.startResponse(200, Response.JSON, "");
+      connection.getWriter().writeUnguarded(exchange::completeResponse, head);
+      transmission.onWritten();
+      transmission.onFinished(Transmission.Outcome.DELIVERED);
+      return;
+    }
     current = transmission;
     isCurrentStarted = false;
     if (acceptsFrames && transmission.getResponse() instanceof GatedResponse.Frames page) {

@@ -3,24 +3,54 @@ package io.epochsync.server.http;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Date;
 
-/** The limits and the interpretation of a request's head. */
+/** The limits and the interpretation of a request's head, and the date of a response. */
 final class HttpSyntax {
   private static final int MAX_REQUEST_LINE_BYTES = 2 << 10;
   private static final int MAX_HEADER_BYTES = 8 << 10;
   private static final HttpHeadersFactory HEADERS_FACTORY =
       DefaultHttpHeadersFactory.headersFactory().withValueValidator(HttpSyntax::validateValue);
 
+  private static volatile DateHeader dateHeader = new DateHeader(0, "");
+
+  private record DateHeader(long epochSecond, String line) {}
+
   private HttpSyntax() {}
+
+  /** Returns the header line with the current date, which is formatted once per second. */
+  static String getDateHeader() {
+    long epochSecond = System.currentTimeMillis() / 1000;
+    DateHeader header = dateHeader;
+    if (header.epochSecond != epochSecond) {
+      Date date = Date.from(Instant.ofEpochSecond(epochSecond));
+      header = new DateHeader(epochSecond, "date: " + DateFormatter.format(date) + "\r\n");
+      dateHeader = header;
+    }
+    return header.line;
+  }
+
+  static void requireIdentityEncoding(HttpRequest head) {
+    if (head.headers().contains(HttpHeaderNames.CONTENT_ENCODING)
+        && !head.headers().getAll(HttpHeaderNames.CONTENT_ENCODING).stream()
+            .allMatch("identity"::equalsIgnoreCase)) {
+      throw new ApiException(
+          ErrorCode.UNSUPPORTED_ENCODING,
+          "Content-Encoding is not supported; send the body without gzip or other compression");
+    }
+  }
 
   static HttpRequestDecoder createDecoder() {
     return new HttpRequestDecoder(

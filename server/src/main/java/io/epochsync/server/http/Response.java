@@ -38,6 +38,10 @@ public record Response(int status, String contentType, String headers, Supplier<
                     .put("next", listing.next())));
   }
 
+  Response withHeader(String name, String value) {
+    return new Response(status, contentType, headers + name + ": " + value + "\r\n", body);
+  }
+
   /** Returns the problem response for {@code failure}, and logs it unless it is a refusal. */
   public static Response createProblem(Throwable failure) {
     ApiException error = ApiCalls.toApiException(failure);
@@ -45,6 +49,7 @@ public record Response(int status, String contentType, String headers, Supplier<
     String headers =
         switch (status) {
           case 401 -> "www-authenticate: Bearer\r\n";
+          case 415 -> "accept-encoding: identity\r\n";
           case 503 -> "retry-after: " + error.getRetryAfterSeconds() + "\r\n";
           default -> "";
         };

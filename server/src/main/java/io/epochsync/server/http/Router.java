@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Finds the route of a request, and validates its path and query. Immutable. */
 public final class Router {
@@ -24,8 +25,9 @@ public final class Router {
     this.routes = List.copyOf(routes);
   }
 
-  /** Returns the match, or throws {@link ApiException}. */
-  public Match findRoute(String method, String uri) {
+  /** Returns the match, or throws {@link ApiException}. HEAD matches the routes of GET. */
+  public Match findRoute(String requestMethod, String uri) {
+    String method = requestMethod.equals("HEAD") ? "GET" : requestMethod;
     QueryStringDecoder decoder = new QueryStringDecoder(uri);
     String[] path = decoder.rawPath().split("/", -1);
     for (Route route : routes) {
@@ -39,13 +41,20 @@ public final class Router {
         }
       }
     }
-    List<String> methods =
-        routes.stream().filter(route -> route.matchesPath(path)).map(Route::method).toList();
-    throw new ApiException(
-        ErrorCode.NOT_FOUND,
-        methods.isEmpty()
-            ? "the path does not exist"
-            : "the path supports only the methods " + methods);
+    String methods = formatAllowedMethods(uri);
+    throw methods.isEmpty()
+        ? new ApiException(ErrorCode.NOT_FOUND, "the path does not exist")
+        : new ApiException(ErrorCode.METHOD_NOT_ALLOWED, "the path supports only " + methods);
+  }
+
+  /** Returns the value of the header {@code Allow} for {@code uri}. */
+  String formatAllowedMethods(String uri) {
+    String[] path = new QueryStringDecoder(uri).rawPath().split("/", -1);
+    return routes.stream()
+        .filter(route -> route.matchesPath(path))
+        .map(route -> route.method().equals("GET") ? "GET, HEAD" : route.method())
+        .distinct()
+        .collect(Collectors.joining(", "));
   }
 
   private static List<String> decodePath(Route route, String[] path) {

@@ -255,7 +255,7 @@ class ApiTest {
       GET /v1/admin/held?teams=t | `` | 400 | unknown parameter 'teams'
       GET /v1/admin/held?team=a&team=b | `` | 400 | team twice
       GET /v1/admin/purges/unknown | `` | 404 | purge
-      GET /v1/push | `` | 404 | [POST]
+      GET /v1/push | `` | 405 | only POST
       GET /console/..%2Fconfig%2Fdefaults.yaml | `` | 400 | file must be
       GET /console/missing.js | `` | 404 | does not exist
       """)

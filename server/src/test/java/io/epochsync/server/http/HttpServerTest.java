@@ -2,8 +2,12 @@ package io.epochsync.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.api.Transmission;
 import io.epochsync.protocol.Limits;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +74,45 @@ class HttpServerTest {
   }
 
   @Test
+  void answersHeadLikeGetWithoutABody() throws Exception {
+    client.sendHead("HEAD /large");
+    assertThat(client.readHead()).startsWith("HTTP/1.1 200").contains("content-length: 4194304");
+    client.sendHead("HEAD /gated");
+    TestTransmission page = TestTransmission.createPage(10, true);
+    server.takeChannel().send(page);
+    assertThat(client.readHead()).startsWith("HTTP/1.1 200");
+    page.awaitOutcome(Transmission.Outcome.DELIVERED);
+    assertThat(client.requestEcho("next").head()).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void listsTheAllowedMethodsForAWrongOne() throws Exception {
+    client.sendHead("DELETE /gated");
+    RawConnection.Reply reply = client.readReply();
+    assertThat(reply.head()).startsWith("HTTP/1.1 405").contains("\r\nallow: POST, GET, HEAD\r\n");
+    assertThat(reply.body()).contains("method_not_allowed");
+  }
+
+  @Test
+  void refusesACompressedBody() throws Exception {
+    client.sendHead("POST /echo", "Content-Length: 1", "Content-Encoding: gzip");
+    client.sendText("x");
+    RawConnection.Reply reply = client.readReply();
+    assertThat(reply.head()).startsWith("HTTP/1.1 415").contains("accept-encoding: identity");
+    assertThat(reply.body()).contains("unsupported_encoding", "Content-Encoding");
+    client.sendHead("POST /echo", "Content-Length: 0", "Content-Encoding: Identity");
+    assertThat(client.readReply().getStatus()).isEqualTo(200);
+  }
+
+  @Test
+  void sendsTheCurrentDate() throws Exception {
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    String date = client.requestEcho("").head().replaceAll("(?s).*\r\ndate: ([^\r]*).*", "$1");
+    assertThat(DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from))
+        .isBetween(start, Instant.now());
+  }
+
+  @Test
   void answersPipelinedRequestsInOrder() throws Exception {
     String echo = client.formatHead("POST /echo", "Content-Length: 1");
     client.sendText(
@@ -82,7 +125,7 @@ class HttpServerTest {
             + "c");
     assertThat(client.readReply().body()).isEqualTo("a");
     assertThat(client.readReply().getStatus()).isEqualTo(404);
-    assertThat(client.readHead()).startsWith("HTTP/1.1 404");
+    assertThat(client.readHead()).startsWith("HTTP/1.1 405");
     assertThat(client.readReply())
         .satisfies(reply -> assertThat(reply.getStatus()).isEqualTo(200))
         .extracting(RawConnection.Reply::body)

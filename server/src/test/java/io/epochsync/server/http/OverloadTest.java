@@ -1,11 +1,13 @@
 package io.epochsync.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.core.testing.Conditions;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Limits;
+import io.epochsync.server.TestConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +62,34 @@ class OverloadTest {
       server.waitForGauge("active.requests", 0);
       assertThat(client.requestEcho("").getStatus()).isEqualTo(200);
     }
+  }
+
+  @Test
+  void limitsRequestsWithoutATokenByTheirBody() throws Exception {
+    String request = "POST /gated HTTP/1.1\r\nContent-Length: 1\r\n\r\n";
+    try (TestServer server = startServer("maxConnectionsPerDevice", 1);
+        RawConnection first = server.connect("tablet");
+        RawConnection second = server.connect("tablet")) {
+      first.sendText(request + "a");
+      server.takeChannel();
+      second.sendText(request + "a");
+      assertThat(second.readReply().body()).contains("overloaded", "this device");
+      second.sendText(request + "b");
+      assertThat(server.takeChannel().isOpen()).isTrue();
+    }
+  }
+
+  @Test
+  void limitsAllRequestsWithoutAToken() throws Exception {
+    Admission admission = new Admission(TestConfig.load(directory, Map.of()).limits(), 1 << 20);
+    Admission.Reservation first = admission.admitTokenlessRequest(new byte[0]);
+    for (int length = 1; length < Admission.MAX_TOKENLESS_REQUESTS; length++) {
+      admission.admitTokenlessRequest(new byte[length]);
+    }
+    assertThatThrownBy(() -> admission.admitTokenlessRequest(new byte[] {1}))
+        .hasMessageContaining("1024 requests without a token");
+    first.release();
+    assertThat(admission.admitTokenlessRequest(new byte[] {1})).isNotNull();
   }
 
   @Test

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An HTTP server on a real socket, with routes that tests control: {@code POST /echo} returns its
  * body, {@code GET /large} returns 4 MiB, {@code GET /failing} throws, and {@code GET /gated} hands
- * over its channel.
+ * over its channel, as {@code POST /gated} does without a token.
  */
 final class TestServer implements AutoCloseable {
   private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
@@ -69,6 +69,9 @@ final class TestServer implements AutoCloseable {
                 },
                 Permission.DEVICE),
             Route.createGated(
+                    "POST /gated", (_, channel) -> channels.add(channel), Permission.DEVICE)
+                .withOptions(Route.Option.ACCEPTS_EXPIRED_TOKEN),
+            Route.createGated(
                 "GET /gated", (_, channel) -> channels.add(channel), Permission.DEVICE));
     server =
         new HttpServer(
@@ -94,6 +97,11 @@ final class TestServer implements AutoCloseable {
   /** Requests {@code /gated} on {@code connection} and returns the response's channel. */
   ResponseChannel openChannel(RawConnection connection, String mediaType) throws Exception {
     connection.sendHead("GET /gated", "Accept: " + mediaType);
+    return takeChannel();
+  }
+
+  /** Returns the channel of the next request for {@code /gated}. */
+  ResponseChannel takeChannel() throws Exception {
     return requireNonNull(channels.poll(Conditions.TIMEOUT.toSeconds(), TimeUnit.SECONDS));
   }
 

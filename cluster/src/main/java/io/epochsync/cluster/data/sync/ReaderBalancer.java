@@ -80,7 +80,9 @@ final class ReaderBalancer {
    * If {@code hasResponseStarted}, the status cannot be sent, so the reader's next pull gets it.
    */
   @Nullable ApiException commitMove(ReaderKey reader, Move move, boolean hasResponseStarted) {
-    if (context.loop.getMonotonicMillis() - move.grantMillis > GRANT_LIFETIME_MILLIS) {
+    ApiException redirection = createRedirection(move);
+    if (redirection == null
+        || context.loop.getMonotonicMillis() - move.grantMillis > GRANT_LIFETIME_MILLIS) {
       return null;
     }
     context.movedReaderCount++;
@@ -88,7 +90,7 @@ final class ReaderBalancer {
     if (hasResponseStarted) {
       returningReaders.add(reader);
     }
-    return createRedirection(move);
+    return redirection;
   }
 
   /** Returns the 421 for the first pull after {@link #commitMove} has ended a stream, or null. */
