@@ -10,6 +10,7 @@ import { EncodedOperations } from './operations.js';
 export const PAGES_MEDIA_TYPE = 'application/vnd.epochsync.pages.v2';
 
 const FORMAT_VERSION = 1;
+const ROWS_FORMAT_VERSION = 3;
 const HEADER_BYTES = 13;
 // The order of the elements of both arrays is part of the binary format.
 const FRAME_TYPES = ['notices', 'state', 'changes', 'page_end'] as const;
@@ -54,10 +55,7 @@ export async function* readPages(
         continue;
       }
       const reader = new ByteReader(buffer);
-      reader.readFormatVersion(
-        `${header.type} frame`,
-        header.type === 'changes' ? BLOCK_FORMAT_VERSION : FORMAT_VERSION,
-      );
+      reader.readFormatVersion(`${header.type} frame`, selectFormatVersion(header, buffer));
       if (header.type === 'page_end') {
         yield {
           events,
@@ -93,11 +91,23 @@ function readHeader(bytes: Uint8Array): FrameHeader {
   };
 }
 
+function selectFormatVersion(header: FrameHeader, payload: Uint8Array): number {
+  if (header.type !== 'changes') {
+    return FORMAT_VERSION;
+  }
+  return payload[0] === ROWS_FORMAT_VERSION ? ROWS_FORMAT_VERSION : BLOCK_FORMAT_VERSION;
+}
+
 function readEvents(header: FrameHeader, reader: ByteReader): PageEvent[] {
   if (header.type === 'notices') {
     return reader.readList(() => readNotice(reader));
   }
-  return header.type === 'state' ? [readState(reader)] : readBlock(reader, header.fromOffset);
+  if (header.type === 'state') {
+    return [readState(reader)];
+  }
+  return reader.bytes[0] === ROWS_FORMAT_VERSION
+    ? readRows(reader, header.fromOffset)
+    : readBlock(reader, header.fromOffset);
 }
 
 function readNotice(reader: ByteReader): Notice {
@@ -151,6 +161,25 @@ function readState(reader: ByteReader): StateEvent {
 /** Returns the changes of a block that are at or after `fromOffset`, in offset order. */
 function readBlock(reader: ByteReader, fromOffset: number): ChangeEvent[] {
   return readChanges(reader.readVarint(MAX_CHANGES_PER_BLOCK), readSection(reader), fromOffset);
+}
+
+/** As `readBlock`, for uncompressed changes at consecutive offsets. */
+function readRows(reader: ByteReader, fromOffset: number): ChangeEvent[] {
+  const changes: ChangeEvent[] = [];
+  for (let offset = reader.readVarint(); reader.position < reader.bytes.length; offset++) {
+    const change: ChangeEvent = {
+      type: 'change',
+      patient: reader.readString(),
+      version: reader.readVarint(),
+      user: reader.readString(),
+      committedAtMillis: reader.readVarint(),
+      operations: EncodedOperations.read(reader),
+    };
+    if (offset >= fromOffset) {
+      changes.push(change);
+    }
+  }
+  return changes;
 }
 
 /** Reads a raw length, a compressed length, and zstd frames or, if that length is 0, raw bytes. */

@@ -84,10 +84,7 @@ final class FixtureTest {
           file,
           Pattern.compile("(?<=\"binary\": \")[^\"]*")
               .matcher(text)
-              .replaceAll(
-                  match ->
-                      Base64.getEncoder()
-                          .encodeToString(Pages.encode(FixtureParser.parsePage(pages.next())))));
+              .replaceAll(match -> Base64.getEncoder().encodeToString(encodePage(pages.next()))));
     }
   }
 
@@ -158,6 +155,13 @@ final class FixtureTest {
       }
       default -> throw new IllegalArgumentException("unknown step " + action);
     }
+  }
+
+  private static byte[] encodePage(JsonNode step) {
+    Page page = FixtureParser.parsePage(step);
+    return step.path("isUncompressed").asBoolean()
+        ? Pages.encodeUncompressed(page)
+        : Pages.encode(page);
   }
 
   private static Page decodeBinary(JsonNode parent) throws IOException {

@@ -2,6 +2,7 @@ package io.epochsync.client;
 
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ChangeBlock;
+import io.epochsync.protocol.ChangeRows;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
@@ -10,6 +11,7 @@ import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.Page;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Builds pages and encodes them as a server does. */
 final class Pages {
@@ -32,16 +34,32 @@ final class Pages {
 
   /** Encodes {@code page}, with one block for each sequence of changes whose offsets ascend. */
   static byte[] encode(Page page) {
+    return encode(page, ChangeBlock::encode);
+  }
+
+  /** Encodes {@code page} with uncompressed changes, whose offsets must be consecutive. */
+  static byte[] encodeUncompressed(Page page) {
+    return encode(
+        page,
+        changes -> {
+          ByteWriter rows = new ByteWriter();
+          changes.forEach(change -> ChangeRows.writeChange(change, rows));
+          return new ChangeRows(changes.get(0).offset(), rows.getArray(), 0, rows.size())
+              .encodePayload();
+        });
+  }
+
+  private static byte[] encode(Page page, Function<List<Event.Change>, byte[]> encoder) {
     ByteWriter output = new ByteWriter();
     List<Event.Change> block = new ArrayList<>();
     for (Event event : page.events()) {
       if (event instanceof Event.Change change) {
         if (!block.isEmpty() && block.get(block.size() - 1).offset() >= change.offset()) {
-          flushBlock(block, output);
+          flushBlock(block, encoder, output);
         }
         block.add(change);
       } else {
-        flushBlock(block, output);
+        flushBlock(block, encoder, output);
         writeFrame(
             event instanceof Event.State state
                 ? FrameCodec.encodeState(state)
@@ -49,14 +67,15 @@ final class Pages {
             output);
       }
     }
-    flushBlock(block, output);
+    flushBlock(block, encoder, output);
     writeFrame(FrameCodec.encodePageEnd(page.cursor(), page.hasMore()), output);
     return output.toByteArray();
   }
 
-  private static void flushBlock(List<Event.Change> block, ByteWriter output) {
+  private static void flushBlock(
+      List<Event.Change> block, Function<List<Event.Change>, byte[]> encoder, ByteWriter output) {
     if (!block.isEmpty()) {
-      writeFrame(new Frame(Frame.Type.CHANGES, 0, ChangeBlock.encode(block)), output);
+      writeFrame(new Frame(Frame.Type.CHANGES, 0, encoder.apply(block)), output);
       block.clear();
     }
   }

@@ -48,6 +48,11 @@ final class BlockWriter {
       }
       return true;
     }
+    ChangeRows rows = ChangeRows.findRows(payload);
+    if (rows != null) {
+      rows.addTo(this, fromOffset, toOffset, filter);
+      return true;
+    }
     BlockReader.readBlock(payload, SOURCE_COLUMNS::acquireArray, source);
     content.importSymbols(source);
     BlockCursor cursor = new BlockCursor(source);

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A block is a format version, a count of changes and one compressed section with the columns of
  * its {@link BlockContent}. A filtered block is byte for byte the encoding of the changes that
- * remain, so it has no data of the others.
+ * remain, so it has no data of the others. Every method also reads {@link ChangeRows#encodePayload
+ * uncompressed rows}.
  */
 public final class ChangeBlock {
   static final int MAX_CHANGE_COUNT = 1 << 16;
@@ -44,6 +45,13 @@ public final class ChangeBlock {
   public static List<Event.Change> decode(byte[] payload, long fromOffset) {
     if (LegacyBlockReader.canRead(payload)) {
       return LegacyBlockReader.decodeBlock(payload, fromOffset);
+    }
+    ChangeRows rows = ChangeRows.findRows(payload);
+    if (rows != null) {
+      List<Event.Change> changes = rows.decode();
+      changes.removeIf(change -> change.offset() < fromOffset);
+      changes.forEach(change -> change.operations().scan().validateAll());
+      return changes;
     }
     BlockContent content = new BlockContent();
     BlockReader.readBlock(payload, byte[]::new, content);

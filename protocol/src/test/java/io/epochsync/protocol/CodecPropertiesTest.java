@@ -134,6 +134,22 @@ final class CodecPropertiesTest {
         .isEqualTo(ChangeBlock.encode(ChangeBlock.filterChanges(rows.decode(), filter)));
   }
 
+  @Property(seed = "12")
+  void uncompressedRowsAreReadLikeTheirBlock(
+      @ForAll long seed, @ForAll @IntRange(max = 60) int fromOffset) {
+    ByteWriter writer = new ByteWriter().writeByte(0);
+    new Samples(seed).createChanges(50).forEach(change -> ChangeRows.writeChange(change, writer));
+    ChangeRows rows = new ChangeRows(7, writer.getArray(), 1, writer.size());
+    byte[] payload = rows.encodePayload();
+    byte[] block = ChangeBlock.encode(rows.decode());
+    assertThat(ChangeBlock.decode(payload, fromOffset))
+        .isEqualTo(ChangeBlock.decode(block, fromOffset));
+    assertThat(ChangeBlock.merge(List.of(payload), fromOffset, 40, new SampleFilter()))
+        .isEqualTo(
+            ChangeBlock.merge(
+                List.of(block), fromOffset, Math.max(fromOffset, 40), new SampleFilter()));
+  }
+
   @Property(seed = "6")
   void pageRoundTripsInChunksOfAnySize(
       @ForAll long seed,

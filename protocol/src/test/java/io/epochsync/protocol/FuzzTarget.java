@@ -21,7 +21,8 @@ public enum FuzzTarget {
   STATE_CONTENT,
   BLOCK,
   BLOCK_CONTENT,
-  LEGACY_BLOCK_CONTENT;
+  LEGACY_BLOCK_CONTENT,
+  ROWS;
 
   /** The entry point for Jazzer. The first byte selects the target. */
   public static void fuzzerTestOneInput(byte[] input) {
@@ -47,6 +48,11 @@ public enum FuzzTarget {
       case BLOCK -> ChangeBlock.encode(samples.createChanges(6));
       case BLOCK_CONTENT -> decompressBlock(BLOCK.createValidInput(samples));
       case LEGACY_BLOCK_CONTENT -> decompressBlock(Samples.LEGACY_BLOCK);
+      case ROWS -> {
+        ByteWriter writer = new ByteWriter();
+        samples.createChanges(6).forEach(change -> ChangeRows.writeChange(change, writer));
+        yield new ChangeRows(7, writer.getArray(), 0, writer.size()).encodePayload();
+      }
     };
   }
 
@@ -69,6 +75,7 @@ public enum FuzzTarget {
       case STATE -> FrameCodec.decodeEvents(new Frame(Frame.Type.STATE, 0, input));
       case STATE_CONTENT -> STATE.decodeEvents(compressState(input));
       case BLOCK -> ChangeBlock.decode(ChangeBlock.filter(input, new SampleFilter()), 0);
+      case ROWS -> ChangeBlock.decode(input, 0);
       case BLOCK_CONTENT, LEGACY_BLOCK_CONTENT -> BLOCK.decodeEvents(compressBlock(input));
     };
   }

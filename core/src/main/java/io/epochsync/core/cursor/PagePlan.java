@@ -6,10 +6,12 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.RecordSet;
 import io.epochsync.core.team.SharedBuild;
+import io.epochsync.protocol.ChangeRows;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,14 @@ public record PagePlan(
 
   /** Removals or resyncs. */
   public record Notices(List<Event> events) implements Part {}
+
+  /** A few changes, which each reader gets uncompressed. */
+  public record Rows(Supplier<ChangeRows> rows) implements Part {
+    public Frame createFrame() {
+      ChangeRows range = rows.get();
+      return new Frame(Frame.Type.CHANGES, range.firstOffset(), range.encodePayload());
+    }
+  }
 
   /** A frame whose payload readers share. */
   public record SharedFrame(Frame.Type type, long fromOffset, SharedBuild<Payload> payload)

@@ -365,7 +365,10 @@ public final class PagePlanner {
       if (hasRecordData && plannedBytes + segment.estimatedBytes() > budget.targetBytes) {
         return false;
       }
-      parts.add(new PagePlan.SharedFrame(Frame.Type.CHANGES, offset, segment.build()));
+      parts.add(
+          segment.rows() == null
+              ? new PagePlan.SharedFrame(Frame.Type.CHANGES, offset, segment.build())
+              : new PagePlan.Rows(segment.rows()));
       firstChangeOffset = Math.min(firstChangeOffset, segment.startOffset());
       hasRecordData = true;
       plannedBytes += segment.estimatedBytes();

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public final class Feed extends Persistent {
 
   /** Encoding a change takes about as long as sending this many. */
   private static final int MAX_SKIPPED_PER_READ_CHANGE = 8;
+
+  /** Copying this many bytes of rows takes less time than starting a job that encodes them. */
+  private static final int MAX_UNCOMPRESSED_BYTES = 16 << 10;
 
   private static final RecordCodec<TailRow> TAIL_CODEC = RecordCodec.of(TailRow.class);
 
@@ -53,9 +57,15 @@ public final class Feed extends Persistent {
   /**
    * The changes from {@code startOffset}, which can precede the offset that the reader asked for,
    * up to {@code endOffset}.
+   *
+   * @param rows if not null, the same changes, which are too few for {@code build} to pay off
    */
   public record Segment(
-      SharedBuild<Payload> build, long startOffset, long endOffset, long estimatedBytes) {}
+      SharedBuild<Payload> build,
+      @Nullable Supplier<ChangeRows> rows,
+      long startOffset,
+      long endOffset,
+      long estimatedBytes) {}
 
   /** Only the releases up to 0.2.0 stored the tail's changes in {@code rows}. */
   private record TailRow(
@@ -172,11 +182,17 @@ public final class Feed extends Persistent {
         && estimateBytes(block, offset, endOffset, estimator) > maxBytes) {
       endOffset = offset + (endOffset - offset) * 3 / 4;
     }
+    long rawBytes = block.estimateRawBytes(offset, endOffset);
+    Supplier<ChangeRows> rows =
+        rawBytes <= Math.min(maxBytes, MAX_UNCOMPRESSED_BYTES)
+            ? block.captureVisibleRows(offset, endOffset)
+            : null;
     return new Segment(
         block.createSlice(offset, endOffset),
+        rows,
         offset,
         endOffset,
-        estimateBytes(block, offset, endOffset, estimator));
+        Math.max(rows == null ? 0 : rawBytes, estimateBytes(block, offset, endOffset, estimator)));
   }
 
   /** Returns work for any thread that finds the offset after the changes before a time. */
@@ -277,6 +293,7 @@ public final class Feed extends Persistent {
     SharedBuild.Stamped<Payload> cached = cache.findValue(build);
     return new Segment(
         build,
+        null,
         startOffset,
         endOffset,
         cached == null

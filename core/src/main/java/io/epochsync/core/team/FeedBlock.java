@@ -100,10 +100,6 @@ final class FeedBlock implements SharedBuild<Payload> {
     return rawBytes;
   }
 
-  boolean isStored() {
-    return rows == null;
-  }
-
   boolean isDeleted() {
     return isDeleted;
   }
@@ -148,6 +144,24 @@ final class FeedBlock implements SharedBuild<Payload> {
                   .toList(),
               filter.get());
     };
+  }
+
+  /** Returns the rows of a range if they are in memory and no removal covers them, or null. */
+  @Nullable Supplier<ChangeRows> captureVisibleRows(long fromOffset, long toOffset) {
+    return rows == null
+            || isDeleted
+            || accessLog.feedRemovals.findLastOverlap(cleanEpoch, fromOffset, toOffset) > 0
+        ? null
+        : rows.captureRows(fromOffset, toOffset);
+  }
+
+  /** Returns work for any thread that reads the changes, filtered up to the clean epoch. */
+  Function<Store, byte @Nullable []> capturePayload() {
+    if (rows == null) {
+      return store -> store.get(createPayloadKey());
+    }
+    Supplier<ChangeRows> range = rows.captureRows(startOffset, getEndOffset());
+    return store -> range.get().encodePayload();
   }
 
   /** Returns the build of a block that has only the changes of a range of this one. */

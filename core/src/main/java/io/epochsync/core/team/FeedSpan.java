@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adjacent stored blocks that readers receive as one. They then share their words and names, so
+ * Adjacent sealed blocks that readers receive as one. They then share their words and names, so
  * they take fewer bytes and less time to filter. A span exists only in the cache, where it is
  * stamped like a {@link FeedBlock}.
  */
@@ -86,14 +86,15 @@ final class FeedSpan implements SharedBuild<Payload> {
           store -> FeedBlock.filterPayload(outdated.value(), filter.get()));
     }
     blocks.forEach(cache::discardValue);
+    var readers = blocks.stream().map(FeedBlock::capturePayload).toList();
     Supplier<VisibilityFilter> filter =
         captureFilter(blocks.stream().mapToLong(FeedBlock::getCleanEpoch).min().orElseThrow());
     return new Job<>(
         accessLog.getLastEpoch(),
         store -> {
           List<byte[]> payloads = new ArrayList<>();
-          for (FeedBlock block : blocks) {
-            byte[] payload = store.get(block.createPayloadKey());
+          for (var reader : readers) {
+            byte[] payload = reader.apply(store);
             if (payload == null) {
               return null;
             }

@@ -9,7 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Groups a feed's stored blocks into spans, oldest first. Owned by the state thread. */
+/** Groups a feed's sealed blocks into spans, oldest first. Owned by the state thread. */
 final class FeedSpans {
   /** A longer span saves fewer bytes than its first readers receive only to skip them. */
   private static final int MAX_BLOCK_COUNT = 4;
@@ -62,9 +62,6 @@ final class FeedSpans {
     List<FeedBlock> group = new ArrayList<>();
     long rawBytes = 0;
     for (FeedBlock block : blocks.tailMap(groupedEndOffset).values()) {
-      if (!block.isStored()) {
-        return;
-      }
       if (!group.isEmpty() && rawBytes + block.getRawBytes() > MAX_RAW_BYTES) {
         closeGroup(group);
       }

@@ -16,8 +16,13 @@ import io.epochsync.protocol.Operation;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The feed has one span of four blocks, and a tail. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class FeedSpanTest {
   private static final List<String> PATIENTS = List.of("first", "second", "kept");
   private static final int BLOCK_CHANGES = 2048;
@@ -27,6 +32,8 @@ final class FeedSpanTest {
   private final TestCluster cluster = new TestCluster();
   private final TestReplica replica = cluster.getLeader(NORTH);
   private final TestReader reader = cluster.createReader(NORTH);
+
+  @Parameter boolean areBlocksStored;
 
   @BeforeEach
   void writeBlocks() {
@@ -40,7 +47,9 @@ final class FeedSpanTest {
             Operation.create("r" + index % 2, TestCluster.createField("note", "n" + index)));
       }
     }
-    replica.writeCheckpoint();
+    if (areBlocksStored) {
+      replica.writeCheckpoint();
+    }
   }
 
   @Test
@@ -81,6 +90,17 @@ final class FeedSpanTest {
     assertThat(replica.findValue(span)).isNull();
     assertThat(span.createJob(null).work().apply(replica.getStore())).isNull();
     assertThat(selectEndOffset(BLOCK_CHANGES, 0)).isEqualTo(2 * BLOCK_CHANGES);
+  }
+
+  @Test
+  void shortTailIsUncompressedUnlessARemovalCoversIt() {
+    assertThat(selectSegment(SPAN_CHANGES, 0).rows().get().decode())
+        .extracting(Event.Change::patient)
+        .isSubsetOf(PATIENTS)
+        .hasSize(PATIENTS.size() * PATIENT_CHANGES - SPAN_CHANGES);
+
+    cluster.assignPatient("first", SOUTH);
+    assertThat(selectSegment(SPAN_CHANGES, 0).rows()).isNull();
   }
 
   private List<Event.Change> buildSpan() {

@@ -152,6 +152,7 @@ public final class TestReplica implements BuildCache, PartitionListener {
   private Supplier<Frame> prepareFrame(PagePlan.Part part) {
     return switch (part) {
       case PagePlan.Notices notices -> () -> FrameCodec.encodeNotices(notices.events());
+      case PagePlan.Rows rows -> rows::createFrame;
       case PagePlan.SharedFrame frame -> {
         var payload = prepareBuild(frame.payload());
         yield () -> new Frame(frame.type(), frame.fromOffset(), payload.get().value().toArray());

@@ -117,6 +117,7 @@ final class PageBuilder {
   private @Nullable PageFrame findFrame(PagePlan.Part part) {
     return switch (part) {
       case PagePlan.Notices notices -> PageFrame.of(FrameCodec.encodeNotices(notices.events()));
+      case PagePlan.Rows rows -> PageFrame.of(rows.createFrame());
       case PagePlan.SharedFrame shared -> {
         SharedBuild.Stamped<Payload> payload = context.builds.findCurrent(shared.payload());
         yield payload == null ? null : createFrame(shared, payload);

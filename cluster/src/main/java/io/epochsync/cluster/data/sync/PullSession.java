@@ -43,13 +43,6 @@ final class PullSession implements GatedTransmission.Sender {
   /** An idle stream gets an empty page this often, which proves that its replica is current. */
   private static final long HEARTBEAT_MILLIS = 15_000;
 
-  private static final long MAX_RESYNC_DEFERRAL_MILLIS = 60_000;
-
-  /** A deferred resync continues after this time, so that its client does not time out. */
-  private static final long MAX_PAGE_DEFERRAL_MILLIS = 10_000;
-
-  private static final long RESYNC_DEFERRAL_STEP_MILLIS = 200;
-
   final PartitionReplica replica;
   final ReaderBalancer.ReaderKey readerKey;
   private final DataContext context;
@@ -65,7 +58,6 @@ final class PullSession implements GatedTransmission.Sender {
   /** The device that the token names, or else the cursor. Null if neither does. */
   private final @Nullable String authenticatedDevice;
 
-  private final long startMillis;
   private final boolean isFollowing;
   private final Runnable waiter = this::advance;
   private StartPosition position;
@@ -114,10 +106,9 @@ final class PullSession implements GatedTransmission.Sender {
     readerKey = new ReaderBalancer.ReaderKey(teamName, reader.user(), reader.device());
     backlogEntry = balancer.backlog.new Entry(this);
     isFollowing = pull.request().follow() && pull.isStream();
-    startMillis = context.loop.getMonotonicMillis();
     planner = new PullPlanner(context, state, pull, reader);
     keepalive = new StreamKeepalive(context, pull, this::createKeepalivePage);
-    quietUntilMillis = startMillis + pull.request().waitSeconds() * 1000L;
+    quietUntilMillis = context.loop.getMonotonicMillis() + pull.request().waitSeconds() * 1000L;
   }
 
   /** Records the pull and sends its first page, once the replica is current. */
@@ -195,8 +186,7 @@ final class PullSession implements GatedTransmission.Sender {
             : PullPlanner.countUnsentEvents(requireNonNull(state.findTeam(teamName)), position));
     quietUntilMillis = nowMillis + (page.hasMore ? 0 : HEARTBEAT_MILLIS);
     if (!page.isLast) {
-      continueStream(
-          Math.min(startMillis + MAX_RESYNC_DEFERRAL_MILLIS, nowMillis + MAX_PAGE_DEFERRAL_MILLIS));
+      context.loop.executeBulk(waiter);
     } else if (quietTimer != null) {
       quietTimer.cancel();
     }
@@ -205,24 +195,6 @@ final class PullSession implements GatedTransmission.Sender {
   @Override
   public void onWithdrawn() {
     advance();
-  }
-
-  /** A resync costs as much as dozens of catch-ups, so after its first page it lets them pass. */
-  private void continueStream(long deadlineMillis) {
-    if (requireNonNull(sentPage).cursor.scan() != null
-        && context.hasWaitingCatchUps()
-        && context.loop.getMonotonicMillis() < deadlineMillis
-        && !hasUnsentRemovals()) {
-      context.loop.schedule(RESYNC_DEFERRAL_STEP_MILLIS, () -> continueStream(deadlineMillis));
-    } else {
-      context.loop.executeBulk(waiter);
-    }
-  }
-
-  private boolean hasUnsentRemovals() {
-    Team team = requireNonNull(state.findTeam(teamName));
-    return team.findDenial(reader) != null
-        || team.getAccessLog().getLastEpoch() > requireNonNull(sentPage).cursor.accessEpoch();
   }
 
   private void advance() {

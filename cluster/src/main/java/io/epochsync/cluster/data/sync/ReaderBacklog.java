@@ -9,7 +9,8 @@ import java.util.Map;
 
 /**
  * The changes and gained patients that this node still has to send, and the rate at which it sends
- * them. Resyncs are not included, because they yield to catch-ups. Owned by the event loop.
+ * them. Resyncs are not included, because their builds have a lower priority. Owned by the event
+ * loop.
  */
 final class ReaderBacklog {
   /** A shorter pull costs less than the connection and the request that would move it. */

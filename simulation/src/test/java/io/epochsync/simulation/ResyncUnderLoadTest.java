@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.Edit;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
@@ -12,12 +13,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-final class ResyncDeferralTest {
+final class ResyncUnderLoadTest {
   private final Scenario scenario = new Scenario(1);
   private final DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
 
   @Test
-  void resyncYieldsToCatchUpsForALimitedTimeAndKeepsSendingPages() {
+  void resyncDoesNotWaitForOtherCatchUps() {
     for (int index = 0; index < 20; index++) {
       scenario.awaitResult(
           scenario.administrator.importPatient(
@@ -35,13 +36,11 @@ final class ResyncDeferralTest {
                 scenario.leader, Limits.MIN_PAGE_BYTES, SyncService.PageEncoding.BINARY, false)
             .end();
 
-    for (int count = 0; count < 4; count++) {
-      overloadLeader(12);
-      assertThat(reader.takeEvents()).isNotEmpty();
-      assertThat(end).isNotDone();
-    }
-    overloadLeader(15);
-    assertThat(end).isDone();
+    overloadLeader(2);
+    assertThat(end).isCompleted();
+    assertThat(reader.takeEvents())
+        .filteredOn(Event.State.class::isInstance)
+        .hasSizeGreaterThanOrEqualTo(20);
   }
 
   private void overloadLeader(int seconds) {
