@@ -73,6 +73,9 @@ public final class PushJson {
         .policies()
         .wholeRecords()
         .forEach(record -> node.withArrayProperty("wholeRecords").add(record));
+    if (mutation.needsReview()) {
+      node.put("needsReview", true);
+    }
     if (mutation.createPatient()) {
       node.put("createPatient", true);
     }

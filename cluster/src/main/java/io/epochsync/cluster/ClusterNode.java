@@ -1,5 +1,6 @@
 package io.epochsync.cluster;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ExportService;
@@ -10,6 +11,7 @@ import io.epochsync.cluster.control.JoinedNode;
 import io.epochsync.cluster.control.ReadinessMonitor;
 import io.epochsync.cluster.control.discovery.ClusterFormation;
 import io.epochsync.cluster.control.discovery.Discovery;
+import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.raft.MicroRaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * {@link ErrorCode#UNAVAILABLE}, so call them for each request.
  */
 public final class ClusterNode {
+  private static final long DECLARATION_RETRY_MILLIS = 200;
+
   private final ClusterNodeConfig config;
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -38,6 +42,7 @@ public final class ClusterNode {
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
   private volatile @Nullable JoinedNode joinedNode;
   private volatile @Nullable StateCache stateCache;
+  private volatile @Nullable String undeclaredRestore;
 
   private ClusterNode(
       ClusterNodeConfig config, NodeRuntime runtime, DataPlane.Factory dataPlaneFactory) {
@@ -83,7 +88,32 @@ public final class ClusterNode {
     return cache == null ? List.of() : cache.getState().getClientUrls();
   }
 
+  /** Returns the ID of the cluster's history, or null while this node refuses tablets. */
+  public @Nullable String findOpenHistoryId() {
+    HistoryRecord history = getHistory();
+    return joinedNode == null || undeclaredRestore != null || history.isClosed()
+        ? null
+        : history.formatId();
+  }
+
+  private HistoryRecord getHistory() {
+    StateCache cache = stateCache;
+    return cache == null ? HistoryRecord.INITIAL : cache.getState().getHistory();
+  }
+
+  /**
+   * Declares that the nodes were started on copies of their disks, unless the cluster knows the
+   * restore {@code name}. Until it does, this node refuses tablets.
+   */
+  public void declareRestore(String name) {
+    undeclaredRestore = name;
+    loop.execute(() -> attemptDeclaration(name));
+  }
+
   public SyncService getSyncService() {
+    if (undeclaredRestore != null) {
+      throw HistoryRecord.createClosedError();
+    }
     return getJoinedNode().getDataPlane().getSyncService();
   }
 
@@ -118,6 +148,22 @@ public final class ClusterNode {
           stopRequest.complete(null);
         });
     return stopCompletion;
+  }
+
+  private void attemptDeclaration(String name) {
+    JoinedNode node = joinedNode;
+    if (getHistory().hasRestore(name)) {
+      undeclaredRestore = null;
+    } else if (!stopRequest.isDone()) {
+      CompletableFuture<?> attempt =
+          node == null
+              ? CompletableFuture.allOf()
+              : node.getClusterService()
+                  .declareRestore(AdminCall.of("node-" + config.nodeId()), name);
+      var _ =
+          attempt.whenComplete(
+              (_, _) -> loop.schedule(DECLARATION_RETRY_MILLIS, () -> attemptDeclaration(name)));
+    }
   }
 
   private JoinedNode getJoinedNode() {

@@ -1,5 +1,6 @@
 package io.epochsync.cluster;
 
+import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.core.cursor.CursorKey;
 import io.epochsync.core.model.TeamRef;
@@ -22,6 +23,9 @@ public interface ClusterView {
 
   /** Returns the committed feature level, which every node supports. */
   int getFeatureLevel();
+
+  /** Returns the declared restores, and whether the cluster is closed to tablets. */
+  HistoryRecord getHistory();
 
   /** Returns the keys that verify cursors. The first one signs new cursors. */
   List<CursorKey> getCursorKeys();

@@ -14,6 +14,9 @@ public final class RpcTypes {
   /** Returns the receiver's replicas and their conditions. It needs no controller. */
   public static final int LIST_REPLICAS = 19;
 
+  /** Succeeds when the receiver has stored all that the controller had committed. */
+  public static final int SYNCHRONIZE_CACHE = 23;
+
   // Writes, access changes and the fence.
   public static final int EXECUTE_COMMAND = 32;
   public static final int RUN_ACCESS_OPERATION = 33;
@@ -28,8 +31,9 @@ public final class RpcTypes {
   public static final int OFFER_READERS = 43;
   public static final int READ_WRITE_STATUSES = 48;
   public static final int EXECUTE_PUSH = 56;
-  public static final int FIND_LOST_HISTORIES = 60;
+  public static final int FIND_DIVERGENCES = 60;
   public static final int FIND_DISCARDED_WRITE = 61;
+  public static final int FIND_RESTORED_VERSIONS = 63;
 
   // Erasure and reports.
   public static final int READ_PURGE_BACKLOG = 64;

@@ -33,7 +33,9 @@ public enum ErrorCode implements WireName {
   /** The path exists, but only for the methods in {@code Allow}. */
   METHOD_NOT_ALLOWED(405),
   /** The body has a {@code Content-Encoding}. Send it uncompressed. */
-  UNSUPPORTED_ENCODING(415);
+  UNSUPPORTED_ENCODING(415),
+  /** The push names a history that a restore has ended. Replay, and then push again. */
+  HISTORY_CHANGED(409);
 
   private final int httpStatus;
 

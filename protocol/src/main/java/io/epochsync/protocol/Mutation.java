@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param history where {@code baseVersion} comes from
  * @param after the own writes that the author saw on top of {@code baseVersion}, or null if the
  *     author does not state them
- * @param restoreCutoffMillis set by the server if a restore has lost {@code history}. Versions that
- *     were committed after this time are not those that the author saw.
+ * @param recovery null unless a restore affects the mutation
  */
 public record Mutation(
     String key,
@@ -26,7 +25,7 @@ public record Mutation(
     boolean createPatient,
     @Nullable History history,
     @Nullable List<Dependency> after,
-    @Nullable Long restoreCutoffMillis,
+    @Nullable Recovery recovery,
     ConflictPolicies policies) {
   public static final long NO_BASE_VERSION = -1;
 
@@ -38,6 +37,24 @@ public record Mutation(
 
   /** A team and its cursor at the time when a form was opened from that team's copy. */
   public record History(String team, String cursor) {}
+
+  /**
+   * How a restore affects a mutation.
+   *
+   * @param needsReview set by the client if a reviewer may have discarded the mutation in the lost
+   *     history. It is then held unless its key is known.
+   * @param restoreId set by the server if the restore with this ID, or an {@link #UNKNOWN_RESTORE},
+   *     has lost {@code history}. The base then needs a restored version that includes it.
+   */
+  public record Recovery(boolean needsReview, @Nullable Long restoreId) {
+    /** Stands for a restore for which no patient has a restored version. */
+    public static final long UNKNOWN_RESTORE = 0;
+
+    /** Returns null if no restore affects the mutation. */
+    public static @Nullable Recovery of(boolean needsReview, @Nullable Long restoreId) {
+      return needsReview || restoreId != null ? new Recovery(needsReview, restoreId) : null;
+    }
+  }
 
   /** Creates a mutation as a client sends it. */
   public Mutation(
@@ -91,7 +108,7 @@ public record Mutation(
         createPatient,
         history,
         after,
-        restoreCutoffMillis,
+        recovery,
         policies);
   }
 
@@ -106,7 +123,7 @@ public record Mutation(
         createPatient,
         history,
         after,
-        restoreCutoffMillis,
+        recovery,
         policies);
   }
 
@@ -125,7 +142,7 @@ public record Mutation(
         createPatient,
         newHistory,
         newAfter,
-        restoreCutoffMillis,
+        recovery,
         policies);
   }
 
@@ -139,7 +156,24 @@ public record Mutation(
     return withAfter(entries);
   }
 
-  public Mutation withRestoreCutoff(long cutoffMillis) {
+  public boolean needsReview() {
+    return recovery != null && recovery.needsReview;
+  }
+
+  /** Returns {@link Recovery#restoreId}, or null. */
+  public @Nullable Long findRestoreId() {
+    return recovery == null ? null : recovery.restoreId;
+  }
+
+  public Mutation withNeedsReview(boolean needsReview) {
+    return needsReview == needsReview() ? this : withRecovery(needsReview, findRestoreId());
+  }
+
+  public Mutation withRestoreId(long restoreId) {
+    return withRecovery(needsReview(), restoreId);
+  }
+
+  private Mutation withRecovery(boolean needsReview, @Nullable Long restoreId) {
     return new Mutation(
         key,
         patient,
@@ -150,7 +184,7 @@ public record Mutation(
         createPatient,
         history,
         after,
-        cutoffMillis,
+        Recovery.of(needsReview, restoreId),
         policies);
   }
 
@@ -165,7 +199,7 @@ public record Mutation(
         createPatient,
         history,
         after,
-        restoreCutoffMillis,
+        recovery,
         newPolicies);
   }
 

@@ -10,14 +10,15 @@ import org.jspecify.annotations.Nullable;
 public final class MutationCodec {
   private static final int HOLD_ON_CONFLICT_FLAG = 1;
   private static final int HAS_AFTER_FLAG = 2;
-  private static final int HAS_CUTOFF_FLAG = 4;
+  private static final int HAS_RESTORE_FLAG = 4;
   private static final int HAS_POLICIES_FLAG = 8;
+  private static final int NEEDS_REVIEW_FLAG = 16;
 
   private MutationCodec() {}
 
   public static void writeMutation(Mutation mutation, ByteWriter writer) {
     List<Dependency> after = mutation.after();
-    Long cutoffMillis = mutation.restoreCutoffMillis();
+    Long restoreId = mutation.findRestoreId();
     ConflictPolicies policies = mutation.policies();
     mutation.operations().write(writer.writeString(mutation.key()).writeString(mutation.patient()));
     writer
@@ -25,13 +26,14 @@ public final class MutationCodec {
         .writeByte(
             (mutation.holdOnConflict() ? HOLD_ON_CONFLICT_FLAG : 0)
                 | (after == null ? 0 : HAS_AFTER_FLAG)
-                | (cutoffMillis == null ? 0 : HAS_CUTOFF_FLAG)
+                | (restoreId == null ? 0 : HAS_RESTORE_FLAG)
+                | (mutation.needsReview() ? NEEDS_REVIEW_FLAG : 0)
                 | (policies.isEmpty() ? 0 : HAS_POLICIES_FLAG));
     if (after != null) {
       writer.writeList(after, MutationCodec::writeDependency);
     }
-    if (cutoffMillis != null) {
-      writer.writeVarint(cutoffMillis);
+    if (restoreId != null) {
+      writer.writeVarint(restoreId);
     }
     if (!policies.isEmpty()) {
       writer
@@ -53,7 +55,7 @@ public final class MutationCodec {
     String patient = reader.readString();
     Operations operations = Operations.read(reader);
     long baseVersion = reader.readSignedVarint();
-    int flags = reader.readBoundedInt(2 * HAS_POLICIES_FLAG - 1);
+    int flags = reader.readBoundedInt(2 * NEEDS_REVIEW_FLAG - 1);
     return new Mutation(
         key,
         patient,
@@ -64,7 +66,9 @@ public final class MutationCodec {
         createPatient,
         history,
         (flags & HAS_AFTER_FLAG) == 0 ? null : reader.readList(MutationCodec::readDependency),
-        (flags & HAS_CUTOFF_FLAG) == 0 ? null : reader.readVarint(),
+        Mutation.Recovery.of(
+            (flags & NEEDS_REVIEW_FLAG) != 0,
+            (flags & HAS_RESTORE_FLAG) == 0 ? null : reader.readVarint()),
         (flags & HAS_POLICIES_FLAG) == 0
             ? ConflictPolicies.NONE
             : new ConflictPolicies(

@@ -49,7 +49,8 @@ public record MutationResult(
     DEPENDS_ON_HELD(Status.HELD),
     BASE_LOST(Status.HELD),
     DEPENDENCY_LOST(Status.RETRY),
-    WRITE_PURGED(Status.REJECTED);
+    WRITE_PURGED(Status.REJECTED),
+    UNCONFIRMED_REPLAY(Status.HELD);
 
     private final Status status;
 

@@ -20,6 +20,9 @@ public record PullRequest(
   /** The header in which a client sends its name and version. */
   public static final String CLIENT_HEADER = "Epochsync-Client";
 
+  /** Has the ID of the cluster's history in a response, and of the store's in a push. */
+  public static final String HISTORY_HEADER = "Epochsync-History";
+
   /** Creates a pull that names no store. */
   public PullRequest(
       String team,

@@ -125,6 +125,9 @@ public final class Node implements AutoCloseable {
             runtime,
             createsCluster,
             (host, view) -> new NodeDataPlane(runtime.loop(), host, view, dataConfig));
+    if (config.cluster().restoreName() != null) {
+      clusterNode.declareRestore(config.cluster().restoreName());
+    }
     addResource(new ClusterMetrics(registry, clusterNode));
     startHttpServer(clusterNode, authenticator, tls, memory);
     addResource(() -> clusterNode.stop().get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS));
@@ -223,7 +226,8 @@ public final class Node implements AutoCloseable {
             registry,
             workers,
             memory,
-            clusterNode::getClientUrls);
+            clusterNode::getClientUrls,
+            clusterNode::findOpenHistoryId);
     addResource(
             new HttpServer(
                 config, ApiRoutes.createRoutes(services, registry, workers), dependencies))

@@ -637,6 +637,29 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/CursorKey"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/restores:
+    post:
+      operationId: declareRestore
+      summary: Declare a restore from copies of disks, which starts a new history and closes the cluster to tablets
+      security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [name], properties: {name: {type: string}}, examples: [{name: restore-1}]}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/open:
+    post:
+      operationId: openCluster
+      summary: Serve tablets again after a restore
+      security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/cluster/feature-level:
     post:
       operationId: commitFeatureLevel
@@ -752,7 +775,7 @@ components:
       required: [status, code, detail]
       properties:
         status: {type: integer}
-        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, unsupported_encoding, patient_purged, conflict, incomplete_group, export_cursor_expired, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
+        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, unsupported_encoding, patient_purged, conflict, incomplete_group, export_cursor_expired, history_changed, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
         detail: {type: string}
         serverTime: {$ref: "#/components/schemas/Time"}
         replicas: {type: array, items: {type: string}}
@@ -790,6 +813,7 @@ components:
         team: {$ref: "#/components/schemas/Id"}
         onConflict: {enum: [hold, overwrite], default: hold}
         createPatient: {type: boolean}
+        needsReview: {type: boolean}
         history: {type: integer, minimum: 0, description: An index into the histories of the push.}
         after: {type: array, items: {$ref: "#/components/schemas/Dependency"}}
         overwriteFields: {type: object, description: The names of the fields that never conflict by record ID.}
@@ -832,7 +856,7 @@ components:
         conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
         reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict,
           forbidden, purged, key_reused, invalid, too_large, discarded, unavailable, record_purged,
-          created_patient_quota, held_write_quota, depends_on_held, base_lost, dependency_lost, write_purged]}
+          created_patient_quota, held_write_quota, depends_on_held, base_lost, unconfirmed_replay, dependency_lost, write_purged]}
         detail: {type: string}
         purgedRecords: {type: array, items: {$ref: "#/components/schemas/Id"}}
     Conflict:
@@ -989,7 +1013,7 @@ components:
     UnchangedReason:
       enum: [already_exists, already_member, not_a_member, already_revoked, already_assigned, outdated_source_version, already_purged,
         no_pending_purges, no_line_imported, no_older_changes, already_in_mode, already_lost,
-        already_committed, rotation_in_progress]
+        already_committed, already_declared, already_open, rotation_in_progress]
     CallResult:
       type: object
       required: [changed]
@@ -1062,7 +1086,7 @@ components:
         user: {$ref: "#/components/schemas/Id"}
         device: {type: string}
         reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict, record_purged,
-          depends_on_held, base_lost, discarded]}
+          depends_on_held, base_lost, unconfirmed_replay, discarded]}
         status: {enum: [held, discarded]}
         heldAt: {$ref: "#/components/schemas/Time"}
         admissionTeam: {$ref: "#/components/schemas/Id"}
@@ -1081,7 +1105,7 @@ components:
         user: {$ref: "#/components/schemas/Id"}
         device: {type: string}
         reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict, record_purged,
-          depends_on_held, base_lost]}
+          depends_on_held, base_lost, unconfirmed_replay]}
         heldAt: {$ref: "#/components/schemas/Time"}
         baseVersion: {type: integer, format: int64}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
@@ -1334,7 +1358,7 @@ components:
         - {level: 3}
     Cluster:
       type: object
-      required: [clusterId, isCurrent, reportingNode, isSettled, replicationFactor, teamCount, signingKeyId, featureLevel, nodes, controller, partitions]
+      required: [clusterId, isCurrent, reportingNode, isSettled, replicationFactor, teamCount, signingKeyId, featureLevel, history, isClosed, nodes, controller, partitions]
       properties:
         clusterId: {type: string}
         isCurrent: {type: boolean}
@@ -1344,6 +1368,8 @@ components:
         teamCount: {type: integer}
         signingKeyId: {type: integer}
         featureLevel: {type: integer}
+        history: {type: string}
+        isClosed: {type: boolean}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         controller: {$ref: "#/components/schemas/RaftGroup"}
         partitions: {type: array, items: {$ref: "#/components/schemas/RaftGroup"}}

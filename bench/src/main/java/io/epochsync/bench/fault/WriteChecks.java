@@ -155,7 +155,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
               .anyMatch(dependency -> mayBeUnapplied(dependency, trace.firstStart));
       case KEY_EXPIRED, CONFLICT, KEY_REUSED, INVALID, TOO_LARGE -> false;
       // No fault of a minority of disks loses an acknowledged write.
-      case BASE_LOST, DEPENDENCY_LOST -> false;
+      case BASE_LOST, DEPENDENCY_LOST, UNCONFIRMED_REPLAY -> false;
     };
   }
 

@@ -42,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       NodeCommands.class,
       RotateCursorKeyCommand.class,
+      RestoreCommands.class,
       CommitFeatureLevelCommand.class
     })
 public final class AdminCommand implements AutoCloseable {

@@ -59,6 +59,9 @@ final class StatusCommand extends AdminSubcommand implements Callable<Integer> {
       return "the controller did not answer; this is the cached view of node "
           + status.path("reportingNode");
     }
+    if (status.path("isClosed").asBoolean()) {
+      return "closed to tablets after a restore";
+    }
     return status.path("isSettled").asBoolean() ? "settled" : "replicas are unavailable or moving";
   }
 

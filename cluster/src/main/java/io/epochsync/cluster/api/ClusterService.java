@@ -63,6 +63,15 @@ public interface ClusterService {
   /** Starts to sign cursors with a new key, and returns its ID. Earlier cursors stay valid. */
   CompletableFuture<KeyRotation> rotateCursorKey(AdminCall call);
 
+  /**
+   * Starts a new history after a restore from copies of disks, and closes the cluster to tablets on
+   * every node. Returns false if a restore with {@code name} was declared before.
+   */
+  CompletableFuture<Boolean> declareRestore(AdminCall call, String name);
+
+  /** Serves tablets again. Returns false if the cluster was open. */
+  CompletableFuture<Boolean> openCluster(AdminCall call);
+
   /** Raises the feature level permanently. Every node must be up and support {@code level}. */
   CompletableFuture<Boolean> commitFeatureLevel(AdminCall call, int level);
 }

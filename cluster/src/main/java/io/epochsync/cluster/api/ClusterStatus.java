@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param isSettled whether every replica serves, every group has a leader, and no move is under way
  *     or due
  * @param featureLevel the committed level, at which leaders write log entries
+ * @param history the ID of the current history, which each declared restore changes
+ * @param isClosed whether tablets are refused after a restore
  * @param controller the controller's Raft group, whose {@code id} is -1
  */
 public record ClusterStatus(
@@ -23,6 +25,8 @@ public record ClusterStatus(
     int teamCount,
     int signingKeyId,
     int featureLevel,
+    String history,
+    boolean isClosed,
     List<Node> nodes,
     Group controller,
     List<Group> partitions) {

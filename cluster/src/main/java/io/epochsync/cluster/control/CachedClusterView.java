@@ -9,6 +9,7 @@ import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.StateCache;
@@ -80,6 +81,11 @@ final class CachedClusterView implements ClusterView {
   @Override
   public int getFeatureLevel() {
     return state.getFeatureLevel();
+  }
+
+  @Override
+  public HistoryRecord getHistory() {
+    return state.getHistory();
   }
 
   @Override

@@ -54,6 +54,7 @@ public final class JoinedNode {
     PeerRpc rpc = host.getRpc();
     ControllerClient controller = new ControllerClient(loop, rpc, cache);
     context.discovery().startServing(controller);
+    new CacheBroadcast(host, cache, controller).registerHandler();
     controllerHost = new ControllerHost(loop, runtime.disk(), rpc, cache, config.control());
     replicas = new ReplicaManager(loop, host, cache, config.control(), this::getStorage);
     handover = new LeadershipHandover(loop, rpc, replicas);

@@ -127,6 +127,27 @@ record NodeClusterService(
         () -> controller.commitFeatureLevel(call, level).thenApply(RecentCalls.Call::isChanged));
   }
 
+  @Override
+  public CompletableFuture<Boolean> declareRestore(AdminCall call, String name) {
+    return ApiCalls.runOnLoop(
+        loop,
+        () ->
+            controller
+                .declareRestore(call, name)
+                .thenCompose(
+                    result ->
+                        new CacheBroadcast(host, cache, controller)
+                            .synchronizeNodes()
+                            .thenApply(_ -> result.isChanged())));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> openCluster(AdminCall call) {
+    // A node that missed the opening only refuses tablets until its next heartbeat.
+    return ApiCalls.runOnLoop(
+        loop, () -> controller.openCluster(call).thenApply(RecentCalls.Call::isChanged));
+  }
+
   private CompletableFuture<Boolean> changeModes(AdminCall call, Map<Integer, NodeMode> modes) {
     int lowestNode = Collections.min(modes.keySet());
     if (lowestNode < 0) {

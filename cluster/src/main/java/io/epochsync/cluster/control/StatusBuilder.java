@@ -39,6 +39,8 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
         state.getTeamCount(),
         state.getCursorKeys().getSigningKeyId(),
         state.getFeatureLevel(),
+        state.getHistory().formatId(),
+        state.getHistory().isClosed(),
         buildNodes(partitions),
         buildGroup(state.getPlacement(RaftHost.CONTROLLER_GROUP)),
         partitions);

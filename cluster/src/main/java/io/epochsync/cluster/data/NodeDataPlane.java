@@ -36,8 +36,8 @@ import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PushRouter;
-import io.epochsync.cluster.data.sync.HistoryCheck;
 import io.epochsync.cluster.data.sync.NodeSyncService;
+import io.epochsync.cluster.data.sync.RestoreQueries;
 import io.epochsync.cluster.data.sync.StatusJob;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -63,7 +63,8 @@ public final class NodeDataPlane implements DataPlane {
           Directories.READ_PATIENTS,
           Directories.READ_USER,
           HeldWriteListing.LIST,
-          HistoryCheck.FIND_LOST,
+          RestoreQueries.FIND_DIVERGENCES,
+          RestoreQueries.FIND_RESTORED_VERSIONS,
           Purges.FIND_DISCARDED_WRITE,
           StatusJob.READ,
           Retention.TRUNCATE,

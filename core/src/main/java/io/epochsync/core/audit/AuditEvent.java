@@ -52,6 +52,7 @@ public record AuditEvent(
             teams = List.of(admission.team());
             yield Action.ADMISSION_REQUESTED;
           }
+          case AccessOperation.ReservePatient _ -> Action.PATIENT_CREATED;
           case AccessOperation.AssignPatient assignment -> {
             teams = assignment.teams();
             yield Action.PATIENT_ASSIGNED;

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param gainEpoch the tablet has, or the scan will send, each patient admitted up to this epoch
  * @param offset the next change that the tablet needs; during a scan, where the feed continues
  * @param horizon the tombstone horizon when the cursor was issued
- * @param timeMillis the time of the log entry at {@code timeline}; null in a cursor of release
- *     0.2.0
- * @param ancestors fingerprints of terms before that of {@code timeline}, which locate the
- *     divergence if a restore loses that whole term; null in a cursor of release 0.2.0
+ * @param historyId the ID of the cluster's last declared restore, or 0; null in a cursor of release
+ *     0.2.0, and in a page's plan
+ * @param ancestors terms before that of {@code timeline}, which locate the divergence if a restore
+ *     loses that whole term; null in a cursor of release 0.2.0
  * @param device the device of the token under which the cursor was issued; null in a cursor of
  *     release 0.2.0, and in a page's plan
  */
@@ -27,8 +27,8 @@ public record Cursor(
     long horizon,
     @Nullable Scan scan,
     @Nullable PartialState partialState,
-    @Nullable Long timeMillis,
-    @Nullable List<Long> ancestors,
+    @Nullable Long historyId,
+    @Nullable List<Timeline.Ancestor> ancestors,
     @Nullable String device) {
   /**
    * The progress of a resync, which sends patients in ID order.
@@ -56,12 +56,13 @@ public record Cursor(
         horizon,
         scan,
         state,
-        timeMillis,
+        historyId,
         ancestors,
         device);
   }
 
-  public Cursor withDevice(@Nullable String newDevice) {
+  /** Returns the cursor that a page of this plan has in {@code newHistoryId}. */
+  public Cursor withIssuer(long newHistoryId, @Nullable String newDevice) {
     return new Cursor(
         timeline,
         membershipEpoch,
@@ -71,7 +72,7 @@ public record Cursor(
         horizon,
         scan,
         partialState,
-        timeMillis,
+        newHistoryId,
         ancestors,
         newDevice);
   }

@@ -95,7 +95,7 @@ public record CursorExplanation(
         cursor.horizon(),
         cursor.scan(),
         cursor.partialState(),
-        cursor.timeMillis(),
+        cursor.historyId(),
         cursor.ancestors(),
         cursor.device());
   }

@@ -393,7 +393,7 @@ public final class PagePlanner {
         team.getFeed().getHorizon(),
         scan,
         partialState,
-        partition.getAppliedMillis(),
+        null,
         partition.getTimelineAncestors(),
         null);
   }

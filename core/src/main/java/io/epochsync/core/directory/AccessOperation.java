@@ -24,6 +24,9 @@ public sealed interface AccessOperation {
    */
   record RequestAdmission(TeamRef team) implements AccessOperation {}
 
+  /** Creates an unknown patient that awaits admission, so that a purge can mark it. */
+  record ReservePatient() implements AccessOperation {}
+
   /** Sets a patient's teams, and creates the patient if it is unknown. */
   record AssignPatient(List<TeamRef> teams, @Nullable Long sourceVersion)
       implements AccessOperation {}

@@ -47,6 +47,8 @@ final class AccessRules {
             : leaveUnchanged(patient);
       }
       case AccessOperation.RequestAdmission admission -> requestAdmission(entry, admission.team());
+      case AccessOperation.ReservePatient _ ->
+          patient == null ? createUnadmittedPatient(entry) : leaveUnchanged(patient);
       case AccessOperation.AssignPatient assign -> {
         if (patient == null) {
           yield createPatient(entry, 1, assign.teams(), EMPTY_IMAGE, assign.sourceVersion());
@@ -77,12 +79,16 @@ final class AccessRules {
     }
     Progress progress =
         patient == null
-            ? createPatient(
-                entry, PatientEntry.AWAITING_ADMISSION_EPOCH, List.of(), EMPTY_IMAGE, null)
+            ? createUnadmittedPatient(entry)
             : Progress.finish(
                 AccessOutcome.of(AccessOutcome.Status.CHANGED, patient.assignment().epoch()));
     entry.patient = Objects.requireNonNull(entry.patient).withFormerTeam(team);
     return progress;
+  }
+
+  private Progress createUnadmittedPatient(DirectoryEntry entry) {
+    return createPatient(
+        entry, PatientEntry.AWAITING_ADMISSION_EPOCH, List.of(), EMPTY_IMAGE, null);
   }
 
   private Progress admitPatient(DirectoryEntry entry, PatientEntry patient, List<TeamRef> teams) {

@@ -44,7 +44,7 @@ public record PatientEntry(
 
   /** Returns the team to which a release admits the patient, or null if it awaits no admission. */
   public @Nullable TeamRef findAdmissionTeam() {
-    return isAwaitingAdmission() ? formerTeams.getFirst() : null;
+    return isAwaitingAdmission() && !formerTeams.isEmpty() ? formerTeams.getFirst() : null;
   }
 
   /** Returns whether {@code team} is a current or former team of the patient. */

@@ -70,7 +70,7 @@ public final class Partition {
   private final MutationApplier mutationApplier;
   private final MessageApplier messageApplier;
   private long appliedIndex;
-  private long appliedMillis;
+  private long lastCommandIndex;
   private long lastContentId;
   private int featureLevel = FeatureLevel.INITIAL;
   private int highestFeatureLevel = FeatureLevel.INITIAL;
@@ -120,7 +120,7 @@ public final class Partition {
     PartitionHeader header = PartitionHeader.load(store);
     partition.highestFeatureLevel = header.featureLevel();
     partition.appliedIndex = header.appliedIndex();
-    partition.appliedMillis = header.appliedMillis();
+    partition.lastCommandIndex = header.lastCommandIndex();
     partition.lastContentId = header.lastContentId();
     partition.changes.getDigest().restoreValue(header.appliedIndex(), header.digest());
     partition.timeline.load(store);
@@ -143,11 +143,6 @@ public final class Partition {
     return appliedIndex;
   }
 
-  /** Returns the time of the last applied entry, or 0 if release 0.2.0 or earlier applied it. */
-  public long getAppliedMillis() {
-    return appliedMillis;
-  }
-
   /** Returns the highest feature level of the applied entries. */
   public int getHighestFeatureLevel() {
     return highestFeatureLevel;
@@ -161,7 +156,7 @@ public final class Partition {
   }
 
   public Timeline.Position getTimelinePosition() {
-    return timeline.getPosition(appliedIndex);
+    return timeline.getPosition(lastCommandIndex);
   }
 
   /** Returns whether {@code position} lies in the history that led to the current state. */
@@ -171,23 +166,19 @@ public final class Partition {
   }
 
   /** Returns the value of {@link Cursor#ancestors} for the current position. */
-  public List<Long> getTimelineAncestors() {
+  public List<Timeline.Ancestor> getTimelineAncestors() {
     return timeline.getAncestors();
   }
 
   /**
-   * Returns null if {@code cursor} lies in this history. Otherwise returns a time up to which
-   * commits belong to both histories. The cursor's own time is not enough, because a restore can
-   * set the clocks back to the time of the backup.
+   * Returns null if {@code cursor} lies in this history. Otherwise returns a position of {@code
+   * team} that belongs to both histories.
    */
-  public @Nullable Long findRestoreCutoff(Cursor cursor) {
+  public Timeline.@Nullable TeamPosition findDivergence(String team, Cursor cursor) {
     return hasInHistory(cursor.timeline())
         ? null
-        : Math.min(
-            Objects.requireNonNullElse(cursor.timeMillis(), 0L),
-            timeline.findDivergenceMillis(
-                cursor.timeline().timelineId(),
-                Objects.requireNonNullElse(cursor.ancestors(), List.of())));
+        : timeline.findDivergence(
+            team, cursor.timeline(), Objects.requireNonNullElse(cursor.ancestors(), List.of()));
   }
 
   public AuditLog getAuditLog() {
@@ -303,7 +294,7 @@ public final class Partition {
     for (Command command : entry.commands()) {
       results.add(applyCommand(command, entry.timeMillis()));
     }
-    appliedMillis = entry.timeMillis();
+    lastCommandIndex = appliedIndex;
     OutcomeDigest.addEntry(changes.getDigest(), entry, results);
     return results;
   }
@@ -325,7 +316,7 @@ public final class Partition {
             appliedIndex,
             lastContentId,
             changes.getDigest().getValue(),
-            appliedMillis);
+            lastCommandIndex);
     checkpoint.addStep((store, batch) -> header.write(batch));
     return checkpoint;
   }
@@ -417,10 +408,9 @@ public final class Partition {
       case Command.FinishHandoff finish -> messageApplier.finishHandoff(finish.id());
       case Command.StartTerm start ->
           timeline.startTerm(
-              new Timeline.Term(
-                  start.timelineId(),
-                  appliedIndex,
-                  appliedMillis <= timeMillis ? appliedMillis : null),
+              new Timeline.Position(start.timelineId(), appliedIndex),
+              lastCommandIndex,
+              teams.values(),
               changes);
       case Command.Trim trim ->
           trim.positions()

@@ -16,10 +16,11 @@ import java.util.Arrays;
  *
  * @param featureLevel the highest level of the applied entries
  * @param digest see {@link OutcomeDigest}; a row of release 0.1.0 has none
- * @param appliedMillis the time of the last entry; a row of release 0.2.0 has none
+ * @param lastCommandIndex the index of the last entry with commands; a row of release 0.2.0 has
+ *     none
  */
 public record PartitionHeader(
-    int featureLevel, long appliedIndex, long lastContentId, long digest, long appliedMillis) {
+    int featureLevel, long appliedIndex, long lastContentId, long digest, long lastCommandIndex) {
   private static final byte[] KEY = Table.PARTITION.getPrefix();
 
   /**
@@ -49,7 +50,7 @@ public record PartitionHeader(
             .writeVarint(lastContentId)
             .writeLong(digest)
             .writeByte(featureLevel)
-            .writeVarint(appliedMillis)
+            .writeVarint(lastCommandIndex)
             .toByteArray());
   }
 
@@ -64,6 +65,6 @@ public record PartitionHeader(
         appliedIndex,
         lastContentId,
         digest,
-        reader.hasRemaining() ? reader.readVarint() : 0);
+        reader.hasRemaining() ? reader.readVarint() : appliedIndex);
   }
 }

@@ -56,11 +56,12 @@ final class WriteRules {
     Set<String> purgedRecords = view.getCopy().findPurgedRecords(mutation.operations());
     Operations operations = mutation.operations().excludeRecords(purgedRecords);
     KeyOutcome previous = view.findOutcome(mutation.key(), hashed.keyHash(), hashed.keyMillis());
+    // After a restore, the purge of a discarded write can precede its replay.
+    if ((previous == null ? mutation.needsReview() : previous.refusal() != null)
+        && view.getCopy().getPurgedRecords().contains(HeldWrite.createPurgeId(mutation.key()))) {
+      return refuseMutation(view, Reason.WRITE_PURGED, null);
+    }
     if (previous != null) {
-      if (previous.refusal() == Reason.DISCARDED
-          && view.getCopy().getPurgedRecords().contains(HeldWrite.createPurgeId(mutation.key()))) {
-        return refuseMutation(view, Reason.WRITE_PURGED, null);
-      }
       return describeRepeat(
           view, previous, operations, previous.matchesContent(operations, hashes));
     }
@@ -91,6 +92,8 @@ final class WriteRules {
       reason = Reason.BASE_LOST;
     } else if (basis.hasUnappliedSource()) {
       reason = Reason.DEPENDS_ON_HELD;
+    } else if (mutation.needsReview()) {
+      reason = Reason.UNCONFIRMED_REPLAY;
     } else {
       MutationCheck check =
           MutationCheck.checkPatient(
@@ -169,10 +172,11 @@ final class WriteRules {
     if (baseVersion <= 0 || baseVersion == Mutation.UNSEEN_PATIENT) {
       return false;
     }
-    Long cutoffMillis = mutation.restoreCutoffMillis();
+    Long restoreId = mutation.findRestoreId();
     return baseVersion > view.getVersion()
-        || (cutoffMillis != null
-            && !view.getImage().getLedger().getCommits().wasCommittedBy(baseVersion, cutoffMillis));
+        || (restoreId != null
+            && baseVersion
+                > view.getImage().getLedger().getRestoredVersions().getOrDefault(restoreId, 0L));
   }
 
   private static SeenVersions describeSeen(HomeWriter writer, Mutation mutation, Basis basis) {

@@ -10,16 +10,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Who committed each recent version of a patient, and when. A review shows that, and after a
- * restore the time tells a surviving version from a new one with the same number. The commits stay
+ * Who committed each recent version of a patient, and when. A review shows that. The commits stay
  * encoded, because a fold only appends. Not thread-safe.
  */
 public final class CommitLog {
   /** Beyond this size, the older half is dropped. A commit takes about 4 bytes. */
   private static final int MAX_BYTES = 64 << 10;
-
-  /** The versions up to this one were committed by a release that kept no such log. */
-  private long unloggedVersion;
 
   private long lastVersion;
   private long lastTimeMillis;
@@ -49,18 +45,9 @@ public final class CommitLog {
     return byVersion;
   }
 
-  /** Returns whether {@code version} is known to have been committed by {@code cutoffMillis}. */
-  public boolean wasCommittedBy(long version, long cutoffMillis) {
-    if (version <= unloggedVersion) {
-      return cutoffMillis > 0;
-    }
-    Map.Entry<Long, Commit> next = decodeCommits().ceilingEntry(version);
-    return next != null && next.getValue().timeMillis <= cutoffMillis;
-  }
-
   /** Starts the log after {@code version}, whose commit is unknown. */
   void restartAfter(long version) {
-    unloggedVersion = version;
+
     lastVersion = version;
     clearCommits();
   }
@@ -83,7 +70,7 @@ public final class CommitLog {
   }
 
   void read(ByteReader reader) {
-    unloggedVersion = reader.readVarint();
+
     lastVersion = reader.readVarint();
     lastTimeMillis = reader.readVarint();
     reader.readStrings().forEach(user -> userIndexes.put(user, userIndexes.size()));
@@ -92,7 +79,6 @@ public final class CommitLog {
 
   void write(ByteWriter writer) {
     writer
-        .writeVarint(unloggedVersion)
         .writeVarint(lastVersion)
         .writeVarint(lastTimeMillis)
         .writeStrings(userIndexes.keySet())

@@ -9,6 +9,7 @@ import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ public final class HomeLedger {
   private final KeyTable keys = new KeyTable();
   private final Map<String, HeldMutation> heldMutations = new TreeMap<>();
   private final CommitLog commits = new CommitLog();
+  private final Map<Long, Long> restoredVersions = new TreeMap<>();
 
   /** Built when a write needs it. */
   private @Nullable HeldFrontier frontier;
@@ -39,6 +41,17 @@ public final class HomeLedger {
 
   public CommitLog getCommits() {
     return commits;
+  }
+
+  /** Returns, by the ID of each logical restore, the last version that has survived it. */
+  public Map<Long, Long> getRestoredVersions() {
+    return Collections.unmodifiableMap(restoredVersions);
+  }
+
+  /** Records that the restore {@code restoreId} has kept the versions up to {@code version}. */
+  public void recordRestore(long restoreId, long version) {
+    restoredVersions.replaceAll((_, earlier) -> Math.min(earlier, version));
+    restoredVersions.put(restoreId, version);
   }
 
   /** Returns the keys on which a mutation of {@code author} without {@code after} depends. */
@@ -118,12 +131,18 @@ public final class HomeLedger {
     } else {
       reader.readList(HeldMutation.CODEC::read).forEach(this::addHeldMutation);
       commits.read(reader);
+      for (int count = reader.readCount(); count > 0; count--) {
+        restoredVersions.put(reader.readVarint(), reader.readVarint());
+      }
     }
   }
 
   void write(ByteWriter writer) {
     getKeyTable().write(new CompactWriter(writer.writeVarint(lastInitialVersion)));
     commits.write(writer.writeList(getHeldMutations(), HeldMutation.CODEC::write));
+    writer.writeList(
+        restoredVersions.entrySet(),
+        (entry, output) -> output.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
   }
 
   /** Records the key and the held write of {@code entry}. */

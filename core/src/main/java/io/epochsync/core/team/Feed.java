@@ -67,6 +67,12 @@ public final class Feed extends Persistent {
       long endOffset,
       long estimatedBytes) {}
 
+  /**
+   * Work for any thread that returns the visible changes before {@code endOffset}, or null if they
+   * were deleted.
+   */
+  public record Range(long endOffset, Function<Store, @Nullable List<Event.Change>> reader) {}
+
   /** Only the releases up to 0.2.0 stored the tail's changes in {@code rows}. */
   private record TailRow(
       String team, long horizon, long startOffset, long cleanEpoch, byte[] rows) {}
@@ -145,10 +151,7 @@ public final class Feed extends Persistent {
         return segment;
       }
     }
-    FeedBlock block =
-        offset >= tail.getStartOffset()
-            ? tail
-            : Objects.requireNonNull(sealedBlocks.floorEntry(offset)).getValue();
+    FeedBlock block = findBlock(offset);
     long startOffset = block.getStartOffset();
     long endOffset = block.getEndOffset();
     boolean isShared = true;
@@ -193,6 +196,12 @@ public final class Feed extends Persistent {
         offset,
         endOffset,
         Math.max(rows == null ? 0 : rawBytes, estimateBytes(block, offset, endOffset, estimator)));
+  }
+
+  /** Returns the rest of the block at {@code offset}, which is as in {@link #selectSegment}. */
+  public Range selectRange(long offset) {
+    FeedBlock block = findBlock(offset);
+    return new Range(block.getEndOffset(), block.createReader(offset, block.getEndOffset()));
   }
 
   /** Returns work for any thread that finds the offset after the changes before a time. */
@@ -266,6 +275,12 @@ public final class Feed extends Persistent {
         Table.FEED_TAIL.createKey(team),
         TAIL_CODEC,
         new TailRow(team, horizon, tail.getStartOffset(), tail.getCleanEpoch(), new byte[0]));
+  }
+
+  private FeedBlock findBlock(long offset) {
+    return offset >= tail.getStartOffset()
+        ? tail
+        : Objects.requireNonNull(sealedBlocks.floorEntry(offset)).getValue();
   }
 
   private void openTail(long startOffset, long cleanEpoch) {

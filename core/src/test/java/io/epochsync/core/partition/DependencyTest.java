@@ -151,28 +151,18 @@ final class DependencyTest extends PatientFixture {
   }
 
   @Test
-  void afterARestoreOnlyABaseThatWasCommittedBeforeTheCursorCounts() {
+  void baseOfALostHistoryWithoutARestoredVersionIsLost() {
     cluster.purgePatient("p1", "visit");
-    long cursorMillis = cluster.getTimeMillis();
-    cluster.advanceTime(1);
     writeAtVersion("colleague", OTHER_DEVICE, 2, updateChart("dose", 0));
 
     assertThat(
             writeMutation(
-                    NURSE,
-                    createDependent("a", 3, NONE, updateChart("dose", 1))
-                        .withRestoreCutoff(cursorMillis))
+                    NURSE, createDependent("a", 3, NONE, updateChart("dose", 1)).withRestoreId(7))
                 .reason())
         .isEqualTo(Reason.BASE_LOST);
     assertThat(findReview("a").plan().steps())
         .singleElement()
         .matches(step -> step.isCopy() && step.conflicts().size() == 1);
-    assertThat(
-            writeMutation(
-                NURSE,
-                createDependent("b", 2, NONE, updateChart("bed", 1))
-                    .withRestoreCutoff(cursorMillis)))
-        .isEqualTo(createApplied(4));
   }
 
   private List<WriteOutcome> commitPreparedPush(List<Mutation> mutations) {

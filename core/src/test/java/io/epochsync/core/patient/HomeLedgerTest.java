@@ -9,6 +9,7 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,16 @@ final class HomeLedgerTest {
     assertStampsErased(stored);
     assertOutcomesErased(stored.getLedger());
     assertHeldWritesErased(stored.getLedger());
+  }
+
+  @Test
+  void laterRestoreLowersTheEarlierRestoredVersions() {
+    image.getLedger().recordRestore(7, 3);
+    image.getLedger().recordRestore(8, 2);
+    image.getLedger().recordRestore(9, 5);
+    PatientImage stored =
+        decodeImage(image.encodeForStorage(0, new PageChanges(HASHES, ContentSizes.DEFAULT, 0)));
+    assertThat(stored.getLedger().getRestoredVersions()).isEqualTo(Map.of(7L, 2L, 8L, 2L, 9L, 5L));
   }
 
   @Test

@@ -94,9 +94,14 @@ public final class TestCluster {
 
   /** Restores {@code partition} to its state at log {@code index}, and starts a new term. */
   public void restorePartition(int partition, long index) {
+    truncateLog(partition, index);
+    commitCommand(partition, new Command.StartTerm(++lastId));
+  }
+
+  /** As {@link #restorePartition}, and continues the term at {@code index}. */
+  public void truncateLog(int partition, long index) {
     logs.get(partition).subList((int) index, logs.get(partition).size()).clear();
     leaders.set(partition, createReplica(partition));
-    commitCommand(partition, new Command.StartTerm(++lastId));
   }
 
   /** Sets the feature level of later entries. */

@@ -51,7 +51,9 @@ final class ClusterRoutes {
         Route.create(
             "POST /v1/admin/cluster/cursor-keys", this::rotateCursorKey, Permission.CLUSTER),
         Route.create(
-            "POST /v1/admin/cluster/feature-level", this::commitFeatureLevel, Permission.CLUSTER));
+            "POST /v1/admin/cluster/feature-level", this::commitFeatureLevel, Permission.CLUSTER),
+        Route.create("POST /v1/admin/cluster/restores", this::declareRestore, Permission.CLUSTER),
+        Route.create("POST /v1/admin/cluster/open", this::openCluster, Permission.CLUSTER));
   }
 
   private Route createNodeRoute(String action, NodeCall call) {
@@ -108,6 +110,26 @@ final class ClusterRoutes {
         .thenApply(
             isChanged ->
                 Response.createDocument(Documents.describeChange(isChanged, "already_committed")));
+  }
+
+  private CompletableFuture<Response> declareRestore(Request request) {
+    String name = request.parseBody("name").getIdentifier("name");
+    return service
+        .get()
+        .declareRestore(request.getCall(), name)
+        .thenApply(
+            isChanged ->
+                Response.createDocument(Documents.describeChange(isChanged, "already_declared")));
+  }
+
+  private CompletableFuture<Response> openCluster(Request request) {
+    request.parseBody();
+    return service
+        .get()
+        .openCluster(request.getCall())
+        .thenApply(
+            isChanged ->
+                Response.createDocument(Documents.describeChange(isChanged, "already_open")));
   }
 
   private static int getNode(Request request) {

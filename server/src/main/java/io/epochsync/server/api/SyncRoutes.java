@@ -53,7 +53,8 @@ final class SyncRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.create("POST /v1/push", this::pushMutations, Permission.DEVICE, Permission.WRITE),
+        Route.create("POST /v1/push", this::pushMutations, Permission.DEVICE, Permission.WRITE)
+            .withOptions(Route.Option.CHECKS_HISTORY),
         Route.create("POST /v1/writes/status", this::readWriteStatuses, Permission.DEVICE),
         Route.createGated("POST /v1/teams/{team}/pull", this::pullPages, Permission.DEVICE)
             .withOptions(Route.Option.ACCEPTS_EXPIRED_TOKEN),

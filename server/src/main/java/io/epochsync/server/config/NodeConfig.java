@@ -7,6 +7,7 @@ import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.consensus.ConsensusConfig;
+import io.epochsync.protocol.Identifiers;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
@@ -111,6 +112,7 @@ public record NodeConfig(
    * cluster is created.
    *
    * @param seeds the peer addresses of the founding nodes
+   * @param restoreName declares, once for each name, that the disks were restored from copies
    */
   public record Cluster(
       List<Address> seeds,
@@ -121,7 +123,8 @@ public record NodeConfig(
       int maxMovesPerNode,
       int loadWindowSeconds,
       int transferMegabytesPerSecond,
-      int retentionHours) {
+      int retentionHours,
+      @Nullable String restoreName) {
     public Cluster {
       requirePresent("cluster.seeds", seeds);
       requireRange("the length of cluster.seeds", seeds.size(), 1, Short.MAX_VALUE);
@@ -134,6 +137,12 @@ public record NodeConfig(
       requireAtLeast("cluster.loadWindowSeconds", loadWindowSeconds, 5);
       requireAtLeast("cluster.transferMegabytesPerSecond", transferMegabytesPerSecond, 1);
       requireAtLeast("cluster.retentionHours", retentionHours, 1);
+      if (restoreName != null && !Identifiers.isValid(restoreName)) {
+        throw new ConfigException(
+            "cluster.restoreName is '"
+                + restoreName
+                + "', expected an ID such as restore-2027-03-02");
+      }
       seeds = List.copyOf(seeds);
     }
   }

@@ -17,7 +17,7 @@ record Cors(List<String> allowedOrigins, Supplier<List<String>> nodeUrls) {
           "text/plain",
           """
       access-control-allow-methods: GET, POST, PUT, DELETE\r
-      access-control-allow-headers: authorization, content-type, accept, idempotency-key, request-expires, epochsync-client\r
+      access-control-allow-headers: authorization, content-type, accept, idempotency-key, request-expires, epochsync-client, epochsync-history\r
       access-control-max-age: 7200\r
       """,
           () -> new byte[0]);
@@ -49,6 +49,6 @@ record Cors(List<String> allowedOrigins, Supplier<List<String>> nodeUrls) {
   private static String formatHeaders(String origin) {
     return "access-control-allow-origin: "
         + origin
-        + "\r\naccess-control-expose-headers: retry-after\r\n";
+        + "\r\naccess-control-expose-headers: retry-after, epochsync-history\r\n";
   }
 }

@@ -6,6 +6,7 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.PullRequest;
+import io.epochsync.server.auth.Permission;
 import io.epochsync.server.auth.Principal;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpContent;
@@ -49,6 +50,7 @@ final class Exchange {
   private @Nullable GatedChannel gatedChannel;
   private UnaryOperator<Request> attachCall = UnaryOperator.identity();
   private String corsHeaders = "";
+  private boolean isTabletCall;
   private byte[] body = NO_BYTES;
   private long receivedBytes;
   private boolean isKeepAlive;
@@ -125,6 +127,7 @@ final class Exchange {
   byte[] startResponse(int status, String contentType, String headers) {
     isResponseStarted = true;
     server.metrics().countResponse(status);
+    String historyId = isTabletCall ? server.historyId().get() : null;
     return ("HTTP/1.1 "
             + status
             + " "
@@ -135,6 +138,7 @@ final class Exchange {
             + HttpSyntax.getDateHeader()
             + headers
             + corsHeaders
+            + (historyId == null ? "" : "epochsync-history: " + historyId + "\r\n")
             + (isKeepAlive ? "\r\n" : "connection: close\r\n\r\n"))
         .getBytes(StandardCharsets.ISO_8859_1);
   }
@@ -196,6 +200,10 @@ final class Exchange {
       principal = server.authenticator().authenticate(authorization);
       route.authorize(principal);
     }
+    isTabletCall = route.permissions().contains(Permission.DEVICE);
+    if (route.options().contains(Route.Option.CHECKS_HISTORY)) {
+      requireHistory(head.headers().get(PullRequest.HISTORY_HEADER));
+    }
     boolean isGated = route.action() instanceof Route.GatedHandler;
     if (isGated && !head.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
       throw new ApiException(
@@ -220,6 +228,16 @@ final class Exchange {
         head.headers().get(HttpHeaderNames.CONTENT_TYPE, ""),
         isGated ? head.headers().get(PullRequest.CLIENT_HEADER) : null,
         (int) declaredBytes);
+  }
+
+  private void requireHistory(@Nullable String historyId) {
+    String currentId = server.historyId().get();
+    if (historyId != null && currentId != null && !historyId.equals(currentId)) {
+      throw new ApiException(
+          ErrorCode.HISTORY_CHANGED,
+          PullRequest.HISTORY_HEADER
+              + " is not this cluster's history; replay the retained writes, and push again");
+    }
   }
 
   private void prepareCall(CallHeaders headers) {

@@ -63,6 +63,8 @@ public final class HttpServer implements AutoCloseable {
    * @param tlsContext read for each new connection; null for plain HTTP
    * @param workers runs the parsing and encoding that would stall an I/O thread
    * @param nodeUrls the base URLs of the cluster's nodes; read on the I/O threads
+   * @param historyId the ID of the cluster's history, or null while it is closed; read on the I/O
+   *     threads
    */
   public record Dependencies(
       Authenticator authenticator,
@@ -70,7 +72,8 @@ public final class HttpServer implements AutoCloseable {
       MeterRegistry registry,
       Executor workers,
       MemoryPool memory,
-      Supplier<List<String>> nodeUrls) {}
+      Supplier<List<String>> nodeUrls,
+      Supplier<@Nullable String> historyId) {}
 
   public HttpServer(NodeConfig config, List<Route> routes, Dependencies dependencies) {
     MeterRegistry registry = dependencies.registry();
@@ -91,7 +94,8 @@ public final class HttpServer implements AutoCloseable {
             eventCache,
             new PauseDetector(
                 () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), System::currentTimeMillis),
-            dependencies.workers());
+            dependencies.workers(),
+            dependencies.historyId());
     var _ =
         pauseTimer.scheduleWithFixedDelay(
             context.pauses()::readClocks, 0, PauseDetector.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -27,6 +27,8 @@ public record Route(
     Action action) {
   /** Deviations from the ordinary handling of a request. */
   public enum Option {
+    /** The request is refused if it names another history than the cluster's. */
+    CHECKS_HISTORY,
     /** The handler decides what a request with an expired token, or without one, gets. */
     ACCEPTS_EXPIRED_TOKEN,
     /** The handler is too slow for an I/O thread, even without a body. */

@@ -5,6 +5,8 @@ import io.epochsync.server.config.NodeConfig;
 import io.epochsync.server.json.EventCache;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all connections of an {@link HttpServer} share. Thread-safe.
@@ -21,7 +23,8 @@ record ServerContext(
     HttpMetrics metrics,
     EventCache eventCache,
     PauseDetector pauses,
-    Executor workers) {
+    Executor workers,
+    Supplier<@Nullable String> historyId) {
   long getReadTimeoutNanos() {
     return TimeUnit.SECONDS.toNanos(limits.readTimeoutSeconds());
   }

@@ -32,7 +32,8 @@ final class PushParser {
           "history",
           "after",
           "overwriteFields",
-          "wholeRecords");
+          "wholeRecords",
+          "needsReview");
   private static final List<String> OPERATION_MEMBERS = List.of("op", "record", "set", "unset");
   private static final List<String> OPERATION_KINDS = List.of("update", "create", "delete");
   private static final List<String> CONFLICT_POLICIES = List.of("hold", "overwrite");
@@ -127,6 +128,7 @@ final class PushParser {
     String team = null;
     boolean holdOnConflict = true;
     boolean createPatient = false;
+    boolean needsReview = false;
     Mutation.History history = null;
     List<Dependency> after = null;
     List<Dependency.RecordField> overwriteFields = List.of();
@@ -150,6 +152,7 @@ final class PushParser {
         case "team" -> team = readTeam();
         case "onConflict" -> holdOnConflict = readHoldOnConflict();
         case "createPatient" -> createPatient = input.readBoolean(name);
+        case "needsReview" -> needsReview = input.readBoolean(name);
         case "history" -> history = basisParser.readHistory();
         case "after" -> after = basisParser.readAfter();
         case "overwriteFields" ->
@@ -179,7 +182,7 @@ final class PushParser {
             createPatient,
             history,
             after,
-            null,
+            Mutation.Recovery.of(needsReview, null),
             overwriteFields.isEmpty() && wholeRecords.isEmpty()
                 ? ConflictPolicies.NONE
                 : new ConflictPolicies(overwriteFields, wholeRecords)));

@@ -21,6 +21,10 @@ const REASONS = {
     'Base lost',
     'Its author saw a change that the server has lost in a restore from a backup.',
   ],
+  unconfirmed_replay: [
+    'Sent before a restore',
+    'A reviewer may have discarded it before the server was restored from a backup.',
+  ],
   record_deleted: ['Record deleted', 'It writes to a record that had been deleted.'],
   record_not_found: ['Record missing', 'It updates a record that did not exist.'],
   record_purged: ['Record purged', 'It also wrote to a purged record. That part is erased.'],

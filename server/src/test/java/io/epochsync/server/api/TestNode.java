@@ -21,9 +21,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.assertj.core.api.ThrowingConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,25 +38,47 @@ final class TestNode implements AutoCloseable {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final SharedSecret secret;
-  private final NodeConfig config;
-  private final Node node;
+  private final Path directory;
+  private final String clientAddress;
+  private final String peerAddress;
+  private NodeConfig config;
+  private Node node;
 
   TestNode(Path directory) throws Exception {
     try (ServerSocket clientSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         ServerSocket peerSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      String peer = "127.0.0.1:" + peerSocket.getLocalPort();
-      config =
-          TestConfig.load(
-              directory,
-              Map.of(
-                  "client",
-                  Map.of("listen", "127.0.0.1:" + clientSocket.getLocalPort()),
-                  "peer",
-                  Map.of("listen", peer),
-                  "cluster",
-                  Map.of("seeds", List.of(peer))));
+      clientAddress = "127.0.0.1:" + clientSocket.getLocalPort();
+      peerAddress = "127.0.0.1:" + peerSocket.getLocalPort();
     }
+    this.directory = directory;
+    startNode(Map.of());
     secret = TestConfig.getSecret(directory);
+  }
+
+  /**
+   * Stops the node, runs {@code action} on its data directory, and starts it with {@code
+   * clusterSettings}.
+   */
+  void restartNode(ThrowingConsumer<Path> action, Map<String, Object> clusterSettings)
+      throws Exception {
+    node.close();
+    action.accept(config.dataDirectory());
+    startNode(clusterSettings);
+  }
+
+  private void startNode(Map<String, Object> clusterSettings) throws Exception {
+    Map<String, Object> cluster = new HashMap<>(clusterSettings);
+    cluster.put("seeds", List.of(peerAddress));
+    config =
+        TestConfig.load(
+            directory,
+            Map.of(
+                "client",
+                Map.of("listen", clientAddress),
+                "peer",
+                Map.of("listen", peerAddress),
+                "cluster",
+                cluster));
     node = Node.start(config, true);
     Conditions.waitUntil(
         "the node is ready", () -> sendRequest("GET /health/ready", "", null).statusCode() == 200);

@@ -83,7 +83,8 @@ final class TestServer implements AutoCloseable {
                 registry,
                 workers,
                 config.limits().createMemoryPool(1L << 30, 16L << 30),
-                () -> List.of("https://Node-1.example:443")));
+                () -> List.of("https://Node-1.example:443"),
+                () -> "0"));
     address = server.listen(config.client().listen());
   }
 

@@ -67,7 +67,7 @@ class BinaryPushParserTest {
         Arguments.of(Mutation.of("k", "a b", VALID.operations()), "patient must match"),
         Arguments.of(Mutation.of("k", "p", Operations.EMPTY), "at least one element"),
         Arguments.of(VALID.withBaseVersion(-2), "baseVersion must be"),
-        Arguments.of(VALID.withRestoreCutoff(1), "only the server may set"),
+        Arguments.of(VALID.withRestoreId(1), "only the server may set"),
         Arguments.of(
             new Mutation("k", "p", VALID.operations(), 0, null, true, true), "requires team"),
         Arguments.of(

@@ -13,6 +13,7 @@ import io.epochsync.cluster.control.state.ClusterSettings;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
 import io.epochsync.cluster.control.state.FeatureLevelRecord;
+import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.Placement;
@@ -182,7 +183,11 @@ final class Balancer {
               Objects.toString(placement.leaving(), "none"));
       case CursorKeyRing ring ->
           LOGGER.info("Cursor key {} signs new cursors", ring.getSigningKeyId());
-      case ClusterSettings _, RecentCalls _, TeamRecord _, FeatureLevelRecord _ -> {}
+      case ClusterSettings _,
+          RecentCalls _,
+          TeamRecord _,
+          FeatureLevelRecord _,
+          HistoryRecord _ -> {}
     }
   }
 }

@@ -15,6 +15,7 @@ import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.rpc.OperatorCall;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
+import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.NodeReport;
@@ -115,6 +116,8 @@ final class ControllerLeader {
                   .toByteArray());
       case COMMIT_FEATURE_LEVEL ->
           commitFeatureLevel(OperatorCall.CODEC.read(body), body.readVarintAsInt());
+      case DECLARE_RESTORE -> declareRestore(OperatorCall.CODEC.read(body), body.readString());
+      case OPEN_CLUSTER -> commitCall(OperatorCall.CODEC.read(body), this::planOpening);
       case GET_STATUS -> group.confirmLeadership().thenApply(_ -> encodeStatus());
     };
   }
@@ -146,6 +149,23 @@ final class ControllerLeader {
       modes.put(body.readVarintAsInt(), body.readEnum(NodeMode.values()));
     }
     return commitCall(call, () -> NodePlanner.changeModes(state, modes));
+  }
+
+  private CompletableFuture<byte[]> declareRestore(OperatorCall call, String name) {
+    return commitCall(
+        call,
+        () ->
+            state.getHistory().hasRestore(name)
+                ? List.of()
+                : List.of(
+                    state
+                        .getHistory()
+                        .withRestore(HistoryRecord.Restore.create(name, false, loop.getRandom()))));
+  }
+
+  private List<StateRecord> planOpening() {
+    HistoryRecord history = state.getHistory();
+    return history.isClosed() ? List.of(new HistoryRecord(history.restores(), false)) : List.of();
   }
 
   private List<StateRecord> planKeyRotation() {

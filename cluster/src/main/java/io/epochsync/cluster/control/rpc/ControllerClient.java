@@ -105,6 +105,16 @@ public final class ControllerClient {
             ControllerRequest.Type.COMMIT_FEATURE_LEVEL, new ByteWriter().writeVarint(level));
   }
 
+  public CompletableFuture<RecentCalls.Call> declareRestore(AdminCall call, String name) {
+    return new OperatorExchange(loop, this, call)
+        .sendRequest(ControllerRequest.Type.DECLARE_RESTORE, new ByteWriter().writeString(name));
+  }
+
+  public CompletableFuture<RecentCalls.Call> openCluster(AdminCall call) {
+    return new OperatorExchange(loop, this, call)
+        .sendRequest(ControllerRequest.Type.OPEN_CLUSTER, new ByteWriter());
+  }
+
   public CompletableFuture<Status> getStatus() {
     return startCall(ControllerRequest.Type.GET_STATUS, new ByteWriter(), STATUS_TIMEOUT_MILLIS)
         .thenApply(reader -> new Status(reader.readBoolean(), Observation.read(reader)));

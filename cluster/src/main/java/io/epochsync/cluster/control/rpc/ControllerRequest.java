@@ -34,7 +34,11 @@ public record ControllerRequest(Type type, long knownVersion, byte[] body) {
     /** An {@link OperatorCall}, and the feature level to commit. */
     COMMIT_FEATURE_LEVEL,
     /** Returns the leader's node ID and wall-clock time. */
-    READ_CLOCK
+    READ_CLOCK,
+    /** An {@link OperatorCall}, and the name of a restore from copies of disks. */
+    DECLARE_RESTORE,
+    /** An {@link OperatorCall}. */
+    OPEN_CLUSTER
   }
 
   public static ControllerRequest decode(byte[] bytes) {

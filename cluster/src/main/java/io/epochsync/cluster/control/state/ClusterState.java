@@ -43,6 +43,12 @@ public final class ClusterState {
   private long topologyVersion;
   private long digest;
   private volatile List<String> clientUrls = List.of();
+  private volatile HistoryRecord history = HistoryRecord.INITIAL;
+
+  /** Any thread may call this method. */
+  public HistoryRecord getHistory() {
+    return history;
+  }
 
   /** Returns the base URLs of the nodes that were not removed. Any thread may call this method. */
   public List<String> getClientUrls() {
@@ -203,6 +209,7 @@ public final class ClusterState {
     version = recordVersion;
     switch (record) {
       case ClusterSettings newSettings -> settings = newSettings;
+      case HistoryRecord newHistory -> history = newHistory;
       case RecentCalls calls -> recentCalls = calls;
       case CursorKeyRing ring -> cursorKeys = ring;
       // Release 0.2.0 recorded this level, and all its nodes upgrade at once too.

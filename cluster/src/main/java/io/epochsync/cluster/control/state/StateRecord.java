@@ -14,7 +14,8 @@ public sealed interface StateRecord
         TeamRecord,
         CursorKeyRing,
         FeatureLevelRecord,
-        RecentCalls {
+        RecentCalls,
+        HistoryRecord {
   /** The ordinals are part of the format, so new types go last. */
   enum Type {
     SETTINGS,
@@ -23,7 +24,8 @@ public sealed interface StateRecord
     TEAM,
     CURSOR_KEYS,
     FEATURE_LEVEL,
-    RECENT_CALLS
+    RECENT_CALLS,
+    HISTORY
   }
 
   Type getType();
@@ -43,6 +45,7 @@ public sealed interface StateRecord
       case NODE -> NodeRecord.readContent(reader);
       case PLACEMENT -> Placement.readContent(reader);
       case RECENT_CALLS -> RecentCalls.readContent(reader);
+      case HISTORY -> HistoryRecord.readContent(reader);
       case TEAM -> TeamRecord.readContent(reader);
       case CURSOR_KEYS -> CursorKeyRing.readContent(reader);
       case FEATURE_LEVEL -> FeatureLevelRecord.readContent(reader);

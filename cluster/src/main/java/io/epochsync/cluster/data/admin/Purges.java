@@ -58,6 +58,16 @@ public final class Purges {
   }
 
   CompletableFuture<AccessResult> purge(AdminCall call, AdminService.PurgeRequest request) {
+    if (context.view.getHistory().isClosed()) {
+      // The restore can have lost the patient or the discard, which a tablet would then replay.
+      return context
+          .directories
+          .runOperation(
+              Target.ofPatient(request.patient()),
+              call.actor(),
+              new AccessOperation.ReservePatient())
+          .thenCompose(_ -> submitPurge(call, request));
+    }
     String key =
         request.records().isEmpty() ? null : HeldWrite.findPurgedKey(request.records().getFirst());
     return key == null

@@ -1,21 +1,22 @@
 package io.epochsync.cluster.data.sync;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static io.epochsync.protocol.Mutation.Recovery.UNKNOWN_RESTORE;
+import static java.util.Objects.requireNonNull;
 
-import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.partition.Timeline;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Mutation.History;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -32,52 +34,44 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the mutations of a push whose history a restore has lost. The node that receives a push
+ * Finds the mutations of a push whose base a restore may have lost. The node that receives a push
  * usually has a replica of each team that it names, and then asks no other. Owned by the event
  * loop.
  */
-public final class HistoryCheck {
-  public static final PartitionCall<Query, Answer> FIND_LOST =
-      PartitionCall.createQuery(
-          RpcTypes.FIND_LOST_HISTORIES,
-          Query.class,
-          Answer.class,
-          (state, query) ->
-              new Answer(
-                  query.cursors.stream()
-                      .map(cursor -> new Verdict(state.findRestoreCutoff(cursor)))
-                      .toList()));
-
+final class HistoryCheck {
   private static final MutationResult UNAVAILABLE =
       MutationResult.refused(MutationResult.Reason.UNAVAILABLE);
 
   private final DataContext context;
+  private final Caller caller;
   private final PushPlan plan;
-
-  /** The cutoff time of each lost history. */
-  private final Map<History, Long> cutoffs = new HashMap<>();
 
   /** The histories that are neither confirmed nor lost, with their cursors. */
   private final Map<History, Cursor> unconfirmed = new LinkedHashMap<>();
 
-  record Query(List<Cursor> cursors) {}
+  /** The value of {@link Mutation.Recovery#restoreId} for each lost history. */
+  private final Map<History, Long> restoreIds = new HashMap<>();
 
-  /** One verdict for each cursor of the query. */
-  record Answer(List<Verdict> verdicts) {}
+  /** The lost histories that share a part with their team's. */
+  private final Map<History, Divergence> divergences = new HashMap<>();
 
-  /** {@code cutoffMillis} is null unless the cursor's history is lost. */
-  record Verdict(@Nullable Long cutoffMillis) {}
+  private final Map<Divergence, Map<String, Long>> restoredVersions = new HashMap<>();
+
+  private record Divergence(TeamRef team, Timeline.TeamPosition position) {}
 
   /** Decodes the cursors of {@code plan}. Any thread may call it. */
-  HistoryCheck(DataContext context, PushPlan plan) {
+  HistoryCheck(DataContext context, Caller caller, PushPlan plan) {
     this.context = context;
+    this.caller = caller;
     this.plan = plan;
     for (Mutation mutation : plan.mutations) {
       History history = mutation.history();
-      if (history != null && !unconfirmed.containsKey(history) && !cutoffs.containsKey(history)) {
+      if (history != null
+          && !unconfirmed.containsKey(history)
+          && !restoreIds.containsKey(history)) {
         Cursor cursor = CursorCodec.decodeUnverified(history.cursor());
         if (cursor == null) {
-          cutoffs.put(history, 0L);
+          restoreIds.put(history, UNKNOWN_RESTORE);
         } else {
           unconfirmed.put(history, cursor);
         }
@@ -86,29 +80,43 @@ public final class HistoryCheck {
   }
 
   /**
-   * Passes the mutations to {@code push}, with a restore cutoff where their history is lost. If a
-   * partition does not answer, the mutations that name it and their patients' later ones get {@code
-   * retry}.
+   * Passes the mutations to {@code push}, with a restore ID where their base is not known to have
+   * survived. If a partition does not answer, the mutations that name it and their patients' later
+   * ones get {@code retry}.
    */
   CompletableFuture<List<MutationResult>> checkAndPush(
       Function<PushPlan, CompletableFuture<List<MutationResult>>> push) {
-    unconfirmed.entrySet().removeIf(entry -> isConfirmedLocally(entry.getKey(), entry.getValue()));
-    if (unconfirmed.isEmpty() && cutoffs.isEmpty()) {
+    unconfirmed.entrySet().removeIf(entry -> decideLocally(entry.getKey(), entry.getValue()));
+    if (isConfirmed()) {
       return push.apply(plan);
     }
     Map<String, List<History>> byTeam =
         unconfirmed.keySet().stream()
             .collect(Collectors.groupingBy(History::team, TreeMap::new, Collectors.toList()));
     return Futures.callAll(List.copyOf(byTeam.values()), this::askLeader)
-        .thenCompose(
-            _ ->
-                unconfirmed.isEmpty() && cutoffs.isEmpty()
-                    ? push.apply(plan)
-                    : pushChecked(plan.mutations, push));
+        .thenCompose(_ -> Futures.callAll(groupPatients().entrySet(), this::readRestoredVersions))
+        .thenCompose(_ -> isConfirmed() ? push.apply(plan) : pushChecked(plan.mutations, push));
   }
 
-  /** A replica that lacks the position can be merely behind. */
-  private boolean isConfirmedLocally(History history, Cursor cursor) {
+  private boolean isConfirmed() {
+    return unconfirmed.isEmpty() && restoreIds.isEmpty();
+  }
+
+  /** Returns whether {@code history} is confirmed, or is lost in a logical restore. */
+  private boolean decideLocally(History history, Cursor cursor) {
+    HistoryRecord.Restore restore =
+        context
+            .view
+            .getHistory()
+            .findNextRestore(Objects.requireNonNullElse(cursor.historyId(), 0L));
+    if (restore != null && restore.isLogical()) {
+      // The first history of every cluster has the ID 0, so only the HMAC says whose it is.
+      boolean isIssued =
+          context.cursors.decode(history.cursor(), history.team(), caller.user()) != null;
+      restoreIds.put(history, isIssued ? restore.id() : UNKNOWN_RESTORE);
+      return true;
+    }
+    // A replica that lacks the position can be merely behind.
     TeamRef team = context.view.findCachedTeam(history.team());
     PartitionReplica replica = team == null ? null : context.replicas.get(team.partition());
     return replica != null && replica.getState().hasInHistory(cursor.timeline());
@@ -116,33 +124,93 @@ public final class HistoryCheck {
 
   /** {@code histories} are of one team. They stay unconfirmed if the call fails. */
   private CompletableFuture<Boolean> askLeader(List<History> histories) {
-    Query query = new Query(histories.stream().map(this::getCursor).toList());
     return context
         .view
         .resolveTeam(histories.getFirst().team())
         .thenCompose(
-            team ->
-                team.isEmpty()
-                    ? completedFuture(
-                        new Answer(Collections.nCopies(histories.size(), new Verdict(0L))))
-                    : context.router.callLeader(team.get().partition(), FIND_LOST, query))
-        .thenApply(
-            answer -> {
-              Iterator<Verdict> verdicts = answer.verdicts.iterator();
-              for (History history : histories) {
-                Long cutoffMillis = verdicts.next().cutoffMillis;
-                if (cutoffMillis != null) {
-                  cutoffs.put(history, cutoffMillis);
-                }
-                unconfirmed.remove(history);
+            team -> {
+              if (team.isPresent()) {
+                return readDivergences(team.get(), histories);
               }
-              return true;
+              histories.forEach(history -> restoreIds.put(history, UNKNOWN_RESTORE));
+              return CompletableFuture.allOf();
             })
-        .exceptionally(_ -> false);
+        .thenRun(() -> histories.forEach(unconfirmed::remove))
+        .handle((_, failure) -> failure == null);
   }
 
-  private Cursor getCursor(History history) {
-    return Objects.requireNonNull(unconfirmed.get(history));
+  private CompletableFuture<Void> readDivergences(TeamRef team, List<History> histories) {
+    List<Cursor> cursors =
+        histories.stream().map(history -> requireNonNull(unconfirmed.get(history))).toList();
+    return context
+        .router
+        .callLeader(
+            team.partition(),
+            RestoreQueries.FIND_DIVERGENCES,
+            new RestoreQueries.CursorQuery(team.name(), cursors))
+        .thenAccept(
+            answer -> {
+              for (int index = 0; index < histories.size(); index++) {
+                Timeline.TeamPosition position = answer.verdicts().get(index).divergence();
+                if (position != null) {
+                  restoreIds.put(histories.get(index), UNKNOWN_RESTORE);
+                  if (!position.equals(Timeline.TeamPosition.EMPTY)) {
+                    divergences.put(histories.get(index), new Divergence(team, position));
+                  }
+                }
+              }
+            });
+  }
+
+  private Map<Divergence, Set<String>> groupPatients() {
+    Map<Divergence, Set<String>> groups = new LinkedHashMap<>();
+    for (Mutation mutation : plan.mutations) {
+      Divergence divergence = divergences.get(mutation.history());
+      if (divergence != null) {
+        groups.computeIfAbsent(divergence, _ -> new TreeSet<>()).add(mutation.patient());
+      }
+    }
+    return groups;
+  }
+
+  /** The divergence gets no versions if the call fails. */
+  private CompletableFuture<Boolean> readRestoredVersions(
+      Map.Entry<Divergence, Set<String>> group) {
+    Divergence divergence = group.getKey();
+    List<String> patients = List.copyOf(group.getValue());
+    var query =
+        new RestoreQueries.VersionQuery(divergence.team.name(), divergence.position, patients);
+    return context
+        .router
+        .callLeader(divergence.team.partition(), RestoreQueries.FIND_RESTORED_VERSIONS, query)
+        .thenAccept(
+            answer -> {
+              Map<String, Long> versions = new HashMap<>();
+              for (int index = 0; index < patients.size(); index++) {
+                versions.put(patients.get(index), answer.versions().get(index));
+              }
+              restoredVersions.put(divergence, versions);
+            })
+        .handle((_, failure) -> failure == null);
+  }
+
+  /** Returns what to push for {@code mutation}, or null if a partition has not answered. */
+  private @Nullable Mutation checkMutation(Mutation mutation) {
+    Long restoreId = restoreIds.get(mutation.history());
+    if (restoreId == null) {
+      return unconfirmed.containsKey(mutation.history()) ? null : mutation;
+    }
+    Divergence divergence = divergences.get(mutation.history());
+    if (divergence == null) {
+      return mutation.withRestoreId(restoreId);
+    }
+    Long version = restoredVersions.getOrDefault(divergence, Map.of()).get(mutation.patient());
+    if (version == null) {
+      return null;
+    }
+    return version > 0 && mutation.baseVersion() <= version
+        ? mutation
+        : mutation.withRestoreId(restoreId);
   }
 
   private CompletableFuture<List<MutationResult>> pushChecked(
@@ -151,15 +219,14 @@ public final class HistoryCheck {
     List<Mutation> checked = new ArrayList<>();
     BitSet isBlocked = new BitSet();
     for (int index = 0; index < mutations.size(); index++) {
-      Mutation mutation = mutations.get(index);
-      if (unconfirmed.containsKey(mutation.history())) {
-        blockedPatients.add(mutation.patient());
-      }
-      Long cutoffMillis = cutoffs.get(mutation.history());
-      if (blockedPatients.contains(mutation.patient())) {
+      String patient = mutations.get(index).patient();
+      Mutation mutation =
+          blockedPatients.contains(patient) ? null : checkMutation(mutations.get(index));
+      if (mutation == null) {
+        blockedPatients.add(patient);
         isBlocked.set(index);
       } else {
-        checked.add(cutoffMillis == null ? mutation : mutation.withRestoreCutoff(cutoffMillis));
+        checked.add(mutation);
       }
     }
     return push.apply(new PushPlan(checked))

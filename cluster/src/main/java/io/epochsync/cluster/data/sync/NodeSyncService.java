@@ -8,6 +8,7 @@ import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.TeamRef;
@@ -44,21 +45,23 @@ public final class NodeSyncService implements SyncService {
   public CompletableFuture<List<TeamRoute>> listTeams(Caller caller) {
     return ApiCalls.runOnLoop(
         context.loop,
-        () ->
-            context
-                .directories
-                .readUser(caller.user())
-                .thenApply(
-                    user ->
-                        user.revokedDevices().contains(caller.device())
-                            ? List.of()
-                            : user.teams().stream()
-                                .sorted(Comparator.comparing(TeamRef::name))
-                                .map(
-                                    team ->
-                                        new TeamRoute(
-                                            team.name(), context.getReplicaUrls(team.partition())))
-                                .toList()));
+        () -> {
+          requireOpenCluster(caller);
+          return context
+              .directories
+              .readUser(caller.user())
+              .thenApply(
+                  user ->
+                      user.revokedDevices().contains(caller.device())
+                          ? List.of()
+                          : user.teams().stream()
+                              .sorted(Comparator.comparing(TeamRef::name))
+                              .map(
+                                  team ->
+                                      new TeamRoute(
+                                          team.name(), context.getReplicaUrls(team.partition())))
+                              .toList());
+        });
   }
 
   @Override
@@ -71,10 +74,11 @@ public final class NodeSyncService implements SyncService {
   public CompletableFuture<List<MutationResult>> push(
       Caller caller, List<Mutation> mutations, RequestDeadline deadline) {
     PushPlan plan = new PushPlan(mutations);
-    HistoryCheck histories = new HistoryCheck(context, plan);
+    HistoryCheck histories = new HistoryCheck(context, caller, plan);
     return ApiCalls.runOnLoop(
         context.loop,
         () -> {
+          requireOpenCluster(caller);
           ApiException refusal = findMemoryRefusal(plan.isBulk);
           if (refusal != null) {
             throw refusal;
@@ -96,7 +100,12 @@ public final class NodeSyncService implements SyncService {
   @Override
   public CompletableFuture<List<WriteStatus>> readWriteStatuses(
       Caller caller, List<WriteQuery> writes) {
-    return ApiCalls.runOnLoop(context.loop, () -> new StatusJob(context, caller, writes).run());
+    return ApiCalls.runOnLoop(
+        context.loop,
+        () -> {
+          requireOpenCluster(caller);
+          return new StatusJob(context, caller, writes).run();
+        });
   }
 
   @Override
@@ -116,6 +125,12 @@ public final class NodeSyncService implements SyncService {
     Futures.continueOnLoop(
         context.loop, parse.get(), result::complete, result::completeExceptionally);
     return result;
+  }
+
+  private void requireOpenCluster(Caller caller) {
+    if (!caller.isAdministrator() && context.view.getHistory().isClosed()) {
+      throw HistoryRecord.createClosedError();
+    }
   }
 
   /** Live writes are still accepted when bulk pushes have used their budget. */

@@ -6,6 +6,7 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.consensus.runtime.Futures;
@@ -36,6 +37,10 @@ record Pull(
 
   /** Finds the team's replica and starts a session on it. */
   void start(DataContext context, ReaderBalancer balancer) {
+    if (context.view.getHistory().isClosed()) {
+      fail(HistoryRecord.createClosedError());
+      return;
+    }
     StartPosition position = decodePosition(context.cursors);
     String text = request.cursor();
     if (position instanceof StartPosition.Invalid

@@ -5,12 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.PageFrame;
+import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.log.Entry;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
@@ -58,6 +60,9 @@ final class PullSession implements GatedTransmission.Sender {
   /** The device that the token names, or else the cursor. Null if neither does. */
   private final @Nullable String authenticatedDevice;
 
+  /** The session ends when a restore replaces it. */
+  private final HistoryRecord history;
+
   private final boolean isFollowing;
   private final Runnable waiter = this::advance;
   private StartPosition position;
@@ -102,6 +107,7 @@ final class PullSession implements GatedTransmission.Sender {
             ? cursor.device()
             : reader.device();
     teamName = pull.request().team();
+    history = context.view.getHistory();
     this.balancer = balancer;
     readerKey = new ReaderBalancer.ReaderKey(teamName, reader.user(), reader.device());
     backlogEntry = balancer.backlog.new Entry(this);
@@ -293,7 +299,9 @@ final class PullSession implements GatedTransmission.Sender {
         PageFrame.of(
             FrameCodec.encodePageEnd(
                 context.cursors.encode(
-                    cursor.withDevice(authenticatedDevice), teamName, reader.user()),
+                    cursor.withIssuer(history.getId(), authenticatedDevice),
+                    teamName,
+                    reader.user()),
                 hasMore)));
   }
 
@@ -340,6 +348,10 @@ final class PullSession implements GatedTransmission.Sender {
   /** Returns the team if the pull can continue, and otherwise ends the pull. */
   private @Nullable Team checkAccess() {
     if (!pull.channel().isOpen()) {
+      return null;
+    }
+    if (history.isClosed() || !history.equals(context.view.getHistory())) {
+      pull.fail(HistoryRecord.createClosedError());
       return null;
     }
     if (!replica.isServing(state)) {

@@ -32,12 +32,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -378,10 +376,10 @@ final class PushJob {
     if (isRejected && !queue.isEntryCurrent) {
       return true;
     }
-    Set<String> teams =
+    Map<String, Boolean> teams =
         isRejected || (patient != null && patient.isAwaitingAdmission())
-            ? listCreationTeams(queue)
-            : Set.of();
+            ? listAdmissionTeams(queue)
+            : Map.of();
     if (teams.isEmpty()) {
       followRoute(queue, route);
       return true;
@@ -389,10 +387,13 @@ final class PushJob {
     List<PatientQueue> queues = List.of(queue);
     continueWith(
         queues,
-        Futures.callAll(teams, context.view::resolveTeam),
+        Futures.callAll(teams.keySet(), context.view::resolveTeam),
         found -> {
           for (TeamRef team : found.stream().flatMap(Optional::stream).toList()) {
-            AccessOperation admission = WriteRoute.selectAdmission(caller, patient, user, team);
+            AccessOperation admission =
+                teams.getOrDefault(team.name(), false)
+                    ? WriteRoute.selectAdmission(caller, patient, user, team)
+                    : WriteRoute.selectAdmissionRequest(caller, patient, user, team);
             if (admission != null) {
               queue.route = WriteRoute.createDirectRoute(caller, team);
               admitPatient(queue, admission);
@@ -424,13 +425,17 @@ final class PushJob {
     continueWith(queues, outcome, _ -> dispatch(queues));
   }
 
-  /** Returns the teams in which any mutation of {@code queue} asks to create the patient. */
-  private Set<String> listCreationTeams(PatientQueue queue) {
-    Set<String> teams = new LinkedHashSet<>();
+  /**
+   * Returns the teams in which a mutation of {@code queue} asks to create the patient, with true,
+   * and those in which it had the patient before a restore.
+   */
+  private Map<String, Boolean> listAdmissionTeams(PatientQueue queue) {
+    Map<String, Boolean> teams = new LinkedHashMap<>();
     for (int index = queue.headIndex; index >= 0; index = nextIndexes[index]) {
-      String team = mutations.get(index).team();
-      if (team != null && mutations.get(index).createPatient()) {
-        teams.add(team);
+      Mutation mutation = mutations.get(index);
+      String team = mutation.team();
+      if (team != null && (mutation.createPatient() || mutation.recovery() != null)) {
+        teams.merge(team, mutation.createPatient(), Boolean::logicalOr);
       }
     }
     return teams;

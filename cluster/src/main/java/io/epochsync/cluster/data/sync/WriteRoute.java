@@ -58,6 +58,15 @@ sealed interface WriteRoute {
     if ((patient == null || patient.isAwaitingAdmission()) && mayUseTeam(caller, user, team)) {
       return AccessOperation.CreatePatient.createEmpty(team);
     }
+    return selectAdmissionRequest(caller, patient, user, team);
+  }
+
+  /**
+   * Returns what the directory must do before a write that its author made in {@code team} can be
+   * held, or null if nothing.
+   */
+  static @Nullable AccessOperation selectAdmissionRequest(
+      Caller caller, @Nullable PatientEntry patient, UserEntry user, TeamRef team) {
     return (patient == null || !hasEverHadAccess(caller, patient, user))
             && (user.teams().contains(team) || user.formerTeams().contains(team))
         ? new AccessOperation.RequestAdmission(team)

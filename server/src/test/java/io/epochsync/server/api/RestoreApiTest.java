@@ -1,0 +1,180 @@
+package io.epochsync.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.core.testing.Conditions;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The rules after a restore from a copy of the disk. */
+class RestoreApiTest {
+  private static final String HISTORY_HEADER = "Epochsync-History";
+  private static final String VISIT = "{'op':'create','record':'visit','set':{'note':'visited'}}";
+
+  private final Path backup;
+  private final TestNode node;
+  private final TestPatient patient;
+
+  /** Copies the disk while the patient has version 1. */
+  RestoreApiTest(@TempDir Path directory) throws Exception {
+    backup = directory.resolve("backup");
+    node = new TestNode(directory);
+    patient = new TestPatient(node);
+    patient.importChart();
+    writeNote("archived");
+    node.restartNode(
+        data -> {
+          try (Stream<Path> files = Files.walk(data)) {
+            for (Path file : files.toList()) {
+              Files.copy(file, backup.resolve(data.relativize(file)));
+            }
+          }
+        },
+        Map.of());
+  }
+
+  @AfterEach
+  void stopNode() {
+    node.close();
+  }
+
+  @Test
+  void clusterRefusesTabletsFromItsStartUntilItIsOpened() throws Exception {
+    restoreDisk(Map.of("restoreName", "drill"));
+    assertThat(sendAsNurse("GET /v1/teams", "", Map.of()).statusCode()).isEqualTo(503);
+    Conditions.waitUntil("the restore is declared", () -> readStatus().get("isClosed").asBoolean());
+    for (String call :
+        List.of(
+            "POST /v1/teams/" + patient.id + "/pull", "POST /v1/writes/status", "POST /v1/push")) {
+      String body =
+          call.endsWith("push")
+              ? formatPush(patient.formatMutation("k", "", VISIT))
+              : call.endsWith("status") ? "{'writes':[]}" : "";
+      assertThat(sendAsNurse(call, body, Map.of(HISTORY_HEADER, "0")).statusCode())
+          .as(call)
+          .isEqualTo(503);
+    }
+    assertThat(
+            node.callAsAdmin("POST /v1/admin/cluster/restores", "{'name':'drill'}")
+                .get("reason")
+                .asText())
+        .isEqualTo("already_declared");
+
+    node.callAsAdmin("POST /v1/admin/cluster/open", "");
+    node.restartNode(_ -> {}, Map.of("restoreName", "drill"));
+    Conditions.waitUntil(
+        "tablets are served", () -> sendAsNurse("GET /v1/teams", "", Map.of()).statusCode() == 200);
+
+    String history = readStatus().get("history").asText();
+    String push = formatPush(patient.formatMutation("k", "", VISIT));
+    HttpResponse<String> refusal = sendAsNurse("POST /v1/push", push, Map.of(HISTORY_HEADER, "0"));
+    assertThat(refusal.body()).contains("history_changed");
+    assertThat(refusal.headers().firstValue(HISTORY_HEADER)).contains(history);
+    assertThat(sendAsNurse("POST /v1/push", push, Map.of(HISTORY_HEADER, history)).body())
+        .contains("\"duplicate\":false");
+  }
+
+  @Test
+  void undeclaredRestoreHoldsOnlyWritesOnALostBase() throws Exception {
+    writeNote("lost");
+    String cursor = patient.pullTeam().get("cursor").asText();
+    restoreDisk(Map.of());
+    writeNote("reissued");
+
+    assertThat(
+            pushWithHistory(
+                cursor, patient.formatMutation("a", "'history':0,'baseVersion':2,", VISIT)))
+        .contains("base_lost");
+    assertThat(
+            pushWithHistory(
+                cursor,
+                patient.formatMutation("b", "'history':0,'baseVersion':1,'after':[],", VISIT)))
+        .contains("applied");
+  }
+
+  @Test
+  void replayIsHeldIfItIsUnconfirmedOrItsPatientIsLost() throws Exception {
+    patient.push("nurse", "known", "", VISIT);
+    assertThat(patient.push("nurse", "known", "'needsReview':true,", VISIT).get("status").asText())
+        .isEqualTo("applied");
+    String cursor = patient.pullTeam().get("cursor").asText();
+    restoreDisk(Map.of());
+
+    assertThat(patient.push("nurse", "known", "'needsReview':true,", VISIT).get("reason").asText())
+        .isEqualTo("unconfirmed_replay");
+    assertThat(pushWithHistory(cursor, formatVisit("lost-patient", "k", ""))).contains("\"held\"");
+  }
+
+  @Test
+  void purgeOfLostDataBlocksItsReplay() throws Exception {
+    String cursor = patient.pullTeam().get("cursor").asText();
+    restoreDisk(Map.of());
+    String purge = "{'scope':'patient','patient':'purged'}";
+    assertThat(
+            node.sendRequest("POST /v1/admin/purges", purge, node.createAdminToken("admin"))
+                .statusCode())
+        .isEqualTo(404);
+
+    node.callAsAdmin("POST /v1/admin/cluster/restores", "{'name':'drill'}");
+    node.callAsAdmin("POST /v1/admin/purges", purge);
+    node.callAsAdmin(
+        "POST /v1/admin/purges", "{'scope':'records','patient':'admitted','records':['visit']}");
+    patient.purge("'scope':'write','key':'discarded'");
+    node.callAsAdmin("POST /v1/admin/cluster/open", "");
+
+    assertThat(pushWithHistory(cursor, formatVisit("purged", "k", ""))).contains("\"purged\"");
+    assertThat(pushWithHistory(cursor, formatVisit("admitted", "k", "'createPatient':true,")))
+        .contains("\"purged\"");
+    assertThat(
+            patient.push("nurse", "discarded", "'needsReview':true,", VISIT).get("reason").asText())
+        .isEqualTo("write_purged");
+  }
+
+  private void restoreDisk(Map<String, Object> clusterSettings) throws Exception {
+    node.restartNode(
+        data -> {
+          Files.move(data, backup.resolveSibling("lost"));
+          Files.move(backup, data);
+        },
+        clusterSettings);
+  }
+
+  private void writeNote(String note) throws Exception {
+    patient.push(
+        "colleague", note, "", "{'op':'update','record':'chart','set':{'note':'" + note + "'}}");
+  }
+
+  private JsonNode readStatus() throws Exception {
+    return node.callAsAdmin("GET /v1/admin/cluster", "");
+  }
+
+  private String formatVisit(String patientId, String key, String members) {
+    return "{'key':'%s','patient':'%s','team':'%s','history':0,'baseVersion':0,%s'operations':[%s]}"
+        .formatted(key, patientId, patient.id, members, VISIT);
+  }
+
+  private String pushWithHistory(String cursor, String mutation) throws Exception {
+    String body =
+        "{'histories':[{'team':'%s','cursor':'%s'}],'mutations':[%s]}"
+            .formatted(patient.id, cursor, mutation);
+    return sendAsNurse("POST /v1/push", body, Map.of()).body();
+  }
+
+  private HttpResponse<String> sendAsNurse(String call, String body, Map<String, String> headers)
+      throws Exception {
+    return node.sendRequest(
+        call, body, node.createDeviceToken(patient.id + "-nurse", "tablet"), headers);
+  }
+
+  private static String formatPush(String mutation) {
+    return "{'mutations':[" + mutation + "]}";
+  }
+}
