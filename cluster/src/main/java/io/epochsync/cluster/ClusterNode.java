@@ -1,5 +1,7 @@
 package io.epochsync.cluster;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
@@ -13,7 +15,6 @@ import io.epochsync.cluster.control.discovery.ClusterFormation;
 import io.epochsync.cluster.control.discovery.Discovery;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.StateCache;
-import io.epochsync.consensus.raft.MicroRaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ApiException;
@@ -23,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node of a cluster: its control plane, Raft host and data plane. Any thread may call any
- * method.
+ * One node of a cluster: its control plane, and the Raft host and data plane of each shard. Any
+ * thread may call any method.
  *
  * <p>A node loads its cached cluster state, joins a cluster if it has none, recovers its log, and
  * then opens its replicas. Until then the getters of its services throw {@link ApiException} with
@@ -49,7 +50,7 @@ public final class ClusterNode {
     this.config = config;
     this.runtime = runtime;
     this.dataPlaneFactory = dataPlaneFactory;
-    loop = runtime.loop();
+    loop = runtime.getMainLoop();
     readiness = new ReadinessMonitor(loop, config.nodeId());
   }
 
@@ -77,9 +78,10 @@ public final class ClusterNode {
   }
 
   public CompletableFuture<NodeStatistics> collectStatistics() {
-    return CompletableFuture.supplyAsync(
-        () -> joinedNode == null ? NodeStatistics.EMPTY : joinedNode.collectStatistics(),
-        loop::execute);
+    JoinedNode node = joinedNode;
+    return node == null
+        ? completedFuture(NodeStatistics.EMPTY)
+        : completedFuture(node).thenComposeAsync(JoinedNode::collectStatistics, loop::execute);
   }
 
   /** Returns the base URLs of the cluster's nodes, or none before this node has joined. */
@@ -184,24 +186,19 @@ public final class ClusterNode {
     Futures.continueOnLoop(
         loop,
         joining,
-        _ -> openHost(new JoinedNode.Context(config, runtime, cache, discovery, readiness)),
+        _ ->
+            openHost(
+                new JoinedNode.Context(
+                    config, runtime, cache, discovery, readiness, dataPlaneFactory)),
         _ -> stopCompletion.complete(null));
   }
 
   private void openHost(JoinedNode.Context context) {
     readiness.reportWaiting("the node is reading its write-ahead log");
-    long clusterId = context.cache().getState().getSettings().clusterId();
     Futures.continueOnLoop(
         loop,
-        MicroRaftHost.open(
-            loop,
-            runtime.disk(),
-            runtime.network(),
-            config.consensus(),
-            clusterId,
-            config.nodeId()),
-        host -> {
-          JoinedNode node = new JoinedNode(context, host, dataPlaneFactory);
+        JoinedNode.open(context),
+        node -> {
           joinedNode = node;
           node.start();
           Futures.continueOnLoop(

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's cached copy of the controller's state. It stays usable while the controller is down.
+ * One shard's cached copy of the controller's state. It stays usable while the controller is down.
  * All methods and futures run on the event loop; futures fail with {@link UnavailableException}.
  */
 public interface ClusterView {
@@ -45,7 +45,7 @@ public interface ClusterView {
   /** Returns the base URL at which clients reach {@code node}. */
   String getClientUrl(int node);
 
-  /** Returns the team from the cache, or null. */
+  /** Returns the team from the cache, or null. Any thread may call this method. */
   @Nullable TeamRef findCachedTeam(String team);
 
   /**

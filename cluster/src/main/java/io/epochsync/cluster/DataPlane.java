@@ -8,6 +8,7 @@ import io.epochsync.cluster.api.SyncService;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.ReplicatedStateMachine;
+import io.epochsync.core.store.CorruptStoreException;
 import io.epochsync.core.store.Store;
 import io.epochsync.protocol.MalformedDataException;
 import java.util.List;
@@ -16,11 +17,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything on a node that serves teams and patients. The node's control plane tells it which
- * partitions the node holds. All methods run on the event loop unless they say otherwise.
+ * Everything on one shard that serves teams and patients. The control plane tells it which
+ * partitions it holds. All methods run on the shard's loop unless they say otherwise. Its services
+ * serve all partitions.
  */
 public interface DataPlane {
-  /** Creates the data plane of a node that has joined a cluster. */
+  /**
+   * Creates the data plane of each shard of a node that has joined a cluster, on that shard's loop.
+   */
   interface Factory {
     DataPlane createDataPlane(RaftHost host, ClusterView view);
   }

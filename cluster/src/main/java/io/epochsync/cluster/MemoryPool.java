@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a part of the heap, and the cache outside it, among a node's caches, buffers and queues.
@@ -21,6 +22,8 @@ public final class MemoryPool {
   private final long totalBytes;
   private final Map<MemoryGrant, Long> grantedBytes = new EnumMap<>(MemoryGrant.class);
   private final List<UsageSource> sources = new CopyOnWriteArrayList<>();
+  private final List<MemoryPool> slices = new CopyOnWriteArrayList<>();
+  private final @Nullable MemoryPool parent;
   private volatile Map<MemoryGrant, Long> usedBytes = Map.of();
 
   private record UsageSource(MemoryGrant grant, LongSupplier byteCount) {}
@@ -30,6 +33,7 @@ public final class MemoryPool {
    * gets the remainder, which is negative if the overrides do not fit.
    */
   public MemoryPool(long heapBytes, Map<MemoryGrant, Long> overrides) {
+    parent = null;
     totalBytes = heapBytes * HEAP_PERCENT / 100;
     long remainingBytes = totalBytes;
     grantedBytes.put(
@@ -41,6 +45,23 @@ public final class MemoryPool {
       remainingBytes -= byteCount;
     }
     grantedBytes.merge(MemoryGrant.BLOCKS, remainingBytes, Long::sum);
+  }
+
+  private MemoryPool(MemoryPool parent, int sliceCount) {
+    this.parent = parent;
+    totalBytes = parent.totalBytes / sliceCount;
+    parent.grantedBytes.forEach(
+        (grant, byteCount) -> grantedBytes.put(grant, byteCount / sliceCount));
+  }
+
+  /**
+   * Returns the pool of one of {@code sliceCount} shards, with an equal part of each grant. The
+   * consumers that remain in this pool must be thread-safe.
+   */
+  public MemoryPool createSlice(int sliceCount) {
+    MemoryPool slice = new MemoryPool(this, sliceCount);
+    slices.add(slice);
+    return slice;
   }
 
   public static long getDefaultCacheBytes(long heapBytes) {
@@ -58,7 +79,8 @@ public final class MemoryPool {
 
   /** Returns the usage of {@code grant} at the latest {@link #sampleUsage}. */
   public long getUsedBytes(MemoryGrant grant) {
-    return usedBytes.getOrDefault(grant, 0L);
+    return usedBytes.getOrDefault(grant, 0L)
+        + slices.stream().mapToLong(slice -> slice.getUsedBytes(grant)).sum();
   }
 
   /** Adds {@code byteCount}, which is called on the event loop, to the usage of {@code grant}. */
@@ -71,16 +93,23 @@ public final class MemoryPool {
     Map<MemoryGrant, Long> sample = new EnumMap<>(MemoryGrant.class);
     sources.forEach(source -> sample.merge(source.grant, source.byteCount.getAsLong(), Long::sum));
     usedBytes = sample;
+    if (parent != null) {
+      parent.sampleUsage();
+    }
   }
 
   /** Returns what the other consumers leave for {@link MemoryGrant#BLOCKS}; it can be negative. */
   public long getSpareBytes() {
     return totalBytes
-        - usedBytes.entrySet().stream()
-            .filter(
-                usage ->
-                    usage.getKey() != MemoryGrant.BLOCKS && usage.getKey() != MemoryGrant.CACHE)
-            .mapToLong(Map.Entry::getValue)
-            .sum();
+        - sumOtherBytes()
+        - (parent == null ? 0 : parent.sumOtherBytes() / parent.slices.size());
+  }
+
+  private long sumOtherBytes() {
+    return usedBytes.entrySet().stream()
+        .filter(
+            usage -> usage.getKey() != MemoryGrant.BLOCKS && usage.getKey() != MemoryGrant.CACHE)
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 }

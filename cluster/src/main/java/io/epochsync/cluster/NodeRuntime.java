@@ -6,23 +6,34 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Network;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.store.StoreProvider;
+import java.util.List;
 
 /**
- * The thread, clocks, files and sockets of one node. Their creator closes them after {@link
+ * The threads, clocks, files and sockets of one node. Their creator closes them after {@link
  * ClusterNode#stop}.
  *
+ * @param loops the loop of each shard, the main one first
  * @param disk the directory of the write-ahead log and of the cached cluster view
  * @param network listening, but not started
  * @param supportedLevels the feature levels at which the node can run
  */
 public record NodeRuntime(
-    EventLoop loop, Disk disk, Network network, StoreProvider stores, LevelRange supportedLevels) {
+    List<? extends EventLoop> loops,
+    Disk disk,
+    Network network,
+    StoreProvider stores,
+    LevelRange supportedLevels) {
 
   /** The feature levels at which this release runs. It also replays the entries of lower ones. */
   public static final LevelRange RELEASE_LEVELS =
       new LevelRange(FeatureLevel.LATEST, FeatureLevel.LATEST);
 
-  public NodeRuntime(EventLoop loop, Disk disk, Network network, StoreProvider stores) {
-    this(loop, disk, network, stores, RELEASE_LEVELS);
+  public NodeRuntime(
+      List<? extends EventLoop> loops, Disk disk, Network network, StoreProvider stores) {
+    this(loops, disk, network, stores, RELEASE_LEVELS);
+  }
+
+  public EventLoop getMainLoop() {
+    return loops.getFirst();
   }
 }

@@ -1,6 +1,7 @@
 package io.epochsync.cluster;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The condition of one node's replicas, for metrics.
@@ -24,4 +25,18 @@ public record NodeStatistics(
     List<QueueStatistics> queues) {
   /** The statistics of a node that has not joined a cluster. */
   public static final NodeStatistics EMPTY = new NodeStatistics(0, 0, 0, 0, 0, 0, List.of());
+
+  /** Returns the statistics of two shards together. Both have the same queues. */
+  public NodeStatistics combineWith(NodeStatistics other) {
+    return new NodeStatistics(
+        voterCount + other.voterCount,
+        waitingVoterCount + other.waitingVoterCount,
+        stoppedReplicaCount + other.stoppedReplicaCount,
+        digestMismatchCount + other.digestMismatchCount,
+        Math.max(oldestUnerasedPurgeAgeMillis, other.oldestUnerasedPurgeAgeMillis),
+        movedReaderCount + other.movedReaderCount,
+        IntStream.range(0, queues.size())
+            .mapToObj(index -> queues.get(index).combineWith(other.queues.get(index)))
+            .toList());
+  }
 }

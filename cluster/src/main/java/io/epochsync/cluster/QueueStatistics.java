@@ -12,4 +12,14 @@ public record QueueStatistics(
     long runningWeight,
     long queuedWeight,
     long waitMillis,
-    long refusedCount) {}
+    long refusedCount) {
+  QueueStatistics combineWith(QueueStatistics other) {
+    return new QueueStatistics(
+        name,
+        window + other.window,
+        runningWeight + other.runningWeight,
+        queuedWeight + other.queuedWeight,
+        Math.max(waitMillis, other.waitMillis),
+        refusedCount + other.refusedCount);
+  }
+}

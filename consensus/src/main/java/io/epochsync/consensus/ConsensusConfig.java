@@ -33,6 +33,8 @@ public record ConsensusConfig(
       new ConsensusConfig(
           200, 1_000, 32 << 20, 256L << 20, 750_000, 12, 1_024, 256L << 20, 100L << 20, 128 << 20);
 
+  private static final long MIN_ENTRY_CACHE_BYTES = 1_024;
+
   public ConsensusConfig {
     requireAtLeast("heartbeatMillis", heartbeatMillis, 10);
     requireAtLeast("electionTimeoutMillis", electionTimeoutMillis, 3 * heartbeatMillis);
@@ -43,7 +45,7 @@ public record ConsensusConfig(
     requireAtLeast("snapshotInterval", snapshotInterval, 10);
     requireAtLeast("minFreeDiskBytes", minFreeDiskBytes, 0);
     requireAtLeast("snapshotBytesPerSecond", snapshotBytesPerSecond, 1_024);
-    requireAtLeast("entryCacheBytes", entryCacheBytes, 1_024);
+    requireAtLeast("entryCacheBytes", entryCacheBytes, MIN_ENTRY_CACHE_BYTES);
   }
 
   public ConsensusConfig withResourceLimits(long snapshotBytesPerSecond, long entryCacheBytes) {
@@ -58,6 +60,12 @@ public record ConsensusConfig(
         minFreeDiskBytes,
         snapshotBytesPerSecond,
         entryCacheBytes);
+  }
+
+  /** Returns the settings of one shard, which has an equal part of {@code entryCacheBytes}. */
+  public ConsensusConfig divideAmongShards(int shardCount) {
+    return withResourceLimits(
+        snapshotBytesPerSecond, Math.max(MIN_ENTRY_CACHE_BYTES, entryCacheBytes / shardCount));
   }
 
   private static void requireAtLeast(String name, long value, long minimum) {

@@ -1,9 +1,10 @@
 package io.epochsync.consensus;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Requests between nodes, over the batched connections that Raft uses. A request or its response
+ * Requests between shards, over the batched connections that Raft uses. A request or its response
  * can be lost or delivered twice. All methods and futures run on the event loop.
  */
 public interface PeerRpc {
@@ -12,12 +13,20 @@ public interface PeerRpc {
     CompletableFuture<byte[]> handleRequest(int sourceNode, byte[] request);
   }
 
-  /** Registers the handler of {@code type}. Types below 16 belong to the consensus module. */
+  /**
+   * Registers this shard's handler of {@code type}. Types below 16 belong to the consensus module.
+   */
   void registerHandler(int type, Handler handler);
 
   /**
-   * Sends {@code request} to {@code node}, which may be this node. The future fails with {@link
-   * UnavailableException} after {@code timeoutMillis}, or sooner if the connection fails.
+   * Sends {@code request} to the shard of {@code node} that owns {@code group}, whether or not it
+   * has a replica. That may be this shard. {@link RaftHost#CONTROLLER_GROUP} selects the main
+   * shard. The future fails with {@link UnavailableException} after {@code timeoutMillis}, or
+   * sooner if the connection fails.
    */
-  CompletableFuture<byte[]> call(int node, int type, byte[] request, long timeoutMillis);
+  CompletableFuture<byte[]> call(int node, int group, int type, byte[] request, long timeoutMillis);
+
+  /** As {@link #call}, with the response of every shard of {@code node}. It fails if any does. */
+  CompletableFuture<List<byte[]>> callAllShards(
+      int node, int type, byte[] request, long timeoutMillis);
 }

@@ -1,13 +1,15 @@
 package io.epochsync.consensus;
 
+import io.epochsync.consensus.runtime.Shard;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * All Raft replicas of one node, with their shared write-ahead log and connections. All methods and
- * futures run on the event loop. Every replica starts under the restart guard.
+ * The Raft replicas of one shard. All shards of a node share the write-ahead log and the
+ * connections. All methods and futures run on the shard's loop, and take only its own groups. Every
+ * replica starts under the restart guard.
  */
 public interface RaftHost {
   /** The ID of the controller's group. Partitions use the IDs below it. */
@@ -16,12 +18,14 @@ public interface RaftHost {
   /**
    * The state of the write-ahead log.
    *
-   * @param cachedBytes the size of the entries in memory
+   * @param cachedBytes the size of this shard's entries in memory
    * @param isDiskFull whether the node refuses new entries for lack of space
    * @param isReplaying whether a replica has committed entries to apply from the log's files
    */
   record LogStatus(
       long sizeBytes, long cachedBytes, long syncCount, boolean isDiskFull, boolean isReplaying) {}
+
+  Shard getShard();
 
   PeerRpc getRpc();
 
@@ -81,6 +85,6 @@ public interface RaftHost {
   /** Completes when this node and {@code node} have stored each other's lost nodes. */
   CompletableFuture<Void> exchangeLostNodes(int node);
 
-  /** Stops all replicas and closes the log. */
+  /** Stops this shard's replicas. The last shard closes the log. */
   CompletableFuture<Void> close();
 }

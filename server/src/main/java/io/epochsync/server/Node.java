@@ -7,7 +7,7 @@ import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.control.StartupCheck;
 import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.NodeDataPlane;
+import io.epochsync.cluster.data.DataPlanes;
 import io.epochsync.consensus.netty.NettyEventLoop;
 import io.epochsync.consensus.netty.NettyNetwork;
 import io.epochsync.consensus.netty.PeerProbe;
@@ -33,6 +33,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -124,7 +125,7 @@ public final class Node implements AutoCloseable {
             clusterConfig,
             runtime,
             createsCluster,
-            (host, view) -> new NodeDataPlane(runtime.loop(), host, view, dataConfig));
+            new DataPlanes(runtime.getMainLoop()::getMonotonicMillis, dataConfig));
     if (config.cluster().restoreName() != null) {
       clusterNode.declareRestore(config.cluster().restoreName());
     }
@@ -188,15 +189,24 @@ public final class Node implements AutoCloseable {
             config.cluster().replicas() > 1
                 ? RocksStoreProvider.openOrReplace(storeDirectory)
                 : RocksStoreProvider.open(storeDirectory));
-    NettyEventLoop loop = new NettyEventLoop(config.threads().getWorkerCount(), this::haltProcess);
-    addResource(loop);
+    List<NettyEventLoop> loops =
+        NettyEventLoop.startAll(
+            config.threads().getShardCount(), config.threads().getWorkerCount(), this::haltProcess);
+    loops.forEach(this::addResource);
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    schedulePeriodically(() -> loop.setCpuLoad(system.getCpuLoad()));
+    schedulePeriodically(
+        () -> {
+          double cpuLoad = system.getCpuLoad();
+          loops.forEach(loop -> loop.setCpuLoad(cpuLoad));
+        });
     NettyNetwork network =
         NettyNetwork.bind(
-            loop, config.peer().listen().toSocketAddress(), tls, NodeRuntime.RELEASE_LEVELS);
+            loops.getFirst(),
+            config.peer().listen().toSocketAddress(),
+            tls,
+            NodeRuntime.RELEASE_LEVELS);
     addResource(network);
-    return new NodeRuntime(loop, disk, network, stores);
+    return new NodeRuntime(loops, disk, network, stores);
   }
 
   private void startHttpServer(

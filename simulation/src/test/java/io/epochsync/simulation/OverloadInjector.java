@@ -1,5 +1,6 @@
 package io.epochsync.simulation;
 
+import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.consensus.simulated.SimulatedEventLoop;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
@@ -42,23 +43,33 @@ final class OverloadInjector {
     }
   }
 
-  /** Occupies the window with a push that has no mutations and takes {@code durationMillis}. */
+  /**
+   * Occupies each shard's window with a push that has no mutations and takes {@code
+   * durationMillis}.
+   */
   static void overloadNode(
       SimulatedCluster cluster, SimulatedNode node, long durationMillis, int bulkDelayMicros) {
     SimulatedEventLoop loop = node.getMachine().getLoop();
-    cluster.callNode(
-        node,
-        process ->
-            process
-                .getSyncService()
+    for (int index = 0; index < loop.getShardLoops().size(); index++) {
+      int shardIndex = index;
+      cluster.callNode(
+          node,
+          process -> {
+            RequestDeadline deadline = process.getSyncService().createPushDeadline(() -> false);
+            return node.getShardService(shardIndex)
                 .admitBulkPush(
+                    null,
                     BODY_BYTES,
-                    process.getSyncService().createPushDeadline(() -> false),
+                    deadline,
                     () -> {
                       loop.setBulkDelayMicros(bulkDelayMicros);
                       CompletableFuture<Void> end = new CompletableFuture<>();
-                      loop.schedule(durationMillis, () -> end.complete(null));
+                      loop.getShardLoops()
+                          .get(shardIndex)
+                          .schedule(durationMillis, () -> end.complete(null));
                       return end.thenRun(() -> loop.setBulkDelayMicros(0));
-                    }));
+                    });
+          });
+    }
   }
 }

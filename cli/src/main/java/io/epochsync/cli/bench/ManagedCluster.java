@@ -18,10 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -54,6 +56,12 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
         paramLabel = "N",
         description = "Replicas of each partition: 3, or 1 with fewer than 3 nodes.")
     @Nullable Integer replicaCount;
+
+    @Option(
+        names = "--shards",
+        paramLabel = "N",
+        description = "State threads of each server. By default they follow its cores.")
+    int shardCount;
 
     @Option(names = "--tls", description = "Uses TLS for clients and between nodes.")
     boolean usesTls;
@@ -143,8 +151,16 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
     if (workload.faults().stream()
         .anyMatch(fault -> fault.action() == Workload.FaultAction.ISOLATE)) {
       proxy = new PeerProxy(clusterOptions);
-      clusterOptions = clusterOptions.withNodeConfigOverrides(proxy::createConfigOverrides);
     }
+    IntFunction<Map<String, ?>> proxyOverrides =
+        proxy == null ? _ -> Map.of() : proxy::createConfigOverrides;
+    clusterOptions =
+        clusterOptions.withNodeConfigOverrides(
+            node -> {
+              Map<String, Object> overrides = new HashMap<>(proxyOverrides.apply(node));
+              overrides.put("threads", Map.of("shards", options.shardCount));
+              return overrides;
+            });
     progressOutput.printf("starting %d nodes in %s%n", options.nodeCount, directory).flush();
     return new ManagedCluster(
         options,

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls of tablets. Any thread may call them, with identifiers that are already validated.
@@ -46,9 +47,14 @@ public interface SyncService {
    * Starts {@code parse}, which must not block, when the node has capacity for a bulk push whose
    * request has {@code bodyBytes}. A parsed push is hundreds of objects that the collector would
    * copy while it waits.
+   *
+   * @param team probably that of the first mutation. It only selects the shard that waits.
    */
   <T> CompletableFuture<T> admitBulkPush(
-      int bodyBytes, RequestDeadline deadline, Supplier<CompletableFuture<T>> parse);
+      @Nullable String team,
+      int bodyBytes,
+      RequestDeadline deadline,
+      Supplier<CompletableFuture<T>> parse);
 
   /** Sends {@link GatedResponse.Frames} to {@code channel}, or fails it. */
   void pull(Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel);

@@ -24,6 +24,8 @@ record CacheBroadcast(RaftHost host, StateCache cache, ControllerClient controll
                 controller
                     .synchronizeCache()
                     .thenCompose(_ -> cache.saveFile())
+                    // Each shard applies the change before it answers.
+                    .thenCompose(_ -> host.getShard().queryAllShards(index -> index))
                     .thenApply(_ -> NO_BYTES));
   }
 
@@ -39,7 +41,12 @@ record CacheBroadcast(RaftHost host, StateCache cache, ControllerClient controll
         nodes,
         node ->
             host.getRpc()
-                .call(node, RpcTypes.SYNCHRONIZE_CACHE, NO_BYTES, TIMEOUT_MILLIS)
+                .call(
+                    node,
+                    RaftHost.CONTROLLER_GROUP,
+                    RpcTypes.SYNCHRONIZE_CACHE,
+                    NO_BYTES,
+                    TIMEOUT_MILLIS)
                 .exceptionallyCompose(
                     _ ->
                         Failures.createUnavailable(

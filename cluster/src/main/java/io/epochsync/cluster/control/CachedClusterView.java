@@ -12,11 +12,11 @@ import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Placement;
-import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.control.state.ShardStateCache;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.Succession;
-import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.core.cursor.CursorKey;
 import io.epochsync.core.model.TeamRef;
 import java.util.Arrays;
@@ -24,9 +24,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers from the {@link StateCache}, and asks the controller only about uncached teams. */
+/** Answers from the {@link ShardStateCache}, and asks the controller only about uncached teams. */
 final class CachedClusterView implements ClusterView {
   /** The result of {@link #getReplicaNodes}, and the inputs for which it is valid. */
   private record Route(long topologyVersion, int leaderNode, List<Integer> nodes) {}
@@ -34,20 +35,23 @@ final class CachedClusterView implements ClusterView {
   private final int localNode;
   private final ClusterState state;
   private final ReplicaManager replicas;
-  private final ControllerClient controller;
+  private final Supplier<CompletableFuture<Void>> synchronizer;
   private final RequestBatcher lookups;
   private final RequestBatcher creations;
   private final int[] leaderHints;
   private final @Nullable Route[] routes;
 
   CachedClusterView(
-      EventLoop loop, StateCache cache, ControllerClient controller, ReplicaManager replicas) {
+      Shard shard, ShardStateCache cache, ControllerClient controller, ReplicaManager replicas) {
     this.replicas = replicas;
-    this.controller = controller;
+    synchronizer = () -> shard.callShard(Shard.MAIN_INDEX, controller::synchronizeCache);
     localNode = cache.getLocalNode();
     state = cache.getState();
-    lookups = new RequestBatcher(loop, _ -> controller.synchronizeCache());
-    creations = new RequestBatcher(loop, controller::createTeams);
+    lookups = new RequestBatcher(shard.getLoop(), _ -> synchronizer.get());
+    creations =
+        new RequestBatcher(
+            shard.getLoop(),
+            teams -> shard.callShard(Shard.MAIN_INDEX, () -> controller.createTeams(teams)));
     leaderHints = new int[state.getSettings().partitionCount()];
     Arrays.fill(leaderHints, RaftGroup.NO_LEADER);
     routes = new Route[leaderHints.length];
@@ -134,7 +138,7 @@ final class CachedClusterView implements ClusterView {
 
   @Override
   public CompletableFuture<Void> synchronize() {
-    return controller.synchronizeCache();
+    return synchronizer.get();
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.epochsync.cluster.control;
 
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.control.discovery.Discovery;
-import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.HeartbeatResponse;
 import io.epochsync.cluster.control.rpc.LeaderTable;
@@ -28,11 +27,7 @@ final class HeartbeatSender {
 
   /** The parts of the node that a heartbeat reads and updates. */
   record Components(
-      StateCache cache,
-      ControllerClient controller,
-      Discovery discovery,
-      ReplicaManager replicas,
-      CachedClusterView view) {}
+      StateCache cache, ControllerClient controller, Discovery discovery, JoinedShards shards) {}
 
   private final ClusterNodeConfig config;
   private final EventLoop loop;
@@ -57,14 +52,26 @@ final class HeartbeatSender {
     sendHeartbeat();
   }
 
+  /**
+   * Every shard has the reported version, because the request for its reports follows the changes.
+   */
   private void sendHeartbeat() {
-    NodeReport report =
-        new NodeReport(
-            NodeDescriptor.fromConfig(config),
-            node.cache().getSupportedLevels(),
-            isStopping,
-            node.cache().getDurableVersion(),
-            node.replicas().createReports());
+    long durableVersion = node.cache().getDurableVersion();
+    Futures.onComplete(
+        loop,
+        node.shards().createReports(),
+        replicas ->
+            sendReport(
+                new NodeReport(
+                    NodeDescriptor.fromConfig(config),
+                    node.cache().getSupportedLevels(),
+                    isStopping,
+                    durableVersion,
+                    replicas)),
+        loop::halt);
+  }
+
+  private void sendReport(NodeReport report) {
     Futures.continueOnLoop(
         loop,
         node.controller().sendHeartbeat(report, leaderTableChecksum),
@@ -80,10 +87,8 @@ final class HeartbeatSender {
     LeaderTable table = response.leaderTable();
     if (table != null) {
       leaderTableChecksum = table.checksum();
-      node.view().updateLeaderHints(table);
     }
-    node.replicas().acknowledgeReports(report.replicas());
-    response.transfers().forEach(node.replicas()::transferLeadership);
+    node.shards().sendToAll(shard -> shard.applyHeartbeatResponse(report, response));
     scheduleHeartbeat(config.control().heartbeatMillis());
   }
 

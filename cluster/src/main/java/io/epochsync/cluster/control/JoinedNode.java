@@ -8,31 +8,34 @@ import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.controller.ControllerHost;
 import io.epochsync.cluster.control.discovery.Discovery;
-import io.epochsync.cluster.control.replica.LeadershipHandover;
-import io.epochsync.cluster.control.replica.PartitionStorage;
 import io.epochsync.cluster.control.replica.ReplicaManager;
-import io.epochsync.cluster.control.replica.ReplicaStorage;
 import io.epochsync.cluster.control.rpc.ControllerClient;
+import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.Placement;
+import io.epochsync.cluster.control.state.ShardStateCache;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.raft.RaftHosts;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Shard;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
-/** Connects the components of a node that belongs to a cluster. Runs on the event loop. */
+/** Connects the components of a node that belongs to a cluster. Runs on the main shard's loop. */
 public final class JoinedNode {
   private static final int TICKS_PER_HEARTBEAT = 5;
 
   private final ClusterNodeConfig config;
-  private final NodeRuntime runtime;
+  private final EventLoop loop;
   private final StateCache cache;
-  private final RaftHost host;
   private final ReadinessMonitor readiness;
   private final ControllerHost controllerHost;
-  private final ReplicaManager replicas;
-  private final LeadershipHandover handover;
+  private final JoinedShards shards;
   private final HeartbeatSender heartbeats;
-  private final DataPlane dataPlane;
   private final ClusterService clusterService;
   private boolean isStopping;
 
@@ -42,32 +45,52 @@ public final class JoinedNode {
       NodeRuntime runtime,
       StateCache cache,
       Discovery discovery,
-      ReadinessMonitor readiness) {}
+      ReadinessMonitor readiness,
+      DataPlane.Factory dataPlaneFactory) {}
 
-  public JoinedNode(Context context, RaftHost host, DataPlane.Factory dataPlaneFactory) {
-    this.host = host;
+  private JoinedNode(
+      Context context,
+      RaftHost mainHost,
+      ControllerClient controller,
+      ControllerHost controllerHost,
+      JoinedShards shards) {
+    this.controllerHost = controllerHost;
+    this.shards = shards;
     config = context.config();
-    runtime = context.runtime();
+    loop = context.runtime().getMainLoop();
     cache = context.cache();
     readiness = context.readiness();
-    EventLoop loop = runtime.loop();
-    PeerRpc rpc = host.getRpc();
-    ControllerClient controller = new ControllerClient(loop, rpc, cache);
-    context.discovery().startServing(controller);
-    new CacheBroadcast(host, cache, controller).registerHandler();
-    controllerHost = new ControllerHost(loop, runtime.disk(), rpc, cache, config.control());
-    replicas = new ReplicaManager(loop, host, cache, config.control(), this::getStorage);
-    handover = new LeadershipHandover(loop, rpc, replicas);
-    CachedClusterView view = new CachedClusterView(loop, cache, controller, replicas);
-    dataPlane = dataPlaneFactory.createDataPlane(host, view);
     clusterService =
         new NodeClusterService(
-            loop, host, cache, controller, replicas, new PeerMonitor(loop, rpc, view));
+            loop,
+            mainHost,
+            cache,
+            controller,
+            shards,
+            new PeerMonitor(loop, mainHost.getRpc(), shards.getMainShard().getView()));
     heartbeats =
         new HeartbeatSender(
             config,
             loop,
-            new HeartbeatSender.Components(cache, controller, context.discovery(), replicas, view));
+            new HeartbeatSender.Components(cache, controller, context.discovery(), shards));
+  }
+
+  /**
+   * Recovers the write-ahead log and creates the shards. The future fails if the log is unusable.
+   */
+  public static CompletableFuture<JoinedNode> open(Context context) {
+    NodeRuntime runtime = context.runtime();
+    ClusterState state = context.cache().getState();
+    int localNode = context.config().nodeId();
+    Shard main = Shard.createMain(runtime.loops(), sortPartitionsByRole(state, localNode));
+    return RaftHosts.open(
+            main,
+            runtime.disk(),
+            runtime.network(),
+            context.config().consensus(),
+            state.getSettings().clusterId(),
+            localNode)
+        .thenCompose(hosts -> createShards(context, main, hosts));
   }
 
   /** Opens the node's replicas and starts its heartbeats. */
@@ -76,9 +99,9 @@ public final class JoinedNode {
     heartbeats.start();
   }
 
-  /** Any thread may call this method. */
+  /** Returns that of the main shard. Any thread may call this method. */
   public DataPlane getDataPlane() {
-    return dataPlane;
+    return shards.getMainShard().getDataPlane();
   }
 
   /** Any thread may call this method. */
@@ -86,54 +109,83 @@ public final class JoinedNode {
     return clusterService;
   }
 
-  public NodeStatistics collectStatistics() {
-    ReplicaManager.VoterSummary voters = replicas.summarizeVoters();
-    return new NodeStatistics(
-        voters.voterCount(),
-        voters.waitReasons().size(),
-        replicas.countStoppedReplicas(),
-        replicas.countDigestMismatches(),
-        dataPlane.getOldestUnerasedPurgeAgeMillis(),
-        dataPlane.getMovedReaderCount(),
-        dataPlane.collectQueueStatistics());
+  public CompletableFuture<NodeStatistics> collectStatistics() {
+    return shards.queryAll(JoinedShard::collectStatistics, NodeStatistics::combineWith);
   }
 
   /** Hands over leadership, and closes the replicas and the log. Call it once. */
   public CompletableFuture<Void> stop() {
     isStopping = true;
     heartbeats.stop();
-    long timeoutMillis = config.control().handoverTimeoutMillis();
-    long deadlineMillis = runtime.loop().getMonotonicMillis() + timeoutMillis;
-    return handover
-        .transferLeaders(timeoutMillis)
-        .thenCompose(
-            _ ->
-                replicas.saveCheckpoints(
-                    Math.max(0, deadlineMillis - runtime.loop().getMonotonicMillis())))
-        .thenCompose(_ -> replicas.close())
-        .thenCompose(_ -> host.close())
+    return shards
+        .callAll(shard -> shard.stop(config.control().handoverTimeoutMillis()))
         .thenCompose(_ -> CompletableFuture.allOf(cache.close(), controllerHost.close()));
   }
 
-  private ReplicaStorage getStorage(int group) {
-    return group == RaftHost.CONTROLLER_GROUP
-        ? controllerHost
-        : new PartitionStorage(runtime.loop(), runtime.stores(), dataPlane, group);
+  /**
+   * The shards take these in turn, so that each gets an equal part of the node's first leaders, of
+   * its replicas, and of the replicas that it may receive later.
+   */
+  private static List<Integer> sortPartitionsByRole(ClusterState state, int node) {
+    return state.getPartitionPlacements().stream()
+        .sorted(
+            Comparator.comparing((Placement placement) -> placement.findMember(node) == null)
+                .thenComparing(placement -> placement.voters().getFirst().node() != node))
+        .map(Placement::group)
+        .toList();
+  }
+
+  private static CompletableFuture<JoinedNode> createShards(
+      Context context, Shard main, List<RaftHost> hosts) {
+    EventLoop loop = main.getLoop();
+    StateCache cache = context.cache();
+    PeerRpc rpc = hosts.getFirst().getRpc();
+    ControllerClient controller = new ControllerClient(loop, rpc, cache);
+    context.discovery().startServing(controller);
+    new CacheBroadcast(hosts.getFirst(), cache, controller).registerHandler();
+    ControllerHost controllerHost =
+        new ControllerHost(loop, context.runtime().disk(), rpc, cache, context.config().control());
+    List<ShardStateCache> copies =
+        IntStream.range(0, hosts.size())
+            .mapToObj(index -> cache.createShardCopy(main, index))
+            .toList();
+    return main.queryAllShards(
+            index ->
+                new JoinedShard(
+                    context, hosts.get(index), copies.get(index), controller, controllerHost))
+        .thenApply(
+            shards ->
+                new JoinedNode(
+                    context,
+                    hosts.getFirst(),
+                    controller,
+                    controllerHost,
+                    new JoinedShards(main, shards)));
   }
 
   private void runTick() {
+    if (!isStopping) {
+      Futures.onComplete(
+          loop,
+          shards.queryAll(JoinedShard::reconcileReplicas, ReplicaManager.VoterSummary::combineWith),
+          this::finishTick,
+          loop::halt);
+    }
+  }
+
+  private void finishTick(ReplicaManager.VoterSummary voters) {
     if (isStopping) {
       return;
     }
-    replicas.reconcileReplicas();
+    if (cache.getDiskId() != StateCache.NO_DISK_ID && !voters.hasWaitingReplica()) {
+      cache.finishBootstrap();
+    }
     if (cache.getState().getNode(config.nodeId()).mode() == ClusterStatus.NodeMode.REMOVED) {
       readiness.reportWaiting(
           "node " + config.nodeId() + " was removed from the cluster; stop it, or add it again");
     } else {
-      readiness.reportVoters(replicas.summarizeVoters());
+      readiness.reportVoters(voters);
     }
-    runtime
-        .loop()
-        .schedule(config.control().heartbeatMillis() / TICKS_PER_HEARTBEAT, this::runTick);
+    loop.schedule(config.control().heartbeatMillis() / TICKS_PER_HEARTBEAT, this::runTick);
   }
 }

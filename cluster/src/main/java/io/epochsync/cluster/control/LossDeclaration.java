@@ -29,8 +29,10 @@ record LossDeclaration(EventLoop loop, RaftHost host, StateCache cache, int node
     return callReachableNodes(
             peer ->
                 host.getRpc()
-                    .call(peer, RpcTypes.LIST_REPLICAS, new byte[0], INVENTORY_TIMEOUT_MILLIS)
-                    .thenAccept(bytes -> inventories.put(peer, ReplicaInventory.decode(bytes))))
+                    .callAllShards(
+                        peer, RpcTypes.LIST_REPLICAS, new byte[0], INVENTORY_TIMEOUT_MILLIS)
+                    .thenAccept(
+                        responses -> inventories.put(peer, ReplicaInventory.decodeAll(responses))))
         .thenApply(
             _ -> {
               if (inventories.containsKey(node)) {

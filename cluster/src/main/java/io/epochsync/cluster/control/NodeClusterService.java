@@ -9,10 +9,10 @@ import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.api.LossAssessment;
-import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.RecentCalls;
+import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -31,7 +31,7 @@ record NodeClusterService(
     RaftHost host,
     StateCache cache,
     ControllerClient controller,
-    ReplicaManager replicas,
+    JoinedShards shards,
     PeerMonitor peers)
     implements ClusterService {
   @Override
@@ -41,13 +41,13 @@ record NodeClusterService(
         () ->
             controller
                 .getStatus()
-                .handle(
-                    (status, failure) ->
-                        failure == null
-                            ? new StatusBuilder(
-                                    cache.getState(), status.observation(), host.getLostNodes())
-                                .buildStatus(cache.getLocalNode(), true, status.isSettled())
-                            : buildLocalStatus()));
+                .thenApply(
+                    status ->
+                        new StatusBuilder(
+                                cache.getState(), status.observation(), host.getLostNodes())
+                            .buildStatus(cache.getLocalNode(), true, status.isSettled()))
+                .exceptionallyCompose(
+                    _ -> shards.createReports().thenApply(this::buildLocalStatus)));
   }
 
   @Override
@@ -169,14 +169,14 @@ record NodeClusterService(
         });
   }
 
-  private ClusterStatus buildLocalStatus() {
+  private ClusterStatus buildLocalStatus(List<ReplicaReport> replicas) {
     Observation.Node localNode =
         new Observation.Node(
             cache.getLocalNode(),
             ClusterStatus.NodeHealth.UP,
             0,
             cache.getSupportedLevels(),
-            replicas.createReports());
+            replicas);
     return new StatusBuilder(
             cache.getState(), new Observation(List.of(localNode)), host.getLostNodes())
         .buildStatus(cache.getLocalNode(), false, false);

@@ -3,6 +3,7 @@ package io.epochsync.cluster.control;
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -63,7 +64,7 @@ final class PeerMonitor {
     }
 
     void sendProbe() {
-      rpc.call(node, RpcTypes.CHECK_RUNNING, new byte[0], SILENCE_MILLIS)
+      rpc.call(node, RaftHost.CONTROLLER_GROUP, RpcTypes.CHECK_RUNNING, new byte[0], SILENCE_MILLIS)
           .whenComplete((_, failure) -> finishProbe(failure == null));
     }
 

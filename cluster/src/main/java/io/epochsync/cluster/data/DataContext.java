@@ -4,7 +4,7 @@ import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.QueueStatistics;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
-import io.epochsync.cluster.data.erasure.NodeEraser;
+import io.epochsync.cluster.data.erasure.ShardEraser;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.StalledDestinations;
@@ -16,6 +16,7 @@ import io.epochsync.cluster.data.sync.SharedBuilds;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.model.Hashes;
@@ -28,9 +29,10 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** What all partitions and requests of one node share. Owned by the event loop. */
+/** What all partitions and requests of one shard share. Owned by the shard's loop. */
 public final class DataContext {
   private static final long MAX_PUSH_HOLD_MILLIS = 2_000;
   private static final long MAX_HOLD_MILLIS = 500;
@@ -55,6 +57,8 @@ public final class DataContext {
 
   private static final int MAX_WAITING_PAGES = 200_000;
 
+  public final DataPlanes dataPlanes;
+  public final Shard shard;
   public final EventLoop loop;
   public final RaftHost host;
   public final PeerRpc rpc;
@@ -92,7 +96,7 @@ public final class DataContext {
   public final AdmissionQueue changePages;
   public final AdmissionQueue resyncPages;
   public final DeviceConfirmations devices;
-  public final NodeEraser eraser;
+  public final ShardEraser eraser;
   public final PartitionTable<PartitionReplica> replicas = new PartitionTable<>();
 
   /** The pulls on this node that wait for news. */
@@ -101,8 +105,10 @@ public final class DataContext {
   /** The readers that this node has redirected to a follower since it started. */
   public long movedReaderCount;
 
-  DataContext(EventLoop loop, RaftHost host, ClusterView view, DataPlaneConfig config) {
-    this.loop = loop;
+  DataContext(DataPlanes dataPlanes, RaftHost host, ClusterView view, DataPlaneConfig config) {
+    this.dataPlanes = dataPlanes;
+    shard = host.getShard();
+    loop = shard.getLoop();
     this.host = host;
     rpc = host.getRpc();
     this.view = view;
@@ -152,14 +158,13 @@ public final class DataContext {
     largeExports = createExportQueue("large handoffs");
     importedPatients = createPatientQueue("imported patients");
     pushedPatients = createPatientQueue("new patients");
-    createdPatientQuota =
-        new DeviceQuota(loop::getMonotonicMillis, config.quotas().createdPatientCount());
-    heldWriteQuota = new DeviceQuota(loop::getMonotonicMillis, config.quotas().heldWriteCount());
+    createdPatientQuota = dataPlanes.createdPatientQuota;
+    heldWriteQuota = dataPlanes.heldWriteQuota;
     shortages = new ShortageGuard(this);
     changePages = createPageQueue("pages");
     resyncPages = createPageQueue("resync pages");
     devices = new DeviceConfirmations(this);
-    eraser = new NodeEraser(this);
+    eraser = new ShardEraser(this);
   }
 
   public long getGrantedBytes(MemoryGrant grant) {
@@ -225,8 +230,28 @@ public final class DataContext {
     return router.listNodes(partition).stream().map(view::getClientUrl).toList();
   }
 
-  /** Returns this node's replica of {@code partition}, or throws the redirection to the others. */
+  /** Runs {@code call} on the shard that owns {@code partition}, with the context of that shard. */
+  public <T> CompletableFuture<T> callOwner(
+      int partition, Function<DataContext, CompletableFuture<T>> call) {
+    return shard.callShard(shard.getOwnerIndex(partition), () -> call.apply(getOwner(partition)));
+  }
+
+  /**
+   * Returns the context of the shard that owns {@code partition}. Any thread may call this method.
+   */
+  public DataContext getOwner(int partition) {
+    return dataPlanes.getPlane(shard.getOwnerIndex(partition)).context;
+  }
+
+  /**
+   * Returns the replica of {@code partition}, which this shard must own, or throws the redirection
+   * to other nodes.
+   */
   public PartitionReplica getReadableReplica(int partition) {
+    if (!shard.ownsGroup(partition)) {
+      throw new IllegalStateException(
+          "shard " + shard.getIndex() + " does not own partition " + partition);
+    }
     PartitionReplica replica = replicas.get(partition);
     if (replica != null && replica.isServing()) {
       return replica;

@@ -40,6 +40,18 @@ public record DataPlaneConfig(
         Optional::empty);
   }
 
+  /** Returns the settings of one of {@code shardCount} shards. */
+  DataPlaneConfig createShardConfig(int shardCount) {
+    return new DataPlaneConfig(
+        leaseMillis,
+        requestTimeoutMillis,
+        retentionMillis,
+        memory.createSlice(shardCount),
+        contentSizes,
+        quotas,
+        shortage);
+  }
+
   public DataPlaneConfig withRetentionMillis(long millis) {
     return new DataPlaneConfig(
         leaseMillis, requestTimeoutMillis, millis, memory, contentSizes, quotas, shortage);

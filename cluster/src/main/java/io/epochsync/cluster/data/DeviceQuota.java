@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Limits what each device can use on this node in the 24 hours after its first use. Administrators
- * have no limit. Owned by the event loop.
+ * have no limit. Thread-safe.
  */
 public final class DeviceQuota {
   private static final long PERIOD_MILLIS = Duration.ofDays(1).toMillis();
@@ -31,7 +31,7 @@ public final class DeviceQuota {
   }
 
   /** Adds {@code count} to the usage of {@code author}, unless that has reached the limit. */
-  public boolean tryAcquire(Author author, long count) {
+  public synchronized boolean tryAcquire(Author author, long count) {
     if (author.isAdministrator()) {
       return true;
     }
@@ -50,7 +50,7 @@ public final class DeviceQuota {
   }
 
   /** Reverts the acquisition of {@code count}. */
-  public void release(Author author, long count) {
+  public synchronized void release(Author author, long count) {
     periods.computeIfPresent(
         author,
         (_, period) -> new Period(period.startMillis, Math.max(0, period.usedCount - count)));

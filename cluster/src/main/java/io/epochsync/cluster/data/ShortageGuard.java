@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses new data, so that the remaining memory and disk are left for removals. A node with a
- * shortage announces it to every node until it ends, and learns from their responses whether it is
- * required: whether some partition has no working majority without it. Owned by the event loop.
+ * shortage announces it to every shard of every node until it ends, and learns from their responses
+ * whether it is required: whether some partition has no working majority without it. Owned by the
+ * event loop.
  *
  * <p>A partition accepts no new data if a majority of its voters has a shortage, or if it has a
  * replica on a required node that lacks disk. Mirrors and handoffs still bring that node the data
@@ -106,7 +107,7 @@ public final class ShortageGuard {
           long expiryMillis = context.loop.getMonotonicMillis() - ANNOUNCEMENT_LIFETIME_MILLIS;
           shortagesByNode.values().removeIf(latest -> latest.receivedMillis < expiryMillis);
           Shortage shortage = context.config.shortage().get().orElse(null);
-          if (shortage != null || hasAnnouncedShortage) {
+          if (context.shard.isMain() && (shortage != null || hasAnnouncedShortage)) {
             announceShortage(shortage);
           }
           hasAnnouncedShortage = shortage != null;
@@ -128,7 +129,7 @@ public final class ShortageGuard {
     }
   }
 
-  /** Returns whether a partition that this node leads needs {@code node} for a majority. */
+  /** Returns whether a partition that this shard leads needs {@code node} for a majority. */
   private boolean requiresNode(int node) {
     return context.replicas.values().stream()
         .filter(PartitionReplica::isLeader)
@@ -166,9 +167,9 @@ public final class ShortageGuard {
     for (int node : context.view.getNodes()) {
       Futures.onComplete(
           context.loop,
-          context.rpc.call(node, RpcTypes.ANNOUNCE_SHORTAGE, request, INTERVAL_MILLIS),
-          response -> {
-            if (RESPONSE_CODEC.decode(response).isRequired) {
+          context.rpc.callAllShards(node, RpcTypes.ANNOUNCE_SHORTAGE, request, INTERVAL_MILLIS),
+          responses -> {
+            if (responses.stream().map(RESPONSE_CODEC::decode).anyMatch(Response::isRequired)) {
               requiringNodes.add(node);
             } else {
               requiringNodes.remove(node);

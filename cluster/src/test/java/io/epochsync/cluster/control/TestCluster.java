@@ -217,7 +217,7 @@ final class TestCluster {
     long earlierCount = acknowledgedCounts[partition];
     RaftGroup group = leader.getReplica(partition).getGroup();
     return completedFuture(CounterReplica.INCREMENT)
-        .thenComposeAsync(group::propose, leader.getMachine().getLoop()::execute)
+        .thenComposeAsync(group::propose, leader.getLoop(partition)::execute)
         .thenAccept(
             result -> {
               long count = (Long) result;

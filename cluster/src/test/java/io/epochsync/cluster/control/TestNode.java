@@ -16,9 +16,11 @@ import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.NodeDataPlane;
+import io.epochsync.cluster.data.DataPlanes;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.LevelRange;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.consensus.simulated.SimulatedDisk;
 import io.epochsync.consensus.simulated.SimulatedMachine;
 import io.epochsync.core.store.InMemoryStoreProvider;
@@ -44,6 +46,7 @@ final class TestNode implements DataPlane {
   private InMemoryStoreProvider stores = new InMemoryStoreProvider();
   private @Nullable ClusterNode node;
   private @Nullable ClusterView view;
+  private @Nullable Shard mainShard;
   private LevelRange supportedLevels = NodeRuntime.RELEASE_LEVELS;
   private boolean usesProductionDataPlane;
   private @Nullable DataPlane productionDataPlane;
@@ -53,27 +56,30 @@ final class TestNode implements DataPlane {
     this.machine = machine;
   }
 
+  /** Nodes differ in their shard counts, unless they use the production data plane. */
   void startProcess(boolean createCluster) {
-    machine.startProcess();
+    machine.startProcess(usesProductionDataPlane ? 1 : 1 + getId() % 3);
     node =
         ClusterNode.start(
             config,
             new NodeRuntime(
-                machine.getLoop(),
+                machine.getLoop().getShardLoops(),
                 machine.getDisk(),
                 machine.getNetwork(),
                 stores,
                 supportedLevels),
             createCluster,
             (host, clusterView) -> {
-              view = clusterView;
+              if (host.getShard().isMain()) {
+                view = clusterView;
+                mainShard = host.getShard();
+              }
               if (usesProductionDataPlane) {
                 productionDataPlane =
-                    new NodeDataPlane(
-                        machine.getLoop(),
-                        host,
-                        view,
-                        DataPlaneConfig.createDefault(new MemoryPool(1L << 30, Map.of())));
+                    new DataPlanes(
+                            machine.getLoop()::getMonotonicMillis,
+                            DataPlaneConfig.createDefault(new MemoryPool(1L << 30, Map.of())))
+                        .createDataPlane(host, clusterView);
               }
               return this;
             });
@@ -126,6 +132,14 @@ final class TestNode implements DataPlane {
 
   SimulatedMachine getMachine() {
     return machine;
+  }
+
+  int getShardIndex(int partition) {
+    return requireNonNull(mainShard).getOwnerIndex(partition);
+  }
+
+  EventLoop getLoop(int partition) {
+    return machine.getLoop().getShardLoops().get(getShardIndex(partition));
   }
 
   ClusterNode getClusterNode() {

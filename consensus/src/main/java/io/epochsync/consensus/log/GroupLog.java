@@ -34,7 +34,7 @@ public final class GroupLog {
   private long writeLocation;
   private long obsoleteLocation;
   private long syncedIndex;
-  private long lastBatchLocation;
+
   private Runnable writeListener = () -> {};
   private Runnable syncListener = () -> {};
 
@@ -231,17 +231,17 @@ public final class GroupLog {
               + " and last index "
               + getLastIndex());
     }
-    wal.prepareWrite();
-    write(new LogRecord.GroupEntry(getGroup(), index, entry));
+    wal.appendRecords(this, List.of(new LogRecord.GroupEntry(getGroup(), index, entry)));
   }
 
   /** Moves the last entries, whose content is {@code suffix}, to the newest segment atomically. */
   public void rewriteSuffix(List<Entry> suffix) {
     long index = getLastIndex() - suffix.size();
-    wal.prepareWrite();
+    List<LogRecord> records = new ArrayList<>();
     for (Entry entry : suffix) {
-      write(new LogRecord.GroupEntry(getGroup(), ++index, entry));
+      records.add(new LogRecord.GroupEntry(getGroup(), ++index, entry));
     }
+    wal.appendRecords(this, records);
   }
 
   public void advanceCommitIndex(long index) {
@@ -313,14 +313,19 @@ public final class GroupLog {
         false);
   }
 
-  /** Repeats the state in the newest segment, so that older segments can be deleted. */
-  void repeatState() {
-    write(createState(state.base(), state.baseConfiguration(), false, isDeleted()));
+  LogRecord.GroupState getSavedState() {
+    return state;
   }
 
   void save(LogRecord.GroupState newState) {
-    wal.prepareWrite();
-    write(newState);
+    wal.appendRecords(this, List.of(newState));
+  }
+
+  void onAppended(LogRecord content, long location, int length) {
+    long previousBytes = entries.getCachedBytes();
+    writeLocation = location;
+    apply(content, location, length);
+    wal.addCachedBytes(entries.getCachedBytes() - previousBytes);
   }
 
   /** Returns whether recovery found every entry between the base and the commit index. */
@@ -358,14 +363,6 @@ public final class GroupLog {
         baseConfiguration,
         isReset,
         isDeleted);
-  }
-
-  private void write(LogRecord content) {
-    long previousBytes = entries.getCachedBytes();
-    writeLocation = wal.getEndLocation();
-    lastBatchLocation = wal.addToOpenBatch(this, lastBatchLocation);
-    apply(content, writeLocation, wal.write(content));
-    wal.addCachedBytes(entries.getCachedBytes() - previousBytes);
   }
 
   private void apply(LogRecord content, long location, int length) {

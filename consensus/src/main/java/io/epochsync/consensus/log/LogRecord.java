@@ -36,5 +36,19 @@ sealed interface LogRecord {
       Configuration baseConfiguration,
       boolean isReset,
       boolean isDeleted)
-      implements LogRecord {}
+      implements LogRecord {
+    GroupState withoutReset() {
+      return new GroupState(
+          group,
+          member,
+          initialVoters,
+          term,
+          votedFor,
+          commitIndex,
+          base,
+          baseConfiguration,
+          false,
+          isDeleted);
+    }
+  }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class LogRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
 
-  private final WriteAheadLog wal;
+  private final IntFunction<WriteAheadLog> ownerLookup;
   private final SegmentFiles files;
   private final SortedMap<Integer, GroupLog> groups = new TreeMap<>();
   private final NavigableMap<Integer, Integer> segmentSizes = new TreeMap<>();
@@ -34,8 +35,8 @@ final class LogRecovery {
   /** The recovered groups, and the valid length of each segment that is kept. */
   record Result(SortedMap<Integer, GroupLog> groups, NavigableMap<Integer, Integer> segmentSizes) {}
 
-  LogRecovery(WriteAheadLog wal, SegmentFiles files) {
-    this.wal = wal;
+  LogRecovery(IntFunction<WriteAheadLog> ownerLookup, SegmentFiles files) {
+    this.ownerLookup = ownerLookup;
     this.files = files;
   }
 
@@ -104,7 +105,8 @@ final class LogRecovery {
           case LogRecord.SegmentStart _ -> null;
           case LogRecord.GroupEntry entry -> groups.get(entry.group());
           case LogRecord.GroupState state ->
-              groups.computeIfAbsent(state.group(), _ -> new GroupLog(wal, state));
+              groups.computeIfAbsent(
+                  state.group(), group -> new GroupLog(ownerLookup.apply(group), state));
         };
     if (log != null) {
       log.recover(

@@ -10,6 +10,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
@@ -19,12 +20,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
- * The production {@link EventLoop}. The state thread also owns the peer sockets, so a message needs
- * no hand-off between threads. One iteration reads the sockets, runs timers and urgent
- * continuations, runs queued tasks and then bulk tasks for one time slice each, and flushes. A
- * backlog of tasks therefore delays neither heartbeats nor commits.
+ * The production {@link EventLoop}. The main shard's thread also owns the peer sockets. One
+ * iteration reads the sockets, runs timers and urgent continuations, runs queued tasks and then
+ * bulk tasks for one time slice each, and flushes. A backlog of tasks therefore delays neither
+ * heartbeats nor commits.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -51,7 +53,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Queue<Runnable> bulkTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
   private final RandomGenerator random = new SecureRandom();
-  private final AtomicBoolean isStopped = new AtomicBoolean();
+  private final AtomicBoolean isStopped;
+  private final int pacedTaskCount;
   private final Consumer<Throwable> haltHandler;
   private final WorkerPools workers;
   private final Thread thread;
@@ -62,14 +65,24 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private int windowTaskCount;
 
   /**
-   * Starts the state thread.
+   * Starts the only state thread of a process.
    *
    * @param workerCount the number of threads for CPU-heavy background jobs
    * @param haltHandler called once, on any thread, when the node halts; it should end the process
    */
   public NettyEventLoop(int workerCount, Consumer<Throwable> haltHandler) {
+    this(1, new WorkerPools(workerCount, 1), new AtomicBoolean(), haltHandler);
+  }
+
+  private NettyEventLoop(
+      int shardCount,
+      WorkerPools workers,
+      AtomicBoolean isStopped,
+      Consumer<Throwable> haltHandler) {
     this.haltHandler = haltHandler;
-    this.workers = new WorkerPools(workerCount);
+    this.workers = workers;
+    this.isStopped = isStopped;
+    this.pacedTaskCount = PACED_TASKS_PER_WINDOW / shardCount;
     this.thread = new DefaultThreadFactory("state").newThread(this::runIterations);
     this.ioLoop =
         new ManualIoEventLoop(
@@ -85,6 +98,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     thread.start();
   }
 
+  /**
+   * Starts {@code shardCount} state threads, which share their background threads and halt
+   * together.
+   */
+  public static List<NettyEventLoop> startAll(
+      int shardCount, int workerCount, Consumer<Throwable> haltHandler) {
+    WorkerPools workers = new WorkerPools(workerCount, shardCount);
+    AtomicBoolean isStopped = new AtomicBoolean();
+    return Stream.generate(() -> new NettyEventLoop(shardCount, workers, isStopped, haltHandler))
+        .limit(shardCount)
+        .toList();
+  }
+
   @Override
   public void execute(Runnable task) {
     if (!isStopped.get()) {
@@ -96,23 +122,37 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public void executeUrgent(Runnable task) {
+    urgentTasks.add(task);
+    if (!isPaced) {
+      ioLoop.wakeup();
+    } else if (!isCurrentThread()) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  @Override
   public void executeBulk(Runnable task) {
+    assertCurrentThread();
     bulkTasks.add(task);
   }
 
   @Override
   public void executeAfterBatch(Runnable task) {
+    assertCurrentThread();
     afterBatchTasks.add(task);
   }
 
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
+    assertCurrentThread();
     Future<?> future = ioLoop.schedule(() -> runOrHalt(task), delayMillis, TimeUnit.MILLISECONDS);
     return () -> future.cancel(false);
   }
 
   @Override
   public <T> void runInBackground(Priority priority, Supplier<T> job, Consumer<T> continuation) {
+    assertCurrentThread();
     Queue<Runnable> queue =
         switch (priority) {
           case URGENT, LOG_WRITE, LOG_READ -> urgentTasks;
@@ -177,7 +217,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public void close() {
     stop();
     try {
-      if (Thread.currentThread() != thread) {
+      if (!isCurrentThread()) {
         thread.join(CLOSE_TIMEOUT);
       }
       workers.close(CLOSE_TIMEOUT);
@@ -201,12 +241,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
+  private boolean isCurrentThread() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  private void assertCurrentThread() {
+    assert isCurrentThread()
+        : Thread.currentThread().getName() + " has used the loop of " + thread.getName();
+  }
+
   private boolean stop() {
     boolean isFirstCall = isStopped.compareAndSet(false, true);
-    if (isFirstCall) {
-      tasks.add(() -> {});
-      ioLoop.wakeup();
-    }
+    tasks.add(() -> {});
+    ioLoop.wakeup();
     return isFirstCall;
   }
 
@@ -263,7 +310,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private void updatePacing() {
     long nowNanos = System.nanoTime();
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      isPaced = windowTaskCount >= PACED_TASKS_PER_WINDOW || workers.hasBacklog();
+      isPaced = windowTaskCount >= pacedTaskCount || workers.hasBacklog();
       windowStartNanos = nowNanos;
       windowTaskCount = 0;
     }

@@ -9,18 +9,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The background threads of a {@link NettyEventLoop}. Only the state thread submits jobs. */
+/** The background threads of a node's {@link NettyEventLoop}s. Thread-safe. */
 final class WorkerPools {
-  private static final int MAINTENANCE_THREADS = 4;
+  /** On a full disk, a checkpoint of each shard blocks one further thread. */
+  private static final int SPARE_MAINTENANCE_THREADS = 3;
 
   private final ThreadPoolExecutor workers;
-  private final ExecutorService maintenance =
-      Executors.newFixedThreadPool(
-          MAINTENANCE_THREADS, new DefaultThreadFactory("maintenance", true, Thread.MIN_PRIORITY));
+  private final ExecutorService maintenance;
   private final ExecutorService logWriter = createPool("log-write", 1);
   private final ExecutorService logReader = createPool("log-read", 1);
-  private long nextSequence;
+  private final AtomicLong nextSequence = new AtomicLong();
 
   private record RankedJob(Priority priority, long sequence, Runnable job)
       implements Runnable, Comparable<RankedJob> {
@@ -37,7 +37,11 @@ final class WorkerPools {
     }
   }
 
-  WorkerPools(int workerCount) {
+  WorkerPools(int workerCount, int shardCount) {
+    maintenance =
+        Executors.newFixedThreadPool(
+            SPARE_MAINTENANCE_THREADS + shardCount,
+            new DefaultThreadFactory("maintenance", true, Thread.MIN_PRIORITY));
     workers =
         new ThreadPoolExecutor(
             workerCount,
@@ -50,7 +54,8 @@ final class WorkerPools {
 
   void execute(Priority priority, Runnable job) {
     switch (priority) {
-      case URGENT, READ, BULK_READ -> workers.execute(new RankedJob(priority, nextSequence++, job));
+      case URGENT, READ, BULK_READ ->
+          workers.execute(new RankedJob(priority, nextSequence.getAndIncrement(), job));
       case MAINTENANCE -> maintenance.execute(job);
       case LOG_WRITE -> logWriter.execute(job);
       case LOG_READ -> logReader.execute(job);

@@ -53,7 +53,10 @@ final class MessageCodec {
   private static void writeMessage(ByteBuf output, PeerMessage message) {
     switch (message) {
       case RpcRequest request -> {
-        writeType(output, Type.RPC_REQUEST).writeLong(request.callId()).writeInt(request.type());
+        writeType(output, Type.RPC_REQUEST)
+            .writeLong(request.callId())
+            .writeShort(request.group())
+            .writeInt(request.type());
         Encoding.writeBytes(output, request.payload());
       }
       case RpcResponse response -> {
@@ -102,7 +105,8 @@ final class MessageCodec {
   private static PeerMessage readMessage(ByteBuf input) {
     return switch (Encoding.readEnum(input, TYPES)) {
       case RPC_REQUEST ->
-          new RpcRequest(input.readLong(), input.readInt(), Encoding.readBytes(input));
+          new RpcRequest(
+              input.readLong(), input.readShort(), input.readInt(), Encoding.readBytes(input));
       case RPC_RESPONSE ->
           new RpcResponse(input.readLong(), input.readBoolean(), Encoding.readBytes(input));
       case GROUP_MESSAGE ->

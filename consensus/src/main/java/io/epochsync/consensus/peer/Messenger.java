@@ -1,56 +1,55 @@
 package io.epochsync.consensus.peer;
 
 import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.log.Encoding;
-import io.epochsync.consensus.log.MalformedRecordException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Network;
+import io.epochsync.consensus.runtime.Shard;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Packs the messages of one loop iteration into one frame per peer, and implements {@link PeerRpc}
- * on those frames. A busy node sends them at most once in {@link EventLoop#getBatchingMillis}.
- * Owned by the event loop.
+ * One shard's messages to other nodes and shards, and {@link PeerRpc} on them. Those of one loop
+ * iteration are passed on together. Owned by the shard's loop.
  */
-public final class Messenger implements PeerRpc, Network.Receiver {
+public final class Messenger implements PeerRpc {
   private static final Logger LOGGER = LoggerFactory.getLogger(Messenger.class);
-  private static final int FRAME_BYTES = 256 << 10;
-  private static final int MAX_RPC_BYTES = Network.MAX_FRAME_BYTES - 2 * FRAME_BYTES;
-  private static final int MAX_SPARE_BUFFERS = 8;
+  private static final int MAX_RPC_BYTES = Network.MAX_FRAME_BYTES - 2 * PeerTransport.FRAME_BYTES;
 
+  private final Shard shard;
   private final EventLoop loop;
-  private final Network network;
+  private final PeerTransport transport;
   private final int localNode;
   private final Listener listener;
+  private final ShardInboxes inboxes;
   private final Map<Integer, Handler> handlers = new HashMap<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
-  private final NavigableMap<Integer, ByteBuf> openFrames = new TreeMap<>();
-  private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
   private final Set<Integer> blockedNodes = new HashSet<>();
   private final Runnable flushTask = this::flush;
-  private long nextCallId;
-  private long nextSendMillis = Long.MIN_VALUE;
-  private boolean isFlushScheduled;
-  private boolean isFlushDelayed;
+  private List<Envelope> outbox = new ArrayList<>();
 
-  /** The Raft side of a node. */
+  /**
+   * The remainder by {@link Shard#MAX_COUNT} is the index of the shard that awaits the response.
+   */
+  private long nextCallId;
+
+  private boolean isFlushScheduled;
+
+  /** The Raft side of a shard. */
   public interface Listener {
     void onMessage(int sourceNode, PeerMessage.GroupMessage message);
 
@@ -66,21 +65,24 @@ public final class Messenger implements PeerRpc, Network.Receiver {
 
   private record Call(int node, CompletableFuture<byte[]> future, EventLoop.Timer timer) {}
 
-  public Messenger(EventLoop loop, Network network, int localNode, Listener listener) {
-    this.loop = loop;
-    this.network = network;
+  public Messenger(Shard shard, PeerTransport transport, int localNode, Listener listener) {
+    this.shard = shard;
+    this.loop = shard.getLoop();
+    this.transport = transport;
     this.localNode = localNode;
     this.listener = listener;
+    this.inboxes = new ShardInboxes(shard, transport::getMessenger);
     // A response to a call of this node's previous process must not match a new call.
-    this.nextCallId = loop.getRandom().nextLong();
+    this.nextCallId = loop.getRandom().nextLong() * Shard.MAX_COUNT + shard.getIndex();
+    transport.setMessenger(shard.getIndex(), this);
   }
 
   /** Sends {@code message} with the next frame for {@code node}. */
   public void send(int node, PeerMessage message) {
     if (node == localNode) {
-      loop.execute(() -> dispatch(localNode, message));
+      sendLocally(message);
     } else if (!isBlocked(node)) {
-      addToFrame(node, message);
+      addToOutbox(node, message);
     }
   }
 
@@ -93,25 +95,32 @@ public final class Messenger implements PeerRpc, Network.Receiver {
 
   /** Sends a request to a blocked {@code node}. Its response is dropped. */
   public void notifyBlockedNode(int node, int type, byte[] request) {
-    addToFrame(node, new PeerMessage.RpcRequest(nextCallId++, type, request));
+    addToOutbox(
+        node, new PeerMessage.RpcRequest(takeCallId(), RaftHost.CONTROLLER_GROUP, type, request));
   }
 
   private boolean isBlocked(int node) {
     return !blockedNodes.isEmpty() && blockedNodes.contains(node);
   }
 
-  private void addToFrame(int node, PeerMessage message) {
-    ByteBuf frame = openFrames.get(node);
-    if (frame == null) {
-      frame = spareBuffers.isEmpty() ? Encoding.allocate(1_024) : spareBuffers.pop();
-      openFrames.put(node, frame);
+  private long takeCallId() {
+    nextCallId += Shard.MAX_COUNT;
+    return nextCallId;
+  }
+
+  private void sendLocally(PeerMessage message) {
+    int targetIndex = inboxes.getTargetIndex(message);
+    if (targetIndex == shard.getIndex()) {
+      loop.execute(() -> dispatch(localNode, message));
+    } else {
+      inboxes.addMessage(targetIndex, localNode, message);
       scheduleFlush();
     }
-    MessageCodec.write(frame, message);
-    if (frame.writerIndex() >= FRAME_BYTES) {
-      openFrames.remove(node);
-      sendFrame(node, frame);
-    }
+  }
+
+  private void addToOutbox(int node, PeerMessage message) {
+    outbox.add(new Envelope(node, message));
+    scheduleFlush();
   }
 
   /** Ensures that {@link Listener#beforeFlush} runs at the end of this loop iteration. */
@@ -130,34 +139,45 @@ public final class Messenger implements PeerRpc, Network.Receiver {
   }
 
   @Override
-  public CompletableFuture<byte[]> call(int node, int type, byte[] request, long timeoutMillis) {
-    return startCall(node, type, request, timeoutMillis, message -> send(node, message));
+  public CompletableFuture<byte[]> call(
+      int node, int group, int type, byte[] request, long timeoutMillis) {
+    return startCall(node, group, type, request, timeoutMillis, message -> send(node, message));
+  }
+
+  @Override
+  public CompletableFuture<List<byte[]>> callAllShards(
+      int node, int type, byte[] request, long timeoutMillis) {
+    return call(node, PeerMessage.RpcRequest.ALL_SHARDS, type, request, timeoutMillis)
+        .thenApply(bytes -> Encoding.decode(bytes, Messenger::readResponses));
   }
 
   /** Like {@link #call}, for a large request to another node that must not delay other messages. */
   public CompletableFuture<byte[]> callBulk(
-      int node, int type, byte[] request, long timeoutMillis) {
+      int node, int group, int type, byte[] request, long timeoutMillis) {
     return startCall(
         node,
+        group,
         type,
         request,
         timeoutMillis,
-        message -> {
-          ByteBuf frame = Encoding.allocate(request.length + 32);
-          MessageCodec.write(frame, message);
-          network.sendBulk(node, frame.array(), frame.writerIndex());
-        });
+        message ->
+            shard.sendTask(Shard.MAIN_INDEX, () -> transport.sendBulkMessage(node, message)));
   }
 
   private CompletableFuture<byte[]> startCall(
-      int node, int type, byte[] request, long timeoutMillis, Consumer<PeerMessage> sender) {
+      int node,
+      int group,
+      int type,
+      byte[] request,
+      long timeoutMillis,
+      Consumer<PeerMessage.RpcRequest> sender) {
     if (request.length > MAX_RPC_BYTES) {
       return CompletableFuture.failedFuture(new UnavailableException(describeOversize(request)));
     }
     if (isBlocked(node)) {
       return Failures.createUnavailable("node " + node + " was declared lost");
     }
-    long callId = nextCallId++;
+    long callId = takeCallId();
     CompletableFuture<byte[]> future = new CompletableFuture<>();
     EventLoop.Timer timer =
         loop.schedule(
@@ -166,37 +186,20 @@ public final class Messenger implements PeerRpc, Network.Receiver {
                 failCall(
                     callId, "node " + node + " did not respond within " + timeoutMillis + " ms"));
     calls.put(callId, new Call(node, future, timer));
-    sender.accept(new PeerMessage.RpcRequest(callId, type, request));
+    sender.accept(new PeerMessage.RpcRequest(callId, group, type, request));
     return future;
   }
 
-  @Override
-  public void onFrame(int sourceNode, byte[] frame) {
+  /** Returns false, and tells the listener, if a frame from {@code sourceNode} must be dropped. */
+  boolean acceptFrame(int sourceNode) {
     if (isBlocked(sourceNode)) {
       listener.onBlockedFrame(sourceNode);
-      return;
+      return false;
     }
-    List<PeerMessage> messages;
-    try {
-      messages =
-          MessageCodec.readFrame(
-              frame,
-              error ->
-                  LOGGER.error(
-                      "Dropped a message of an unknown format from node {}: {}",
-                      sourceNode,
-                      error.getMessage()));
-    } catch (MalformedRecordException e) {
-      LOGGER.error("Dropped a malformed frame from node {}: {}", sourceNode, e.getMessage());
-      return;
-    }
-    for (PeerMessage message : messages) {
-      dispatch(sourceNode, message);
-    }
+    return true;
   }
 
-  @Override
-  public void onConnectionFailure(int node, boolean isRefused) {
+  void onConnectionFailure(int node, boolean isRefused) {
     List<Long> callIds =
         calls.entrySet().stream()
             .filter(entry -> entry.getValue().node() == node)
@@ -211,42 +214,23 @@ public final class Messenger implements PeerRpc, Network.Receiver {
   private void flush() {
     listener.beforeFlush();
     isFlushScheduled = false;
-    long nowMillis = loop.getMonotonicMillis();
-    if (nowMillis < nextSendMillis) {
-      scheduleDelayedFlush(nextSendMillis - nowMillis);
-    } else if (!openFrames.isEmpty()) {
-      nextSendMillis = nowMillis + loop.getBatchingMillis();
-      sendOpenFrames();
+    inboxes.deliverMessages();
+    if (outbox.isEmpty()) {
+      return;
+    }
+    List<Envelope> envelopes = outbox;
+    outbox = new ArrayList<>();
+    if (shard.isMain()) {
+      transport.sendMessages(envelopes);
+    } else {
+      shard.sendTask(Shard.MAIN_INDEX, () -> transport.sendMessages(envelopes));
     }
   }
 
-  private void scheduleDelayedFlush(long delayMillis) {
-    if (!isFlushDelayed) {
-      isFlushDelayed = true;
-      loop.schedule(
-          delayMillis,
-          () -> {
-            isFlushDelayed = false;
-            scheduleFlush();
-          });
+  void dispatch(int sourceNode, PeerMessage message) {
+    if (isBlocked(sourceNode)) {
+      return;
     }
-  }
-
-  private void sendOpenFrames() {
-    while (!openFrames.isEmpty()) {
-      Map.Entry<Integer, ByteBuf> entry = openFrames.pollFirstEntry();
-      sendFrame(entry.getKey(), entry.getValue());
-    }
-  }
-
-  private void sendFrame(int node, ByteBuf frame) {
-    network.send(node, frame.array(), frame.writerIndex());
-    if (spareBuffers.size() < MAX_SPARE_BUFFERS && frame.capacity() <= 8 * FRAME_BYTES) {
-      spareBuffers.push(frame.clear());
-    }
-  }
-
-  private void dispatch(int sourceNode, PeerMessage message) {
     switch (message) {
       case PeerMessage.GroupMessage envelope -> listener.onMessage(sourceNode, envelope);
       case PeerMessage.RpcRequest request -> serveRequest(sourceNode, request);
@@ -261,22 +245,44 @@ public final class Messenger implements PeerRpc, Network.Receiver {
   }
 
   private void serveRequest(int sourceNode, PeerMessage.RpcRequest request) {
-    invokeHandler(sourceNode, request)
-        .whenComplete(
-            (payload, failure) -> {
-              if (failure == null && payload.length <= MAX_RPC_BYTES) {
-                send(sourceNode, new PeerMessage.RpcResponse(request.callId(), false, payload));
-                return;
-              }
-              String description =
-                  failure == null
-                      ? describeOversize(payload)
-                      : describeFailure(request.type(), failure);
-              send(
-                  sourceNode,
-                  new PeerMessage.RpcResponse(
-                      request.callId(), true, description.getBytes(StandardCharsets.UTF_8)));
-            });
+    CompletableFuture<byte[]> response =
+        request.group() == PeerMessage.RpcRequest.ALL_SHARDS
+            ? invokeAllHandlers(sourceNode, request)
+            : invokeHandler(sourceNode, request);
+    response.whenComplete(
+        (payload, failure) -> {
+          if (failure == null && payload.length <= MAX_RPC_BYTES) {
+            send(sourceNode, new PeerMessage.RpcResponse(request.callId(), false, payload));
+            return;
+          }
+          String description =
+              failure == null
+                  ? describeOversize(payload)
+                  : describeFailure(request.type(), failure);
+          send(
+              sourceNode,
+              new PeerMessage.RpcResponse(
+                  request.callId(), true, description.getBytes(StandardCharsets.UTF_8)));
+        });
+  }
+
+  private CompletableFuture<byte[]> invokeAllHandlers(
+      int sourceNode, PeerMessage.RpcRequest request) {
+    return shard
+        .callAllShards(index -> transport.getMessenger(index).invokeHandler(sourceNode, request))
+        .thenApply(
+            responses ->
+                Encoding.encode(
+                    output ->
+                        responses.forEach(response -> Encoding.writeBytes(output, response))));
+  }
+
+  private static List<byte[]> readResponses(ByteBuf input) {
+    List<byte[]> responses = new ArrayList<>();
+    while (input.isReadable()) {
+      responses.add(Encoding.readBytes(input));
+    }
+    return responses;
   }
 
   private CompletableFuture<byte[]> invokeHandler(int sourceNode, PeerMessage.RpcRequest request) {

@@ -11,7 +11,12 @@ public sealed interface PeerMessage {
       int group, long senderGeneration, long targetGeneration, int term, RaftMessage body)
       implements PeerMessage {}
 
-  record RpcRequest(long callId, int type, byte[] payload) implements PeerMessage {}
+  /**
+   * A request to the shard that owns {@code group}, or to each one if that is {@link #ALL_SHARDS}.
+   */
+  record RpcRequest(long callId, int group, int type, byte[] payload) implements PeerMessage {
+    static final int ALL_SHARDS = -1;
+  }
 
   /** A response. The payload of a failure is its description in UTF-8. */
   record RpcResponse(long callId, boolean isFailure, byte[] payload) implements PeerMessage {}

@@ -5,7 +5,7 @@ import io.epochsync.consensus.log.WriteAheadLog;
 import io.epochsync.consensus.peer.Messenger;
 import io.epochsync.consensus.runtime.EventLoop;
 
-/** What all replicas of a node share. Owned by the event loop. */
+/** What all replicas of a shard share. Owned by the event loop. */
 record HostContext(
     EventLoop loop,
     ConsensusConfig config,

@@ -16,10 +16,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the oldest segments of the write-ahead log when it is too large or an erasure asks for
- * it. A round picks a segment, makes every group release its entries before that segment, and
- * deletes the files. A state machine is made durable only if it still depends on those entries,
- * which happens about once per {@code maxLogBytes}. Owned by the event loop.
+ * Releases the oldest segments of the write-ahead log when it is too large or an erasure asks for
+ * it. A round picks a segment, and makes every group of this shard release its entries before that
+ * segment. A file is deleted when all shards have released it. A state machine is made durable only
+ * if it still depends on those entries, which happens about once per {@code maxLogBytes}. Owned by
+ * the event loop.
  */
 final class LogCompactor {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogCompactor.class);
@@ -64,10 +65,10 @@ final class LogCompactor {
     if (isDeleting) {
       return;
     }
-    if (targetSegment <= wal.getFirstSegment()) {
+    if (targetSegment <= wal.getFirstRetainedSegment()) {
       startRound();
     }
-    if (targetSegment > wal.getFirstSegment()) {
+    if (targetSegment > wal.getFirstRetainedSegment()) {
       // On a full disk, the flush that releases a later segment needs the space of earlier ones.
       int firstNeededSegment = targetSegment;
       for (GroupLog log : wal.getGroups()) {
@@ -76,9 +77,9 @@ final class LogCompactor {
           firstNeededSegment--;
         }
       }
-      if (firstNeededSegment > wal.getFirstSegment()) {
+      if (firstNeededSegment > wal.getFirstRetainedSegment()) {
         isDeleting = true;
-        wal.deleteSegmentsBefore(firstNeededSegment).thenRun(() -> isDeleting = false);
+        wal.releaseSegmentsBefore(firstNeededSegment).thenRun(() -> isDeleting = false);
       }
     }
   }
@@ -111,25 +112,20 @@ final class LogCompactor {
             ? wal.getCurrentSegment() - 1
             : findFirstSegmentToKeep(context.config().retentionFactor());
     for (Erasure erasure : erasures) {
-      if (erasure.lastSegment() == wal.getCurrentSegment()) {
-        wal.startSegment();
-      }
+      wal.endSegment(erasure.lastSegment());
       preferredSegment = Math.max(preferredSegment, erasure.lastSegment() + 1);
       if (isGraceOver(erasure.startMillis())) {
         requiredSegment = Math.max(requiredSegment, erasure.lastSegment() + 1);
       }
     }
-    targetSegment = Math.max(requiredSegment, wal.getFirstSegment());
+    targetSegment = Math.max(requiredSegment, wal.getFirstRetainedSegment());
     while (targetSegment < preferredSegment && !isNeededByMember(targetSegment)) {
       targetSegment++;
     }
   }
 
   private int findFirstSegmentToKeep(int factor) {
-    long entryCount = 1;
-    for (GroupLog log : wal.getGroups()) {
-      entryCount += log.getLastIndex() - log.getBaseIndex();
-    }
+    long entryCount = 1 + wal.countEntries();
     double bytesAtMaxEntries =
         (double) wal.getSizeBytes() / entryCount * context.config().maxLogEntries();
     return wal.findFirstSegmentToKeep(
@@ -161,7 +157,7 @@ final class LogCompactor {
         log.compactThrough(durableIndex);
       }
       if (durableIndex < index) {
-        if (busyGroups.size() < MAX_SYNCING_GROUPS) {
+        if (busyGroups.size() < Math.ceilDiv(MAX_SYNCING_GROUPS, wal.getShardCount())) {
           awaitOperation(log, replica.getStateMachine().makeDurableThrough(index), _ -> {});
         }
         return;

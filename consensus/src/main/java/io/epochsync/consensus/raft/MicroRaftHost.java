@@ -1,5 +1,6 @@
 package io.epochsync.consensus.raft;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.consensus.ConsensusConfig;
@@ -14,14 +15,13 @@ import io.epochsync.consensus.log.Configuration;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.log.LogPosition;
 import io.epochsync.consensus.log.WriteAheadLog;
-import io.epochsync.consensus.mitigation.CommitQuorumPatch;
 import io.epochsync.consensus.peer.Messenger;
 import io.epochsync.consensus.peer.PeerMessage;
+import io.epochsync.consensus.peer.PeerTransport;
 import io.epochsync.consensus.peer.RaftMessage;
-import io.epochsync.consensus.runtime.Disk;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
-import io.epochsync.consensus.runtime.Network;
+import io.epochsync.consensus.runtime.Shard;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,32 +33,35 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The {@link RaftHost} that runs MicroRaft. One timer drives all of its replicas. */
-public final class MicroRaftHost implements RaftHost {
+final class MicroRaftHost implements RaftHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(MicroRaftHost.class);
   private static final int TICKS_PER_HEARTBEAT = 4;
   private static final long WAIT_REPORT_MILLIS = 10_000;
   private static final long LOST_NOTICE_MILLIS = 10_000;
 
+  private final Shard shard;
   private final EventLoop loop;
   private final int localNode;
   private final WriteAheadLog wal;
   private final HostContext context;
   private final LogCompactor compactor;
   private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
+  private @Nullable RaftHosts allHosts;
   private long nextHeartbeatMillis = Long.MIN_VALUE;
   private boolean isClosed;
 
-  private MicroRaftHost(
-      EventLoop loop,
-      Disk disk,
+  MicroRaftHost(
+      Shard shard,
       WriteAheadLog wal,
-      Network network,
+      PeerTransport transport,
+      SnapshotThrottle throttle,
       ConsensusConfig config,
       int localNode) {
-    this.loop = loop;
+    this.shard = shard;
+    this.loop = shard.getLoop();
     this.localNode = localNode;
     this.wal = wal;
-    Messenger messenger = new Messenger(loop, network, localNode, new Dispatcher());
+    Messenger messenger = new Messenger(shard, transport, localNode, new Dispatcher());
     this.context =
         new HostContext(
             loop,
@@ -67,33 +70,14 @@ public final class MicroRaftHost implements RaftHost {
             messenger,
             new MessageSender(wal, messenger),
             new ReplicaScheduler(loop, messenger),
-            new SnapshotThrottle(config.snapshotBytesPerSecond()),
-            new LostNodes(loop, disk, messenger, localNode));
+            throttle,
+            new LostNodes(messenger));
     this.compactor = new LogCompactor(context, replicas);
   }
 
-  /**
-   * Recovers the write-ahead log in {@code disk} and starts {@code network}. Call it on the loop.
-   * The future fails if the log cannot be used.
-   */
-  public static CompletableFuture<RaftHost> open(
-      EventLoop loop,
-      Disk disk,
-      Network network,
-      ConsensusConfig config,
-      long clusterId,
-      int localNode) {
-    CommitQuorumPatch.install();
-    return WriteAheadLog.open(loop, disk, config)
-        .thenCompose(
-            wal -> {
-              MicroRaftHost host = new MicroRaftHost(loop, disk, wal, network, config, localNode);
-              return host.context
-                  .lostNodes()
-                  .loadFile()
-                  .thenRun(() -> host.start(network, clusterId))
-                  .thenApply(_ -> host);
-            });
+  @Override
+  public Shard getShard() {
+    return shard;
   }
 
   @Override
@@ -176,6 +160,7 @@ public final class MicroRaftHost implements RaftHost {
 
   @Override
   public CompletableFuture<Void> eraseLog(int group, long index) {
+    requireOwnGroup(group);
     Replica replica = replicas.get(group);
     if (findStoredLog(group) != null) {
       if (replica == null
@@ -188,13 +173,15 @@ public final class MicroRaftHost implements RaftHost {
     }
     GroupLog log = wal.findGroup(group);
     if (log == null) {
-      return compactor.eraseThrough(wal.getLastRecoveredSegment());
+      return getAllHosts().eraseLogThrough(shard, wal.getLastRecoveredSegment());
     }
     int lastSegment = log.findLastSegment(index);
     // The check is repeated, because compaction can move entries to a newer segment.
     return lastSegment < wal.getFirstSegment()
         ? completedFuture(null)
-        : compactor.eraseThrough(lastSegment).thenCompose(_ -> eraseLog(group, index));
+        : getAllHosts()
+            .eraseLogThrough(shard, lastSegment)
+            .thenCompose(_ -> eraseLog(group, index));
   }
 
   @Override
@@ -204,12 +191,12 @@ public final class MicroRaftHost implements RaftHost {
 
   @Override
   public CompletableFuture<Void> declareLost(Map<Integer, List<Integer>> groupsByNode) {
-    return context.lostNodes().declareLost(groupsByNode);
+    return getAllHosts().callLostNodes(shard, registry -> registry.declareLost(groupsByNode));
   }
 
   @Override
   public CompletableFuture<Void> exchangeLostNodes(int node) {
-    return context.lostNodes().exchangeWith(node);
+    return getAllHosts().callLostNodes(shard, registry -> registry.exchangeWith(node));
   }
 
   @Override
@@ -217,10 +204,23 @@ public final class MicroRaftHost implements RaftHost {
     isClosed = true;
     List.copyOf(replicas.values()).forEach(Replica::close);
     compactor.close();
-    return CompletableFuture.allOf(context.lostNodes().close(), wal.close());
+    return CompletableFuture.allOf(
+        shard.isMain()
+            ? getAllHosts().callLostNodes(shard, LostNodeRegistry::close)
+            : completedFuture(null),
+        wal.close());
   }
 
-  private void start(Network network, long clusterId) {
+  HostContext getContext() {
+    return context;
+  }
+
+  LogCompactor getCompactor() {
+    return compactor;
+  }
+
+  RaftHost start(RaftHosts hosts) {
+    allHosts = hosts;
     wal.setSyncListener(context.sender()::releaseSyncedMessages);
     context
         .messenger()
@@ -229,10 +229,26 @@ public final class MicroRaftHost implements RaftHost {
             (_, request) ->
                 receiveSnapshot(SnapshotRequest.decode(request))
                     .thenApply(SnapshotRequest.Outcome::encode));
-    network.start(clusterId, localNode, context.messenger());
+
     runTick();
     notifyLostMembers();
     loop.schedule(WAIT_REPORT_MILLIS, this::reportWaitingReplicas);
+    return this;
+  }
+
+  private RaftHosts getAllHosts() {
+    return requireNonNull(allHosts, "the host has not started");
+  }
+
+  private void notifyLostNode(int node) {
+    getAllHosts().sendToLostNodes(shard, registry -> registry.notifyLostNode(node));
+  }
+
+  private void requireOwnGroup(int group) {
+    if (!shard.ownsGroup(group)) {
+      throw new IllegalArgumentException(
+          "shard " + shard.getIndex() + " does not own group " + group);
+    }
   }
 
   private @Nullable GroupLog findStoredLog(int group) {
@@ -241,6 +257,7 @@ public final class MicroRaftHost implements RaftHost {
   }
 
   private GroupLog createLog(int group, Member member, List<Member> voters) {
+    requireOwnGroup(group);
     if (group < 0 || group > CONTROLLER_GROUP || member.node() != localNode) {
       throw new IllegalArgumentException(
           "node " + localNode + " cannot hold member " + member + " of group " + group);
@@ -284,7 +301,7 @@ public final class MicroRaftHost implements RaftHost {
     }
     for (int node : getLostNodes()) {
       if (replicas.values().stream().anyMatch(replica -> replica.getMemberNodes().contains(node))) {
-        context.lostNodes().notifyLostNode(node);
+        notifyLostNode(node);
       }
     }
     loop.schedule(LOST_NOTICE_MILLIS, this::notifyLostMembers);
@@ -369,13 +386,13 @@ public final class MicroRaftHost implements RaftHost {
         answerProbe(sender, message.group(), probe.roundId());
       } else if (message.body() instanceof RaftMessage.ProbeResponse response
           && !response.lostNodes().equals(getLostNodes())) {
-        context.lostNodes().requestExchange(sourceNode);
+        getAllHosts().sendToLostNodes(shard, registry -> registry.requestExchange(sourceNode));
       }
     }
 
     @Override
     public void onBlockedFrame(int node) {
-      context.lostNodes().notifyLostNode(node);
+      notifyLostNode(node);
     }
 
     @Override

@@ -8,7 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
 
-/** Shares the event loop among the replicas of a node, and batches their work. */
+/** Shares the event loop among the replicas of a shard, and batches their work. */
 final class ReplicaScheduler {
   private static final long APPLY_SLICE_MILLIS = 2;
   private static final long MAX_DEFERRAL_MILLIS = 60;

@@ -99,7 +99,12 @@ final class SnapshotSender {
         loop,
         context
             .messenger()
-            .callBulk(target.node(), SnapshotRequest.RPC_TYPE, request.encode(), timeoutMillis)
+            .callBulk(
+                target.node(),
+                request.group(),
+                SnapshotRequest.RPC_TYPE,
+                request.encode(),
+                timeoutMillis)
             .thenApply(SnapshotRequest.Outcome::decode),
         outcome -> {
           switch (outcome) {

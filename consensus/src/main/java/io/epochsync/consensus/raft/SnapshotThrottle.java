@@ -1,6 +1,6 @@
 package io.epochsync.consensus.raft;
 
-/** Limits the number and the total rate of the snapshots that a node sends. */
+/** Limits the number and the total rate of the snapshots that a node sends. Thread-safe. */
 final class SnapshotThrottle {
   private static final int MAX_TRANSFERS = 4;
 
@@ -12,7 +12,7 @@ final class SnapshotThrottle {
     this.bytesPerSecond = bytesPerSecond;
   }
 
-  boolean tryAcquireSlot() {
+  synchronized boolean tryAcquireSlot() {
     if (transferCount == MAX_TRANSFERS) {
       return false;
     }
@@ -20,12 +20,12 @@ final class SnapshotThrottle {
     return true;
   }
 
-  void releaseSlot() {
+  synchronized void releaseSlot() {
     transferCount--;
   }
 
   /** Reserves {@code bytes} of the rate, and returns the milliseconds to wait before sending. */
-  long reserveBytes(int bytes, long nowMillis) {
+  synchronized long reserveBytes(int bytes, long nowMillis) {
     double startMillis = Math.max(nextSendMillis, nowMillis);
     nextSendMillis = startMillis + 1_000.0 * bytes / bytesPerSecond;
     return (long) (startMillis - nowMillis);

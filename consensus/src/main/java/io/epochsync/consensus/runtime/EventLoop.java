@@ -5,8 +5,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * A node's state thread, clocks and randomness. Raft, the partition state machines and the send
- * gate run on this one thread. A task that throws halts the node.
+ * The state thread of one {@link Shard}, with the node's clocks and background threads. A task that
+ * throws halts the node.
  */
 public interface EventLoop {
   /** The order in which background jobs get a thread. */
@@ -33,6 +33,14 @@ public interface EventLoop {
 
   /** Queues {@code task}, and never runs it inline. Any thread may call this method. */
   void execute(Runnable task);
+
+  /**
+   * Queues {@code task} ahead of those of {@link #execute}. Urgent tasks keep their own order. Any
+   * thread may call this method.
+   */
+  default void executeUrgent(Runnable task) {
+    execute(task);
+  }
 
   /**
    * Queues a {@code task} of a catch-up, which the tasks of {@link #execute} may overtake. Call it

@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Frames between the nodes of one cluster. Connections open on demand. A frame can be lost,
  * delayed, reordered or duplicated, but never altered, and no frame of a peer's earlier process
- * arrives after a frame of its later one. All methods, callbacks and futures run on the event loop.
+ * arrives after a frame of its later one. All methods, callbacks and futures run on the main
+ * shard's loop.
  */
 public interface Network {
   /** The largest frame, discovery request or discovery response. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.consensus.ConsensusConfig;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.netty.NettyEventLoop;
+import io.epochsync.consensus.runtime.Disk;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.FileDisk;
+import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.consensus.simulated.SimulatedMachine;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
@@ -91,11 +93,11 @@ final class WriteAheadLogTest {
                 for (int count = 0; count < 64; count++) {
                   loop.runInBackground(EventLoop.Priority.MAINTENANCE, freeSpace::join, _ -> {});
                 }
-                return WriteAheadLog.open(loop, disk, CONFIG)
+                return openLog(loop, disk)
                     .thenCompose(
                         opened -> {
-                          opened.startSegment();
-                          return opened.deleteSegmentsBefore(2).thenCompose(_ -> opened.close());
+                          opened.endSegment(1);
+                          return opened.releaseSegmentsBefore(2).thenCompose(_ -> opened.close());
                         });
               },
               loop::execute)
@@ -121,7 +123,12 @@ final class WriteAheadLogTest {
 
   private void openLog() {
     machine.startProcess();
-    wal = await(WriteAheadLog.open(machine.getLoop(), machine.getDisk(), CONFIG));
+    wal = await(openLog(machine.getLoop(), machine.getDisk()));
+  }
+
+  private static CompletableFuture<WriteAheadLog> openLog(EventLoop loop, Disk disk) {
+    return WriteAheadLog.open(Shard.createMain(List.of(loop), List.of()), disk, CONFIG)
+        .thenApply(List::getFirst);
   }
 
   private void changeLog(boolean compacts) {
@@ -138,7 +145,7 @@ final class WriteAheadLogTest {
       hashes.subList(0, (int) (index - baseIndex)).clear();
       baseIndex = index;
       log.compactThrough(index);
-      wal.deleteSegmentsBefore(segment);
+      wal.releaseSegmentsBefore(segment);
     } else {
       if (choice == 2) {
         hashes.subList(random.nextInt(hashes.size() + 1), hashes.size()).clear();

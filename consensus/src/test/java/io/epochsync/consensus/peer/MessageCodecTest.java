@@ -86,7 +86,8 @@ final class MessageCodecTest {
                     values.createInt(),
                     body)));
     messages.add(
-        new PeerMessage.RpcRequest(values.createLong(), values.createInt(), values.createBytes()));
+        new PeerMessage.RpcRequest(
+            values.createLong(), values.createGroup(), values.createInt(), values.createBytes()));
     messages.add(
         new PeerMessage.RpcResponse(
             values.createLong(), values.createBoolean(), values.createBytes()));

@@ -3,6 +3,7 @@ package io.epochsync.consensus.peer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.consensus.simulated.SimulatedMachine;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
@@ -38,7 +39,7 @@ final class MessengerTest {
     source.getLoop().setBatchingMillis(batchingMillis);
 
     for (int index = 0; index < REQUEST_COUNT; index++) {
-      var request = new PeerMessage.RpcRequest(index, REQUEST_TYPE, new byte[] {(byte) index});
+      var request = new PeerMessage.RpcRequest(index, 0, REQUEST_TYPE, new byte[] {(byte) index});
       source.getLoop().schedule(2L * index, () -> sender.send(1, request));
     }
     scheduler.runFor(1_000);
@@ -50,9 +51,10 @@ final class MessengerTest {
 
   private static Messenger startMessenger(SimulatedMachine machine, int node) {
     machine.startProcess();
-    Messenger messenger =
-        new Messenger(machine.getLoop(), machine.getNetwork(), node, new IgnoringListener());
-    machine.getNetwork().start(1, node, messenger);
+    Shard main = Shard.createMain(machine.getLoop().getShardLoops(), List.of());
+    PeerTransport transport = new PeerTransport(main, machine.getNetwork());
+    Messenger messenger = new Messenger(main, transport, node, new IgnoringListener());
+    machine.getNetwork().start(1, node, transport);
     machine.getNetwork().setAddress(1 - node, "node-" + (1 - node));
     return messenger;
   }

@@ -60,6 +60,6 @@ final class PeerRpcTest {
   }
 
   private CompletableFuture<byte[]> callNode(int node, byte[] request) {
-    return cluster.getNode(0).getHost().getRpc().call(node, TYPE, request, 500);
+    return cluster.getNode(0).getHost().getRpc().call(node, 0, TYPE, request, 500);
   }
 }

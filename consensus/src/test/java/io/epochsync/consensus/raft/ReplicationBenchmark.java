@@ -12,6 +12,7 @@ import io.epochsync.consensus.runtime.Disk;
 import io.epochsync.consensus.runtime.FileDisk;
 import io.epochsync.consensus.runtime.MetadataFile;
 import io.epochsync.consensus.runtime.Network;
+import io.epochsync.consensus.runtime.Shard;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -58,8 +59,17 @@ public final class ReplicationBenchmark {
         NettyNetwork.bind(
             loop, new InetSocketAddress("127.0.0.1", firstPort + node), null, new LevelRange(2, 2));
     host =
-        callOnLoop(() -> MicroRaftHost.open(loop, disk, network, ConsensusConfig.DEFAULT, 1, node))
-            .join();
+        callOnLoop(
+                () ->
+                    RaftHosts.open(
+                        Shard.createMain(List.of(loop), List.of()),
+                        disk,
+                        network,
+                        ConsensusConfig.DEFAULT,
+                        1,
+                        node))
+            .join()
+            .getFirst();
     loop.execute(
         () -> {
           IntStream.range(0, NODE_COUNT)

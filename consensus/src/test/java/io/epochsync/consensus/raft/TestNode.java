@@ -5,6 +5,7 @@ import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicaListener;
 import io.epochsync.consensus.runtime.MetadataFile;
+import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.consensus.simulated.SimulatedDisk;
 import io.epochsync.consensus.simulated.SimulatedMachine;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** A simulated machine with one replica of each group of a {@link TestCluster}. */
 final class TestNode {
@@ -27,7 +29,8 @@ final class TestNode {
   private final TestCluster cluster;
   private final Map<Integer, RaftReplica> replicas = new TreeMap<>();
   private final Map<Integer, HashChainStateMachine> stateMachines = new TreeMap<>();
-  private RaftHost host;
+  private List<RaftHost> hosts;
+  private int startCount;
 
   TestNode(TestCluster cluster, int id) {
     this.cluster = cluster;
@@ -35,8 +38,13 @@ final class TestNode {
     this.machine = cluster.network.addMachine("node" + id + ":1");
   }
 
+  /** Returns the host of group 0. */
   RaftHost getHost() {
-    return host;
+    return getHost(0);
+  }
+
+  RaftHost getHost(int group) {
+    return hosts.get(hosts.getFirst().getShard().getOwnerIndex(group));
   }
 
   Member getMember() {
@@ -61,7 +69,7 @@ final class TestNode {
   }
 
   boolean isOpen() {
-    return machine.isRunning() && host != null;
+    return machine.isRunning() && hosts != null;
   }
 
   /** Starts the process and waits until its replicas are open. */
@@ -71,25 +79,25 @@ final class TestNode {
 
   /** Starts the process. It bootstraps the groups if it is among {@code initialVoters}. */
   CompletableFuture<Void> startProcess(List<Member> initialVoters) {
-    host = null;
-    machine.startProcess();
+    hosts = null;
+    // Nodes differ in their shard counts, and each restart changes that of a node.
+    machine.startProcess(1 + (id + startCount++) % 3);
     cluster.nodes.forEach(
         node -> machine.getNetwork().setAddress(node.id, node.machine.getAddress()));
-    return MicroRaftHost.open(
-            machine.getLoop(), machine.getDisk(), machine.getNetwork(), cluster.config, 1, id)
-        .thenAccept(
-            opened -> {
-              host = opened;
-              for (int group = 0; group < cluster.groupCount; group++) {
-                openReplica(group, initialVoters);
-              }
-            });
+    Shard main =
+        Shard.createMain(
+            machine.getLoop().getShardLoops(),
+            IntStream.range(0, cluster.groupCount).boxed().toList());
+    return RaftHosts.open(main, machine.getDisk(), machine.getNetwork(), cluster.config, 1, id)
+        .thenCompose(
+            opened -> main.queryAllShards(index -> openReplicas(opened.get(index), initialVoters)))
+        .thenAccept(opened -> hosts = opened);
   }
 
   /** Replaces the replica of group 0 with an empty one that has a new identity. */
   void rejoinAsNewMember() {
     generation++;
-    openReplica(0, List.of());
+    openReplica(getHost(), 0, List.of());
   }
 
   /** Returns whether any file of this node holds {@code text}. */
@@ -100,11 +108,18 @@ final class TestNode {
             name -> new String(disk.readFile(name), StandardCharsets.ISO_8859_1).contains(text));
   }
 
-  private void openReplica(int group, List<Member> initialVoters) {
+  private RaftHost openReplicas(RaftHost host, List<Member> initialVoters) {
+    IntStream.range(0, cluster.groupCount)
+        .filter(host.getShard()::ownsGroup)
+        .forEach(group -> openReplica(host, group, initialVoters));
+    return host;
+  }
+
+  private void openReplica(RaftHost host, int group, List<Member> initialVoters) {
     Member member = group == 0 ? getMember() : new Member(id, 0);
     HashChainStateMachine stateMachine =
         new HashChainStateMachine(
-            machine.getLoop(),
+            host.getShard().getLoop(),
             new MetadataFile(machine.getDisk(), "state-" + group),
             state -> {
               if (!mayDiverge) {
@@ -112,7 +127,7 @@ final class TestNode {
               }
             });
     stateMachines.put(group, stateMachine);
-    ReplicaListener listener = createListener(group);
+    ReplicaListener listener = createListener(host, group);
     if (member.equals(host.getStoredGroups().get(group))) {
       replicas.put(group, host.reopenGroup(group, stateMachine, listener));
     } else if (initialVoters.contains(member)) {
@@ -123,14 +138,14 @@ final class TestNode {
     }
   }
 
-  private ReplicaListener createListener(int group) {
+  private ReplicaListener createListener(RaftHost host, int group) {
     return new ReplicaListener() {
       @Override
       public void onRebuildRequired(String reason) {
         rebuildReasons.add(reason);
         host.deleteGroup(group);
         machine.getDisk().deleteFile("state-" + group);
-        openReplica(group, List.of());
+        openReplica(host, group, List.of());
       }
 
       @Override

@@ -1,5 +1,8 @@
 package io.epochsync.consensus.simulated;
 
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.consensus.runtime.EventLoop;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +28,7 @@ public final class Scheduler {
   private long nextSequence;
   private long traceHash;
 
-  boolean isRunningLoopTask;
+  SimulatedEventLoop runningLoop;
 
   public Scheduler(long seed) {
     random = new SplittableRandom(seed);
@@ -38,7 +41,12 @@ public final class Scheduler {
 
   /** Returns whether the caller runs on the event loop of some process. */
   public boolean isRunningLoopTask() {
-    return isRunningLoopTask;
+    return runningLoop != null;
+  }
+
+  /** Returns the loop on which the caller runs. */
+  public EventLoop getRunningLoop() {
+    return requireNonNull(runningLoop);
   }
 
   public long getTimeMicros() {

@@ -2,7 +2,9 @@ package io.epochsync.consensus.simulated;
 
 import io.epochsync.consensus.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -11,14 +13,23 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * The threads of one simulated process. Loop tasks run in submission order and take no time. A
- * background job runs at one random instant and its continuation at a later one. Jobs of the two
- * log threads keep their order; all other jobs overtake each other.
+ * One shard's loop in a simulated process. The main loop also has the background threads, and its
+ * faults apply to all loops. A call from another loop fails the test, unless any thread may make
+ * it. Loop tasks run in submission order and take no time. A background job runs at one random
+ * instant and its continuation at a later one. Jobs of the two log threads keep their order; all
+ * other jobs overtake each other.
  */
 public final class SimulatedEventLoop implements EventLoop {
   private static final double SLOW_JOB_PROBABILITY = 0.03;
   private static final int SLOW_JOB_FACTOR = 30;
 
+  /** A loop sometimes waits for a core while the other shards continue. */
+  private static final double PREEMPTION_PROBABILITY = 0.005;
+
+  private static final int MAX_PREEMPTION_MICROS = 5_000;
+
+  private final SimulatedEventLoop main;
+  private final List<SimulatedEventLoop> shardLoops = new ArrayList<>();
   private final Scheduler scheduler;
   private final SimulatedClock clock;
   private final Consumer<Throwable> haltHandler;
@@ -33,7 +44,21 @@ public final class SimulatedEventLoop implements EventLoop {
   private boolean isPaused;
   private boolean isTerminated;
 
-  SimulatedEventLoop(Scheduler scheduler, SimulatedClock clock, Consumer<Throwable> haltHandler) {
+  SimulatedEventLoop(
+      Scheduler scheduler, SimulatedClock clock, Consumer<Throwable> haltHandler, int shardCount) {
+    this(null, scheduler, clock, haltHandler);
+    while (shardLoops.size() < shardCount) {
+      new SimulatedEventLoop(this, scheduler, clock, haltHandler);
+    }
+  }
+
+  private SimulatedEventLoop(
+      SimulatedEventLoop mainLoop,
+      Scheduler scheduler,
+      SimulatedClock clock,
+      Consumer<Throwable> haltHandler) {
+    main = mainLoop == null ? this : mainLoop;
+    main.shardLoops.add(this);
     this.scheduler = scheduler;
     this.clock = clock;
     this.haltHandler = haltHandler;
@@ -47,7 +72,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
-    if (!isTerminated) {
+    if (!main.isTerminated) {
       tasks.add(task);
       scheduleBatch();
     }
@@ -55,17 +80,25 @@ public final class SimulatedEventLoop implements EventLoop {
 
   @Override
   public void executeBulk(Runnable task) {
-    if (bulkDelayMicros == 0 && bulkTasks.isEmpty()) {
+    checkOwnership();
+    if (main.bulkDelayMicros == 0 && bulkTasks.isEmpty()) {
       execute(task);
     } else {
       bulkTasks.add(task);
       scheduler.scheduleMicros(
-          timingRandom.nextLong(bulkDelayMicros + 1), () -> execute(bulkTasks.remove()));
+          timingRandom.nextLong(main.bulkDelayMicros + 1), () -> execute(bulkTasks.remove()));
     }
   }
 
   @Override
+  public void executeAfterBatch(Runnable task) {
+    checkOwnership();
+    execute(task);
+  }
+
+  @Override
   public Timer schedule(long delayMillis, Runnable task) {
+    checkOwnership();
     ScheduledTask timer = new ScheduledTask(clock.getMonotonicMillis() + delayMillis, task);
     timer.scheduleWakeup();
     return timer;
@@ -73,9 +106,11 @@ public final class SimulatedEventLoop implements EventLoop {
 
   @Override
   public <T> void runInBackground(Priority priority, Supplier<T> job, Consumer<T> continuation) {
-    jobQueues
+    checkOwnership();
+    main.jobQueues
         .get(priority)
         .submitJob(
+            this,
             () -> {
               T result = job.get();
               return () -> continuation.accept(result);
@@ -84,7 +119,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
   @Override
   public long getBatchingMillis() {
-    return batchingMillis;
+    return main.batchingMillis;
   }
 
   public void setBatchingMillis(long millis) {
@@ -103,15 +138,21 @@ public final class SimulatedEventLoop implements EventLoop {
 
   @Override
   public RandomGenerator getRandom() {
+    checkOwnership();
     return processRandom;
   }
 
   @Override
   public void halt(Throwable cause) {
-    if (!isTerminated) {
-      terminate();
+    if (!main.isTerminated) {
+      main.terminate();
       haltHandler.accept(cause);
     }
+  }
+
+  /** Returns the loops of all shards of the process, the main one first. */
+  public List<EventLoop> getShardLoops() {
+    return List.copyOf(main.shardLoops);
   }
 
   /** Stops all threads, as SIGSTOP does. Frames and timers queue up. */
@@ -121,7 +162,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
   public void resume() {
     isPaused = false;
-    scheduleBatch();
+    shardLoops.forEach(SimulatedEventLoop::scheduleBatch);
     jobQueues.values().forEach(JobQueue::scheduleDueSteps);
   }
 
@@ -151,22 +192,37 @@ public final class SimulatedEventLoop implements EventLoop {
 
   void terminate() {
     isTerminated = true;
-    tasks.clear();
+    shardLoops.forEach(loop -> loop.tasks.clear());
+  }
+
+  private void checkOwnership() {
+    SimulatedEventLoop current = scheduler.runningLoop;
+    if (current != null && current != this && current.main == main) {
+      scheduler.reportFailure(
+          new AssertionError(
+              "shard "
+                  + main.shardLoops.indexOf(current)
+                  + " has used the loop of shard "
+                  + main.shardLoops.indexOf(this)));
+    }
   }
 
   private void scheduleBatch() {
-    if (!isBatchScheduled && !isPaused && !tasks.isEmpty()) {
+    if (!isBatchScheduled && !main.isPaused && !tasks.isEmpty()) {
       isBatchScheduled = true;
-      scheduler.scheduleMicros(timingRandom.nextLong(1, 40), this::runBatch);
+      boolean isPreempted =
+          main.shardLoops.size() > 1 && timingRandom.nextDouble() < PREEMPTION_PROBABILITY;
+      scheduler.scheduleMicros(
+          timingRandom.nextLong(1, isPreempted ? MAX_PREEMPTION_MICROS : 40), this::runBatch);
     }
   }
 
   private void runBatch() {
-    scheduler.isRunningLoopTask = true;
-    for (int count = tasks.size(); count > 0 && !isPaused && !isTerminated; count--) {
+    scheduler.runningLoop = this;
+    for (int count = tasks.size(); count > 0 && !main.isPaused && !main.isTerminated; count--) {
       runOrHalt(tasks.remove());
     }
-    scheduler.isRunningLoopTask = false;
+    scheduler.runningLoop = null;
     isBatchScheduled = false;
     scheduleBatch();
   }
@@ -190,6 +246,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
     @Override
     public void cancel() {
+      checkOwnership();
       task = null;
     }
 
@@ -224,7 +281,7 @@ public final class SimulatedEventLoop implements EventLoop {
       this.isSingleThread = isSingleThread;
     }
 
-    void submitJob(Supplier<Runnable> job) {
+    void submitJob(EventLoop caller, Supplier<Runnable> job) {
       long nowMicros = scheduler.getTimeMicros();
       long waitMicros = isSingleThread ? Math.max(0, lastEndMicros - nowMicros) : 0;
       long runDelayMicros = waitMicros + drawStepMicros();
@@ -232,7 +289,7 @@ public final class SimulatedEventLoop implements EventLoop {
       lastEndMicros = nowMicros + endDelayMicros;
       Runnable[] continuation = new Runnable[1];
       scheduleStep(runDelayMicros, () -> continuation[0] = job.get());
-      scheduleStep(endDelayMicros, () -> execute(continuation[0]));
+      scheduleStep(endDelayMicros, () -> caller.execute(continuation[0]));
     }
 
     void scheduleDueSteps() {

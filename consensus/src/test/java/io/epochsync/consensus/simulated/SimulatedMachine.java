@@ -1,5 +1,6 @@
 package io.epochsync.consensus.simulated;
 
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Network;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -34,13 +35,18 @@ public final class SimulatedMachine {
 
   /** Creates a new event loop and network endpoint, and turns the power on if it is off. */
   public void startProcess() {
+    startProcess(1);
+  }
+
+  /** As {@link #startProcess()}, with a loop for each of {@code shardCount} shards. */
+  public void startProcess(int shardCount) {
     if (isRunning()) {
       throw new IllegalStateException("a process is already running on " + address);
     }
     isPowered = true;
     disk.clearFaults();
     clock.setMonotonicOffset(random.nextLong(1L << 32));
-    loop = new SimulatedEventLoop(scheduler, clock, cause -> haltHandler.accept(cause));
+    loop = new SimulatedEventLoop(scheduler, clock, cause -> haltHandler.accept(cause), shardCount);
     endpoint = network.createEndpoint(this, loop);
   }
 
@@ -87,7 +93,7 @@ public final class SimulatedMachine {
     return disk;
   }
 
-  /** Returns the event loop of the latest process. */
+  /** Returns the main loop of the latest process. */
   public SimulatedEventLoop getLoop() {
     return loop;
   }

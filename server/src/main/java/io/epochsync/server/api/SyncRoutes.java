@@ -85,6 +85,7 @@ final class SyncRoutes {
     return service
         .get()
         .admitBulkPush(
+            getFormat(request).guessFirstTeam(request.body()),
             getFormat(request).estimateJsonBytes(request.body()),
             deadline,
             () ->

@@ -7,6 +7,7 @@ import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.consensus.ConsensusConfig;
+import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.protocol.Identifiers;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
@@ -313,10 +314,27 @@ public record NodeConfig(
   }
 
   /** Thread counts. A count of 0 is derived from the available processors. */
-  public record Threads(int http, int workers, @Nullable Boolean reserveCore) {
+  public record Threads(int shards, int http, int workers, @Nullable Boolean reserveCore) {
+    /** HTTP threads, workers and the collector need as many cores as the state threads. */
+    private static final int CORES_PER_SHARD = 2;
+
+    /** A shard has an equal part of the memory pool, and must fit the largest patient. */
+    private static final long MIN_HEAP_BYTES_PER_SHARD = 1L << 30;
+
     public Threads {
+      requireRange("threads.shards", shards, 0, Shard.MAX_COUNT);
       requireRange("threads.http", http, 0, 1024);
       requireRange("threads.workers", workers, 0, 1024);
+    }
+
+    public int getShardCount() {
+      Runtime runtime = Runtime.getRuntime();
+      return resolveCount(
+          shards,
+          (int)
+              Math.min(
+                  runtime.availableProcessors() / CORES_PER_SHARD,
+                  runtime.maxMemory() / MIN_HEAP_BYTES_PER_SHARD));
     }
 
     public int getHttpCount() {
@@ -325,12 +343,13 @@ public record NodeConfig(
     }
 
     /**
-     * Returns whether the state thread gets one of {@code coreCount} cores. On two cores that
+     * Returns whether the only state thread gets one of {@code coreCount} cores. On two cores that
      * shortens a storm by 10 to 20%. On more it is off by default, because the core may be shared
      * with another program; enable it on dedicated cores. See journal/storm-scheduling.md.
      */
     public boolean reservesCore(int coreCount) {
-      return reserveCore == null ? coreCount == 2 : reserveCore && coreCount > 1;
+      return getShardCount() == 1
+          && (reserveCore == null ? coreCount == 2 : reserveCore && coreCount > 1);
     }
 
     public int getWorkerCount() {

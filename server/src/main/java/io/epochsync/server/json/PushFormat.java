@@ -1,15 +1,25 @@
 package io.epochsync.server.json;
 
+import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.PushCodec;
+import io.epochsync.protocol.PushReader;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** An encoding of a push and of its response. */
 public enum PushFormat {
   JSON("application/json", 1),
   BINARY(PushCodec.MEDIA_TYPE, 3);
+
+  private static final Pattern TEAM_MEMBER = Pattern.compile("\"team\"\\s*:\\s*\"([^\"]+)\"");
+  private static final int MAX_SEARCHED_BYTES = 4 << 10;
 
   private final String mediaType;
 
@@ -36,6 +46,22 @@ public enum PushFormat {
   /** Returns about the size of {@code body} in JSON, by which a push is admitted. */
   public int estimateJsonBytes(byte[] body) {
     return jsonSizeFactor * body.length;
+  }
+
+  /** Returns the first team that {@code body} appears to name, without parsing its mutations. */
+  public @Nullable String guessFirstTeam(byte[] body) {
+    if (this == BINARY) {
+      try {
+        return new PushReader(body).getTeams().stream().findFirst().orElse(null);
+      } catch (MalformedDataException _) {
+        return null; // The parser reports it.
+      }
+    }
+    Matcher matcher =
+        TEAM_MEMBER.matcher(
+            new String(
+                body, 0, Math.min(body.length, MAX_SEARCHED_BYTES), StandardCharsets.ISO_8859_1));
+    return matcher.find() ? matcher.group(1) : null;
   }
 
   /** Returns the push, or throws {@link ApiException} if the whole request is refused. */

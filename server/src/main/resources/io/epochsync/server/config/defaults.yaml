@@ -30,5 +30,6 @@ limits:
   heldWritesPerDevicePerDay: 50000
   minFreeDiskMegabytes: 1024
 threads:
+  shards: 0
   http: 0
   workers: 0

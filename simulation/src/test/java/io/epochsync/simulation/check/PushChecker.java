@@ -99,6 +99,7 @@ final class PushChecker {
           result.reason() == Reason.CONFLICT
               && conflicts.stream().allMatch(conflict -> conflict.field() == null),
           "writes held for a conflict of a whole record");
+      write.mayDependOnUnknownKey = mayDependOnUnknownKey();
       writes.recordHold(write, operations, result.reason(), unappliedDependencies);
     }
   }

@@ -172,6 +172,7 @@ final class ReleaseChecker {
 
   private boolean mayNeedCopy(String key) {
     return writes.needsCopy(key)
+        || writes.getTrace(key).mayDependOnUnknownKey
         || writes.mayBeFullyPurged(key)
         || writes.getTrace(key).unappliedDependencies.stream()
             .filter(writes::isHeld)

@@ -60,6 +60,9 @@ final class WriteTrace {
   /** The keys of the writes that it depends on, and that were not applied when it was held. */
   Set<String> unappliedDependencies = Set.of();
 
+  /** Whether the server may have forgotten the key of a dependency when it held this write. */
+  boolean mayDependOnUnknownKey;
+
   boolean isRejected;
 
   WriteTrace(Author author, Mutation mutation, long firstPushTime) {

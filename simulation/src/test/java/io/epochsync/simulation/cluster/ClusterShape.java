@@ -26,7 +26,10 @@ public record ClusterShape(
     long heapBytes,
     long stateCacheBytes,
     long replacementTimeoutMillis,
-    ContentSizes contentSizes) {
+    ContentSizes contentSizes,
+    int shardCount) {
+  private static final int DEFAULT_SHARD_COUNT = 2;
+
   public ClusterShape(
       int nodeCount,
       int partitionCount,
@@ -43,7 +46,8 @@ public record ClusterShape(
         heapBytes,
         stateCacheBytes,
         replacementTimeoutMillis,
-        ContentSizes.DEFAULT);
+        ContentSizes.DEFAULT,
+        Math.min(partitionCount, DEFAULT_SHARD_COUNT));
   }
 
   /** Returns three nodes whose budgets a short test does not reach. */
@@ -63,7 +67,8 @@ public record ClusterShape(
         random.nextBoolean() ? 5_000 : 300_000,
         random.nextInt(4) == 0
             ? ContentSizes.DEFAULT
-            : new ContentSizes(1 << random.nextInt(8, 12)));
+            : new ContentSizes(1 << random.nextInt(8, 12)),
+        random.nextInt(1, 4));
   }
 
   ClusterNodeConfig createNodeConfig(int node) {

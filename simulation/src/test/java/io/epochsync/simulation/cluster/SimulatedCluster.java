@@ -277,6 +277,7 @@ public final class SimulatedCluster {
     long arrivalMillis = scheduler.getTimeMillis();
     return service
         .admitBulkPush(
+            mutations.getFirst().team(),
             mutations.stream().mapToInt(mutation -> mutation.operations().getByteCount()).sum(),
             deadline,
             () -> {
@@ -284,8 +285,8 @@ public final class SimulatedCluster {
                 checkers.statistics().countEvent("bulk pushes that waited for admission");
               }
               CompletableFuture<List<Mutation>> parsed = new CompletableFuture<>();
-              node.getMachine()
-                  .getLoop()
+              scheduler
+                  .getRunningLoop()
                   .runInBackground(EventLoop.Priority.READ, () -> mutations, parsed::complete);
               return parsed;
             })

@@ -3,14 +3,15 @@ package io.epochsync.simulation.cluster;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.NodeDataPlane;
+import io.epochsync.cluster.data.DataPlanes;
 import io.epochsync.cluster.data.Shortage;
 import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicaStatus;
-import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.consensus.simulated.SimulatedDisk;
+import io.epochsync.consensus.simulated.SimulatedEventLoop;
 import io.epochsync.consensus.simulated.SimulatedMachine;
 import io.epochsync.core.store.InMemoryStoreProvider;
 import io.epochsync.core.testing.MarkerScanner;
@@ -37,6 +38,7 @@ public final class SimulatedNode {
   private final SplittableRandom random;
   private InMemoryStoreProvider stores = new InMemoryStoreProvider();
   private ClusterNode process;
+  private DataPlanes dataPlanes;
   private ReplicaObserver observer;
   private CompletableFuture<Void> processExit;
   private Consumer<LeaderEvent> leaderListener = _ -> {};
@@ -69,24 +71,20 @@ public final class SimulatedNode {
     if (machine.isRunning()) {
       return;
     }
-    machine.startProcess();
+    machine.startProcess(shape.shardCount());
     processExit = new CompletableFuture<>();
     observer = new ReplicaObserver(getId(), checkers, event -> leaderListener.accept(event));
-    EventLoop loop = machine.getLoop();
+    SimulatedEventLoop loop = machine.getLoop();
+    dataPlanes =
+        new DataPlanes(
+            loop::getMonotonicMillis,
+            shape.createDataPlaneConfig().withLimits(QUOTAS, () -> Optional.ofNullable(shortage)));
     process =
         ClusterNode.start(
             config,
-            new NodeRuntime(loop, machine.getDisk(), machine.getNetwork(), stores),
+            new NodeRuntime(loop.getShardLoops(), machine.getDisk(), machine.getNetwork(), stores),
             process == null,
-            (host, view) ->
-                observer.observeDataPlane(
-                    new NodeDataPlane(
-                        loop,
-                        host,
-                        view,
-                        shape
-                            .createDataPlaneConfig()
-                            .withLimits(QUOTAS, () -> Optional.ofNullable(shortage)))));
+            (host, view) -> observer.observeDataPlane(dataPlanes.createDataPlane(host, view)));
   }
 
   /** Sets the resource that the node lacks, or null for none. */
@@ -178,6 +176,11 @@ public final class SimulatedNode {
 
   public boolean isReady() {
     return machine.isRunning() && process.getReadiness().isReady();
+  }
+
+  /** Returns the service of one shard of the latest process, which must have joined. */
+  public SyncService getShardService(int shardIndex) {
+    return dataPlanes.getShardService(shardIndex);
   }
 
   /** Returns the latest process. */

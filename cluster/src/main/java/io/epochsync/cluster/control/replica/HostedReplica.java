@@ -8,7 +8,7 @@ import io.epochsync.cluster.DivergenceException;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
-import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.control.state.ShardStateCache;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.RaftReplica;
@@ -42,8 +42,8 @@ final class HostedReplica implements ReplicaListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedReplica.class);
   private static final long CONFIRMATION_INTERVAL_MILLIS = 1_000;
 
-  /** What the replicas of one node share. */
-  record Context(EventLoop loop, RaftHost host, StateCache cache, ControlConfig config) {}
+  /** What the replicas of one shard share. */
+  record Context(EventLoop loop, RaftHost host, ShardStateCache cache, ControlConfig config) {}
 
   private enum Phase {
     OPENING,
@@ -270,7 +270,8 @@ final class HostedReplica implements ReplicaListener {
     for (int node : getPlacement().getHostedNodes()) {
       Futures.continueOnLoop(
           loop,
-          host.getRpc().call(node, RpcTypes.CONFIRM_LEADER, request, CONFIRMATION_INTERVAL_MILLIS),
+          host.getRpc()
+              .call(node, group, RpcTypes.CONFIRM_LEADER, request, CONFIRMATION_INTERVAL_MILLIS),
           _ -> {
             if (phase == Phase.DAMAGED) {
               delete();

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import java.util.ArrayList;
@@ -17,9 +18,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Moves a stopping node's leaders to its peers, without the controller. Peers that are stopping too
- * are skipped, so a cluster that stops as a whole does not pass leaders back and forth. Runs on the
- * event loop.
+ * Moves the leaders of a stopping node's shard to its peers, without the controller. Peers that are
+ * stopping too are skipped, so a cluster that stops as a whole does not pass leaders back and
+ * forth. Runs on the event loop.
  */
 public final class LeadershipHandover {
   private static final long PROBE_TIMEOUT_MILLIS = 500;
@@ -68,7 +69,12 @@ public final class LeadershipHandover {
             .distinct()
             .map(
                 node ->
-                    rpc.call(node, RpcTypes.CHECK_RUNNING, new byte[0], PROBE_TIMEOUT_MILLIS)
+                    rpc.call(
+                            node,
+                            RaftHost.CONTROLLER_GROUP,
+                            RpcTypes.CHECK_RUNNING,
+                            new byte[0],
+                            PROBE_TIMEOUT_MILLIS)
                         .thenRun(() -> runningNodes.add(node)))
             .toList(),
         () -> startTransfers(runningNodes));

@@ -5,7 +5,7 @@ import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.List;
 
-/** The replicas of one node, and the nodes that it knows to be lost. */
+/** The replicas of one node or shard, and the nodes that it knows to be lost. */
 public record ReplicaInventory(List<Integer> lostNodes, List<Replica> replicas) {
   /** What a replica knows about its own data. The ordinals are part of the peer protocol. */
   public enum Condition {
@@ -23,7 +23,15 @@ public record ReplicaInventory(List<Integer> lostNodes, List<Replica> replicas) 
    */
   public record Replica(Placement placement, Condition condition, long lastIndex) {}
 
-  public static ReplicaInventory decode(byte[] bytes) {
+  /** Returns the inventory of a node from the responses of its shards. */
+  public static ReplicaInventory decodeAll(List<byte[]> responses) {
+    List<ReplicaInventory> parts = responses.stream().map(ReplicaInventory::decode).toList();
+    return new ReplicaInventory(
+        parts.getFirst().lostNodes,
+        parts.stream().flatMap(part -> part.replicas.stream()).toList());
+  }
+
+  private static ReplicaInventory decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     return new ReplicaInventory(
         reader.readList(ByteReader::readVarintAsInt),

@@ -8,7 +8,7 @@ import io.epochsync.cluster.control.planning.LeaderTransfer;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
-import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.control.state.ShardStateCache;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;
@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes this node's replicas, and the membership of the groups that it leads, match the cached
+ * Makes this shard's replicas, and the membership of the groups that it leads, match the cached
  * placements. It needs no controller to start them. Runs on the event loop.
  */
 public final class ReplicaManager {
@@ -39,7 +39,7 @@ public final class ReplicaManager {
   private final HostedReplica.Context context;
   private final EventLoop loop;
   private final RaftHost host;
-  private final StateCache cache;
+  private final ShardStateCache cache;
   private final NavigableMap<Integer, HostedReplica> replicas = new TreeMap<>();
   private final Set<Integer> unerasedGroups = new TreeSet<>();
   private final IntFunction<ReplicaStorage> storageFactory;
@@ -49,7 +49,7 @@ public final class ReplicaManager {
   public ReplicaManager(
       EventLoop loop,
       RaftHost host,
-      StateCache cache,
+      ShardStateCache cache,
       ControlConfig config,
       IntFunction<ReplicaStorage> storageFactory) {
     context = new HostedReplica.Context(loop, host, cache, config);
@@ -57,7 +57,7 @@ public final class ReplicaManager {
     this.host = host;
     this.cache = cache;
     this.storageFactory = storageFactory;
-    cache.addTopologyListener(this::reconcileReplicas);
+    cache.setTopologyListener(this::reconcileReplicas);
     host.getRpc()
         .registerHandler(
             RpcTypes.CONFIRM_LEADER,
@@ -85,8 +85,8 @@ public final class ReplicaManager {
     if (!deletedGroups.isEmpty() || state.getTopologyVersion() != reconciledTopologyVersion) {
       reconciledTopologyVersion = state.getTopologyVersion();
       Map<Integer, Member> storedMembers = host.getStoredGroups();
-      state
-          .getPlacements()
+      state.getPlacements().stream()
+          .filter(placement -> host.getShard().ownsGroup(placement.group()))
           .forEach(placement -> reconcileGroup(placement, storedMembers.get(placement.group())));
     }
     for (HostedReplica replica : replicas.values()) {
@@ -94,10 +94,6 @@ public final class ReplicaManager {
       if (running != null) {
         running.reconcileMembers(replica.getPlacement());
       }
-    }
-    if (cache.getDiskId() != StateCache.NO_DISK_ID
-        && replicas.values().stream().allMatch(replica -> replica.findWaitReason() == null)) {
-      cache.finishBootstrap();
     }
   }
 
@@ -133,8 +129,18 @@ public final class ReplicaManager {
    * The condition of the partition replicas that should vote.
    *
    * @param waitReasons what each one that does not serve waits for, by partition
+   * @param hasWaitingReplica whether any replica waits, a learner or that of the controller
+   *     included
    */
-  public record VoterSummary(int voterCount, NavigableMap<Integer, String> waitReasons) {}
+  public record VoterSummary(
+      int voterCount, NavigableMap<Integer, String> waitReasons, boolean hasWaitingReplica) {
+    public VoterSummary combineWith(VoterSummary other) {
+      NavigableMap<Integer, String> allReasons = new TreeMap<>(waitReasons);
+      allReasons.putAll(other.waitReasons);
+      return new VoterSummary(
+          voterCount + other.voterCount, allReasons, hasWaitingReplica || other.hasWaitingReplica);
+    }
+  }
 
   public VoterSummary summarizeVoters() {
     int voterCount = 0;
@@ -148,7 +154,10 @@ public final class ReplicaManager {
         }
       }
     }
-    return new VoterSummary(voterCount, waitReasons);
+    return new VoterSummary(
+        voterCount,
+        waitReasons,
+        replicas.values().stream().anyMatch(replica -> replica.findWaitReason() != null));
   }
 
   public int countStoppedReplicas() {

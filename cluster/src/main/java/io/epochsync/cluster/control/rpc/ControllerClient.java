@@ -142,7 +142,12 @@ public final class ControllerClient {
         new ControllerRequest(call.type(), cache.getState().getVersion(), call.body()).encode();
     Futures.continueOnLoop(
         loop,
-        rpc.call(node, RpcTypes.CONTROLLER, request, ATTEMPT_TIMEOUT_MILLIS)
+        rpc.call(
+                node,
+                RaftHost.CONTROLLER_GROUP,
+                RpcTypes.CONTROLLER,
+                request,
+                ATTEMPT_TIMEOUT_MILLIS)
             .thenApply(ControllerResponse::decode),
         response -> handleResponse(call, node, response),
         _ -> retryCall(call, node, RaftGroup.NO_LEADER));

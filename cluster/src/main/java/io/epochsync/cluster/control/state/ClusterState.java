@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ public final class ClusterState {
   private final Map<RecordId, Long> versionsById = new HashMap<>();
   private final NavigableMap<Integer, NodeRecord> nodes = new TreeMap<>();
   private final NavigableMap<Integer, Placement> placements = new TreeMap<>();
-  private final Map<String, TeamRef> teams = new HashMap<>();
+  private final Map<String, TeamRef> teams = new ConcurrentHashMap<>();
   private final NavigableMap<String, TeamRef> sortedTeams = new TreeMap<>();
   private final int[] teamCounts = new int[RaftHost.CONTROLLER_GROUP + 1];
   private @Nullable ClusterSettings settings;
@@ -138,6 +139,7 @@ public final class ClusterState {
     return requireNonNull(placements.get(group), () -> "group " + group + " is unknown");
   }
 
+  /** Any thread may call this method. */
   public @Nullable TeamRef findTeam(String team) {
     return teams.get(team);
   }

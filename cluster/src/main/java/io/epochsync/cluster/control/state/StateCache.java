@@ -4,6 +4,7 @@ import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.consensus.runtime.StateFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,15 +25,16 @@ public final class StateCache {
 
   private final ClusterState state = new ClusterState();
   private final List<Runnable> topologyListeners = new ArrayList<>();
+  private final List<Consumer<byte[]>> changeListeners = new ArrayList<>();
   private final EventLoop loop;
   private final StateFile file;
   private final int localNode;
   private final LevelRange supportedLevels;
-  private long diskId = NO_DISK_ID;
+  private volatile long diskId = NO_DISK_ID;
   private long durableVersion;
 
   private StateCache(NodeRuntime runtime, int localNode) {
-    loop = runtime.loop();
+    loop = runtime.getMainLoop();
     supportedLevels = runtime.supportedLevels();
     this.localNode = localNode;
     file = new StateFile(loop, runtime.disk(), CacheContent.FILE_NAME);
@@ -80,7 +82,10 @@ public final class StateCache {
     return localNode;
   }
 
-  /** Returns the random ID of a new data directory, or {@link #NO_DISK_ID}. */
+  /**
+   * Returns the random ID of a new data directory, or {@link #NO_DISK_ID}. Any thread may call this
+   * method.
+   */
   public long getDiskId() {
     return diskId;
   }
@@ -89,12 +94,7 @@ public final class StateCache {
     return durableVersion;
   }
 
-  /** Returns whether this data directory helped to create the cluster and has groups to start. */
-  public boolean canBootstrap() {
-    return state.getSettings().founderDiskIds().contains(diskId);
-  }
-
-  /** Ends {@link #canBootstrap} permanently. */
+  /** Ends {@link ShardStateCache#canBootstrap} permanently. */
   public void finishBootstrap() {
     diskId = NO_DISK_ID;
     saveFile();
@@ -115,10 +115,21 @@ public final class StateCache {
     if (state.applyChanges(changes)) {
       state.requireSupportedLevel(supportedLevels);
       saveFile();
+      changeListeners.forEach(listener -> listener.accept(changes));
     }
     if (state.getTopologyVersion() != oldTopologyVersion) {
       topologyListeners.forEach(loop::execute);
     }
+  }
+
+  /**
+   * Returns a copy for the shard {@code shardIndex}. Each change reaches it before any later
+   * message from {@code main}.
+   */
+  public ShardStateCache createShardCopy(Shard main, int shardIndex) {
+    ShardStateCache copy = new ShardStateCache(localNode, this::getDiskId, state.encodeChanges(0));
+    changeListeners.add(changes -> main.sendTask(shardIndex, () -> copy.applyChanges(changes)));
+    return copy;
   }
 
   /** Halts the node, which could otherwise route a team to another partition than its peers do. */

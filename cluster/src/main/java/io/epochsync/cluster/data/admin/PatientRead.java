@@ -58,7 +58,7 @@ final class PatientRead implements GatedTransmission.Sender {
         () ->
             Futures.onComplete(
                 context.loop,
-                context.directories.callHome(patient, this::readAt),
+                context.directories.callHome(patient, this::readOnOwner),
                 _ -> {},
                 failure -> channel.fail(ApiCalls.toApiException(failure))));
   }
@@ -69,6 +69,12 @@ final class PatientRead implements GatedTransmission.Sender {
   @Override
   public void onWithdrawn() {
     start();
+  }
+
+  private CompletableFuture<Optional<GatedResponse>> readOnOwner(TeamRef home) {
+    return context.callOwner(
+        home.partition(),
+        owner -> new PatientRead(owner, patient, channel, extractor).readAt(home));
   }
 
   /** Returns the response that has entered the gate, or empty if the read must be repeated. */

@@ -73,7 +73,7 @@ public final class SweepCoordinator {
   private boolean isClosed;
 
   /** The answers to the last poll, by node. */
-  private Map<Integer, NodeEraser.Report> reports = new HashMap<>();
+  private Map<Integer, ShardEraser.Report> reports = new HashMap<>();
 
   /** Null while a step runs. */
   private EventLoop.@Nullable Timer timer;
@@ -190,7 +190,7 @@ public final class SweepCoordinator {
         .thenCompose(
             _ -> {
               List<Integer> nodes = context.view.getNodes();
-              Map<Integer, NodeEraser.Report> answers = new HashMap<>();
+              Map<Integer, ShardEraser.Report> answers = new HashMap<>();
               return Futures.callAll(
                       nodes,
                       node ->
@@ -201,27 +201,32 @@ public final class SweepCoordinator {
             });
   }
 
-  private CompletableFuture<NodeEraser.Report> pollNode(int node, Sweep current) {
-    NodeEraser.Report last = reports.get(node);
+  private CompletableFuture<ShardEraser.Report> pollNode(int node, Sweep current) {
+    ShardEraser.Report last = reports.get(node);
     boolean hasSweep = last != null && last.receivedSweepId() == current.id();
     return context
         .rpc
-        .call(
+        .callAllShards(
             node,
             RpcTypes.POLL_SWEEP,
-            NodeEraser.POLL_CODEC.encode(new NodeEraser.Poll(hasSweep ? null : current)),
+            ShardEraser.POLL_CODEC.encode(new ShardEraser.Poll(hasSweep ? null : current)),
             POLL_TIMEOUT_MILLIS)
-        .thenApply(NodeEraser.REPORT_CODEC::decode);
+        .thenApply(
+            responses ->
+                responses.stream()
+                    .map(ShardEraser.REPORT_CODEC::decode)
+                    .reduce(ShardEraser.Report::combineWith)
+                    .orElseThrow());
   }
 
   private CompletableFuture<Void> evaluatePoll(
-      Sweep current, List<Integer> nodes, Map<Integer, NodeEraser.Report> answers) {
-    Map<Integer, NodeEraser.Report> previous = reports;
+      Sweep current, List<Integer> nodes, Map<Integer, ShardEraser.Report> answers) {
+    Map<Integer, ShardEraser.Report> previous = reports;
     reports = answers;
-    List<NodeEraser.Report> confirmed = new ArrayList<>();
+    List<ShardEraser.Report> confirmed = new ArrayList<>();
     for (int node : nodes) {
-      NodeEraser.Report first = previous.get(node);
-      NodeEraser.Report second = answers.get(node);
+      ShardEraser.Report first = previous.get(node);
+      ShardEraser.Report second = answers.get(node);
       if (first == null || second == null || first.generation() != second.generation()) {
         return completedFuture(null);
       }
@@ -243,7 +248,7 @@ public final class SweepCoordinator {
             });
   }
 
-  private CompletableFuture<Void> markErased(int partition, List<NodeEraser.Report> confirmed) {
+  private CompletableFuture<Void> markErased(int partition, List<ShardEraser.Report> confirmed) {
     long purgeCount =
         confirmed.stream().mapToLong(report -> report.getPurgeCount(partition)).min().orElse(0);
     if (purgeCount <= erasedPurgeCounts[partition]) {

@@ -69,7 +69,7 @@ final class ExportRead implements GatedTransmission.Sender {
         () ->
             context
                 .directories
-                .callHome(patient, home -> readPatient(home, patient))
+                .callHome(patient, home -> readOnOwner(home, patient))
                 .thenApply(_ -> true));
   }
 
@@ -118,6 +118,16 @@ final class ExportRead implements GatedTransmission.Sender {
         replica,
         cursor::checkAgainst,
         state -> new ExportPlanner(state, cursor, maxBytes, heartbeatMillis).planPage());
+  }
+
+  private CompletableFuture<Optional<Boolean>> readOnOwner(TeamRef home, String patient) {
+    return context.callOwner(
+        home.partition(),
+        owner -> {
+          ExportRead read = new ExportRead(owner, encoder, channel);
+          read.attempt = attempt;
+          return read.readPatient(home, patient);
+        });
   }
 
   /** Returns empty if the home is moving. */

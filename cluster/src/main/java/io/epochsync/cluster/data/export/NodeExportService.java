@@ -59,7 +59,8 @@ public final class NodeExportService implements ExportService {
       long waitMillis,
       PageEncoder encoder,
       ResponseChannel channel) {
-    new ExportRead(context, encoder, channel).startPage(cursor, maxBytes, waitMillis);
+    new ExportRead(context.getOwner(cursor.stream()), encoder, channel)
+        .startPage(cursor, maxBytes, waitMillis);
   }
 
   @Override

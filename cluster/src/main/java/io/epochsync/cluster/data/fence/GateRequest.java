@@ -20,7 +20,8 @@ public record GateRequest(int partition, long index) {
   }
 
   CompletableFuture<?> send(DataContext context, int node, long timeoutMillis) {
-    return context.rpc.call(node, RpcTypes.AWAIT_GATE, CODEC.encode(this), timeoutMillis);
+    return context.rpc.call(
+        node, partition, RpcTypes.AWAIT_GATE, CODEC.encode(this), timeoutMillis);
   }
 
   /** A replica that opens later needs a new lease, whose grant includes {@code index}. */

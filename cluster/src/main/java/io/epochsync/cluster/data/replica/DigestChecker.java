@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares the digests of this node's replicas with those of the other voters. Each replica decides
- * only about itself. Owned by the event loop.
+ * Compares the digests of this shard's replicas with those of the other voters. Each replica
+ * decides only about itself. Owned by the event loop.
  *
  * <ul>
  *   <li>If a majority has its digest, it serves.
@@ -131,20 +131,19 @@ public final class DigestChecker {
     }
     samplesByNode.remove(context.view.getLocalNode());
     return Futures.callAll(
-        samplesByNode.entrySet(),
-        entry ->
-            context
-                .rpc
-                .call(
-                    entry.getKey(),
-                    RpcTypes.READ_DIGESTS,
-                    REQUEST_CODEC.encode(new Request(entry.getValue())),
-                    INTERVAL_MILLIS)
-                .handle(
-                    (bytes, failure) ->
-                        failure == null
-                            ? RESPONSE_CODEC.decode(bytes)
-                            : new Response(entry.getKey(), List.of())));
+            samplesByNode.entrySet(),
+            entry ->
+                context
+                    .rpc
+                    .callAllShards(
+                        entry.getKey(),
+                        RpcTypes.READ_DIGESTS,
+                        REQUEST_CODEC.encode(new Request(entry.getValue())),
+                        INTERVAL_MILLIS)
+                    .handle(
+                        (responses, failure) -> failure == null ? responses : List.<byte[]>of()))
+        .thenApply(
+            nodes -> nodes.stream().flatMap(List::stream).map(RESPONSE_CODEC::decode).toList());
   }
 
   private Response readDigests(Request request) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the leader of a partition, wherever it is, and retries until the request
- * timeout. A request to a local leader is not serialized. Owned by the event loop.
+ * timeout. A request to a leader on this shard is not serialized. Owned by the event loop.
  */
 public final class PartitionRouter {
   private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 1_500;
@@ -202,7 +202,7 @@ public final class PartitionRouter {
       long timeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS + loop.getMonotonicMillis() - startMillis;
       Futures.onComplete(
           loop,
-          rpc.call(node, call.type(), writer.toByteArray(), timeoutMillis),
+          rpc.call(node, partition, call.type(), writer.toByteArray(), timeoutMillis),
           bytes -> receiveResponse(node, new ByteReader(bytes)),
           failure -> {
             if (leaderHints[partition] == node) {

@@ -1,5 +1,7 @@
 package io.epochsync.cluster.data.sync;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.GatedResponse;
@@ -64,14 +66,25 @@ record Pull(
     }
     Futures.onComplete(
         context.loop,
-        context
-            .view
-            .resolveTeam(request.team())
-            .thenApply(team -> team.map(found -> context.getReadableReplica(found.partition()))),
-        replica ->
-            replica.ifPresentOrElse(
-                found -> new PullSession(context, balancer, found, this, position).start(),
+        context.view.resolveTeam(request.team()),
+        team ->
+            team.ifPresentOrElse(
+                found -> startSession(context, balancer, found.partition(), position),
                 () -> deny(context, Event.RemoveReason.MEMBERSHIP_REVOKED, position)),
+        this::fail);
+  }
+
+  private void startSession(
+      DataContext context, ReaderBalancer balancer, int partition, StartPosition position) {
+    if (!context.shard.ownsGroup(partition)) {
+      // The team was not cached when the pull arrived.
+      context.dataPlanes.syncService.pull(caller, request, encoding, channel);
+      return;
+    }
+    Futures.onComplete(
+        context.loop,
+        completedFuture(partition).thenApply(context::getReadableReplica),
+        replica -> new PullSession(context, balancer, replica, this, position).start(),
         this::fail);
   }
 

@@ -44,7 +44,12 @@ final class ReaderOffers {
   CompletableFuture<Long> sendOffer(int follower, Offer offer) {
     return context
         .rpc
-        .call(follower, RpcTypes.OFFER_READERS, OFFER_CODEC.encode(offer), TIMEOUT_MILLIS)
+        .call(
+            follower,
+            offer.partition,
+            RpcTypes.OFFER_READERS,
+            OFFER_CODEC.encode(offer),
+            TIMEOUT_MILLIS)
         .thenApply(bytes -> GRANT_CODEC.decode(bytes).eventCount);
   }
 

@@ -22,15 +22,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Carries out sweeps on this node, one at a time. It scrubs the affected replicas, erases the whole
- * log, and then erases the affected stores. Each step can be repeated, so progress is kept in
+ * Carries out sweeps on this shard, one at a time. It scrubs the affected replicas, erases the
+ * whole log, and then erases the affected stores. Each step can be repeated, so progress is kept in
  * memory only. The coordinator's next poll restarts a sweep that failed. Owned by the event loop.
  */
-public final class NodeEraser {
+public final class ShardEraser {
   static final RecordCodec<Poll> POLL_CODEC = RecordCodec.of(Poll.class);
   static final RecordCodec<Report> REPORT_CODEC = RecordCodec.of(Report.class);
 
-  private static final Logger LOG = LoggerFactory.getLogger(NodeEraser.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ShardEraser.class);
   private static final long WAIT_LOG_INTERVAL_MILLIS = 30_000;
 
   private final DataContext context;
@@ -47,7 +47,7 @@ public final class NodeEraser {
   record Poll(@Nullable Sweep sweep) {}
 
   /**
-   * The progress of a node.
+   * The progress of a shard, or of all shards of a node.
    *
    * @param generation changes whenever the node may have received old data
    * @param purgeCounts by partition, the number of purges of which the node holds no data. It is
@@ -58,9 +58,21 @@ public final class NodeEraser {
     long getPurgeCount(int partition) {
       return purgeCounts.isEmpty() ? 0 : purgeCounts.get(partition);
     }
+
+    /** A generation only grows, so the sum changes whenever one of them does. */
+    Report combineWith(Report other) {
+      return new Report(
+          generation + other.generation,
+          receivedSweepId == other.receivedSweepId ? receivedSweepId : Sweep.NO_ID,
+          completedSweepId == other.completedSweepId ? completedSweepId : Sweep.NO_ID,
+          IntStream.range(0, Math.min(purgeCounts.size(), other.purgeCounts.size()))
+              .mapToObj(
+                  partition -> Math.min(getPurgeCount(partition), other.getPurgeCount(partition)))
+              .toList());
+    }
   }
 
-  public NodeEraser(DataContext context) {
+  public ShardEraser(DataContext context) {
     this.context = context;
     throttle = new SweepThrottle(context);
     generation = context.loop.getRandom().nextLong(Long.MAX_VALUE / 2);
@@ -96,7 +108,11 @@ public final class NodeEraser {
     isRunning = true;
     throttle.startSweep();
     long startGeneration = generation;
-    List<Integer> partitions = IntStream.range(0, sweep.partitions().size()).boxed().toList();
+    List<Integer> partitions =
+        IntStream.range(0, sweep.partitions().size())
+            .filter(context.shard::ownsGroup)
+            .boxed()
+            .toList();
     List<ReplicaErasure> affected = listErasures(sweep);
     Futures.onComplete(
         context.loop,

@@ -26,8 +26,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Moves the calls of tablets onto the event loop, and bounds the memory of unanswered pushes. */
-public final class NodeSyncService implements SyncService {
+/** Moves the calls of tablets onto one shard's loop, and bounds the memory of unanswered pushes. */
+public final class ShardSyncService implements SyncService {
   /** Less than the 20 s after which a client repeats an unanswered request. */
   private static final long PUSH_TIMEOUT_MILLIS = 19_000;
 
@@ -35,7 +35,7 @@ public final class NodeSyncService implements SyncService {
   private final ReaderBalancer balancer;
   private long pendingPushBytes;
 
-  public NodeSyncService(DataContext context) {
+  public ShardSyncService(DataContext context) {
     this.context = context;
     balancer = new ReaderBalancer(context);
     context.config.memory().trackUsage(MemoryGrant.PUSHES, () -> pendingPushBytes);
@@ -110,7 +110,10 @@ public final class NodeSyncService implements SyncService {
 
   @Override
   public <T> CompletableFuture<T> admitBulkPush(
-      int bodyBytes, RequestDeadline deadline, Supplier<CompletableFuture<T>> parse) {
+      @Nullable String team,
+      int bodyBytes,
+      RequestDeadline deadline,
+      Supplier<CompletableFuture<T>> parse) {
     return ApiCalls.runOnLoop(
         context.loop,
         () -> context.bulkWrites.submitParse(bodyBytes, deadline, () -> startParse(parse)));

@@ -36,19 +36,18 @@ import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PushRouter;
-import io.epochsync.cluster.data.sync.NodeSyncService;
 import io.epochsync.cluster.data.sync.RestoreQueries;
+import io.epochsync.cluster.data.sync.ShardSyncService;
 import io.epochsync.cluster.data.sync.StatusJob;
 import io.epochsync.consensus.RaftHost;
-import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.store.Store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Assembles the data plane of one node. Create it on the event loop. */
-public final class NodeDataPlane implements DataPlane {
+/** Assembles the data plane of one shard. Create it on the shard's loop. */
+final class ShardDataPlane implements DataPlane {
   private static final List<PartitionCall<?, ?>> CALLS =
       List.of(
           PartitionLeader.EXECUTE,
@@ -79,16 +78,19 @@ public final class NodeDataPlane implements DataPlane {
           SweepCoordinator.REQUEST_SWEEP,
           SweepCoordinator.LIST_PENDING_NODES);
 
-  private final DataContext context;
+  final DataContext context;
+  final SyncService localSyncService;
+
   private final SyncService syncService;
   private final AdminService adminService;
   private final ReportService reportService;
   private final HeldWriteService heldWriteService;
   private final ExportService exportService;
 
-  public NodeDataPlane(EventLoop loop, RaftHost host, ClusterView view, DataPlaneConfig config) {
-    context = new DataContext(loop, host, view, config);
-    syncService = new NodeSyncService(context);
+  ShardDataPlane(DataPlanes dataPlanes, RaftHost host, ClusterView view, DataPlaneConfig config) {
+    context = new DataContext(dataPlanes, host, view, config);
+    localSyncService = new ShardSyncService(context);
+    syncService = dataPlanes.syncService;
     adminService = new NodeAdminService(context);
     reportService = new NodeReportService(context);
     heldWriteService = new HeldWrites(context);

@@ -1,0 +1,107 @@
+package io.epochsync.cluster.control;
+
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.NodeStatistics;
+import io.epochsync.cluster.control.controller.ControllerHost;
+import io.epochsync.cluster.control.replica.LeadershipHandover;
+import io.epochsync.cluster.control.replica.PartitionStorage;
+import io.epochsync.cluster.control.replica.ReplicaManager;
+import io.epochsync.cluster.control.rpc.ControllerClient;
+import io.epochsync.cluster.control.rpc.HeartbeatResponse;
+import io.epochsync.cluster.control.rpc.LeaderTable;
+import io.epochsync.cluster.control.state.NodeReport;
+import io.epochsync.cluster.control.state.ReplicaReport;
+import io.epochsync.cluster.control.state.ShardStateCache;
+import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The replicas and the data plane of one shard. Owned by the shard's loop. */
+final class JoinedShard {
+  private final EventLoop loop;
+  private final RaftHost host;
+  private final ReplicaManager replicas;
+  private final LeadershipHandover handover;
+  private final CachedClusterView view;
+  private final DataPlane dataPlane;
+
+  /** {@code controller} and {@code controllerHost} belong to the main shard. */
+  JoinedShard(
+      JoinedNode.Context context,
+      RaftHost host,
+      ShardStateCache cache,
+      ControllerClient controller,
+      ControllerHost controllerHost) {
+    this.host = host;
+    loop = host.getShard().getLoop();
+    replicas =
+        new ReplicaManager(
+            loop,
+            host,
+            cache,
+            context.config().control(),
+            group ->
+                group == RaftHost.CONTROLLER_GROUP
+                    ? controllerHost
+                    : new PartitionStorage(
+                        loop, context.runtime().stores(), getDataPlane(), group));
+    handover = new LeadershipHandover(loop, host.getRpc(), replicas);
+    view = new CachedClusterView(host.getShard(), cache, controller, replicas);
+    dataPlane = context.dataPlaneFactory().createDataPlane(host, view);
+  }
+
+  /** Any thread may call this method. */
+  DataPlane getDataPlane() {
+    return dataPlane;
+  }
+
+  ClusterView getView() {
+    return view;
+  }
+
+  ReplicaManager.VoterSummary reconcileReplicas() {
+    replicas.reconcileReplicas();
+    return replicas.summarizeVoters();
+  }
+
+  List<ReplicaReport> createReports() {
+    return replicas.createReports();
+  }
+
+  /**
+   * Applies the controller's {@code response} to {@code report}, as far as it concerns this shard.
+   */
+  void applyHeartbeatResponse(NodeReport report, HeartbeatResponse response) {
+    LeaderTable table = response.leaderTable();
+    if (table != null) {
+      view.updateLeaderHints(table);
+    }
+    replicas.acknowledgeReports(report.replicas());
+    response.transfers().forEach(replicas::transferLeadership);
+  }
+
+  NodeStatistics collectStatistics() {
+    ReplicaManager.VoterSummary voters = replicas.summarizeVoters();
+    return new NodeStatistics(
+        voters.voterCount(),
+        voters.waitReasons().size(),
+        replicas.countStoppedReplicas(),
+        replicas.countDigestMismatches(),
+        dataPlane.getOldestUnerasedPurgeAgeMillis(),
+        dataPlane.getMovedReaderCount(),
+        dataPlane.collectQueueStatistics());
+  }
+
+  /** Hands over leadership, and then closes the replicas and the host. */
+  CompletableFuture<Void> stop(long timeoutMillis) {
+    long deadlineMillis = loop.getMonotonicMillis() + timeoutMillis;
+    return handover
+        .transferLeaders(timeoutMillis)
+        .thenCompose(
+            _ -> replicas.saveCheckpoints(Math.max(0, deadlineMillis - loop.getMonotonicMillis())))
+        .thenCompose(_ -> replicas.close())
+        .thenCompose(_ -> host.close());
+  }
+}

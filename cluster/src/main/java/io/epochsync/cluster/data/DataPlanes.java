@@ -1,0 +1,49 @@
+package io.epochsync.cluster.data;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.runtime.Shard;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/** Creates the data plane of each shard of one node, and has what they share. Thread-safe. */
+public final class DataPlanes implements DataPlane.Factory {
+  /** Passes each call to the shard that owns its partition. */
+  public final SyncService syncService = new SyncDispatcher(this);
+
+  final DeviceQuota createdPatientQuota;
+  final DeviceQuota heldWriteQuota;
+
+  private final DataPlaneConfig config;
+  private final Map<Integer, ShardDataPlane> planesByShard = new ConcurrentHashMap<>();
+
+  /** {@code clock} returns monotonic milliseconds. */
+  public DataPlanes(LongSupplier clock, DataPlaneConfig config) {
+    this.config = config;
+    createdPatientQuota = new DeviceQuota(clock, config.quotas().createdPatientCount());
+    heldWriteQuota = new DeviceQuota(clock, config.quotas().heldWriteCount());
+  }
+
+  @Override
+  public DataPlane createDataPlane(RaftHost host, ClusterView view) {
+    Shard shard = host.getShard();
+    ShardDataPlane plane =
+        new ShardDataPlane(this, host, view, config.createShardConfig(shard.getCount()));
+    planesByShard.put(shard.getIndex(), plane);
+    return plane;
+  }
+
+  /** Returns the service that runs every call on the shard {@code shardIndex}. */
+  public SyncService getShardService(int shardIndex) {
+    return getPlane(shardIndex).localSyncService;
+  }
+
+  ShardDataPlane getPlane(int shardIndex) {
+    return requireNonNull(planesByShard.get(shardIndex), "the node has not started all shards");
+  }
+}

@@ -1,0 +1,149 @@
+package io.epochsync.consensus.peer;
+
+import io.epochsync.consensus.log.Encoding;
+import io.epochsync.consensus.log.MalformedRecordException;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Network;
+import io.epochsync.consensus.runtime.Shard;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Packs the messages of all shards into one frame per peer, and passes each received message to its
+ * shard. A busy node sends frames at most once in {@link EventLoop#getBatchingMillis}. Owned by the
+ * main shard's loop.
+ */
+public final class PeerTransport implements Network.Receiver {
+  static final int FRAME_BYTES = 256 << 10;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerTransport.class);
+  private static final int MAX_SPARE_BUFFERS = 8;
+
+  private final Shard main;
+  private final EventLoop loop;
+  private final Network network;
+  private final AtomicReferenceArray<Messenger> messengers;
+  private final ShardInboxes inboxes;
+  private final NavigableMap<Integer, ByteBuf> openFrames = new TreeMap<>();
+  private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
+  private final Runnable flushTask = this::flush;
+  private long nextSendMillis = Long.MIN_VALUE;
+  private boolean isFlushScheduled;
+
+  /** Create the {@link Messenger} of every shard before the network starts. */
+  public PeerTransport(Shard main, Network network) {
+    this.main = main;
+    this.loop = main.getLoop();
+    this.network = network;
+    messengers = new AtomicReferenceArray<>(main.getCount());
+    inboxes = new ShardInboxes(main, messengers::get);
+  }
+
+  @Override
+  public void onFrame(int sourceNode, byte[] frame) {
+    Messenger mainMessenger = getMessenger(Shard.MAIN_INDEX);
+    if (!mainMessenger.acceptFrame(sourceNode)) {
+      return;
+    }
+    for (PeerMessage message : decodeFrame(sourceNode, frame)) {
+      int targetIndex = inboxes.getTargetIndex(message);
+      if (targetIndex == Shard.MAIN_INDEX) {
+        mainMessenger.dispatch(sourceNode, message);
+      } else {
+        if (inboxes.isEmpty()) {
+          loop.executeUrgent(inboxes::deliverMessages);
+        }
+        inboxes.addMessage(targetIndex, sourceNode, message);
+      }
+    }
+  }
+
+  @Override
+  public void onConnectionFailure(int node, boolean isRefused) {
+    inboxes.deliverMessages();
+    for (int index = Shard.MAIN_INDEX + 1; index < main.getCount(); index++) {
+      Messenger messenger = getMessenger(index);
+      main.sendTask(index, () -> messenger.onConnectionFailure(node, isRefused));
+    }
+    getMessenger(Shard.MAIN_INDEX).onConnectionFailure(node, isRefused);
+  }
+
+  /** Any thread may call this method. */
+  void setMessenger(int shardIndex, Messenger messenger) {
+    messengers.set(shardIndex, messenger);
+  }
+
+  /** Any thread may call this method. */
+  Messenger getMessenger(int shardIndex) {
+    return messengers.get(shardIndex);
+  }
+
+  void sendMessages(List<Envelope> envelopes) {
+    for (Envelope envelope : envelopes) {
+      ByteBuf frame =
+          openFrames.computeIfAbsent(
+              envelope.node(),
+              _ -> spareBuffers.isEmpty() ? Encoding.allocate(1_024) : spareBuffers.pop());
+      MessageCodec.write(frame, envelope.message());
+      if (frame.writerIndex() >= FRAME_BYTES) {
+        openFrames.remove(envelope.node());
+        sendFrame(envelope.node(), frame);
+      }
+    }
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      loop.executeAfterBatch(flushTask);
+    }
+  }
+
+  /** Sends {@code message} at once, on a path where it delays no other. */
+  void sendBulkMessage(int node, PeerMessage.RpcRequest message) {
+    ByteBuf frame = Encoding.allocate(message.payload().length + 32);
+    MessageCodec.write(frame, message);
+    network.sendBulk(node, frame.array(), frame.writerIndex());
+  }
+
+  private static List<PeerMessage> decodeFrame(int sourceNode, byte[] frame) {
+    try {
+      return MessageCodec.readFrame(
+          frame,
+          error ->
+              LOGGER.error(
+                  "Dropped a message of an unknown format from node {}: {}",
+                  sourceNode,
+                  error.getMessage()));
+    } catch (MalformedRecordException e) {
+      LOGGER.error("Dropped a malformed frame from node {}: {}", sourceNode, e.getMessage());
+      return List.of();
+    }
+  }
+
+  private void flush() {
+    long nowMillis = loop.getMonotonicMillis();
+    if (nowMillis < nextSendMillis) {
+      loop.schedule(nextSendMillis - nowMillis, () -> loop.executeAfterBatch(flushTask));
+      return;
+    }
+    isFlushScheduled = false;
+    nextSendMillis = nowMillis + loop.getBatchingMillis();
+    while (!openFrames.isEmpty()) {
+      Map.Entry<Integer, ByteBuf> entry = openFrames.pollFirstEntry();
+      sendFrame(entry.getKey(), entry.getValue());
+    }
+  }
+
+  private void sendFrame(int node, ByteBuf frame) {
+    network.send(node, frame.array(), frame.writerIndex());
+    if (spareBuffers.size() < MAX_SPARE_BUFFERS && frame.capacity() <= 8 * FRAME_BYTES) {
+      spareBuffers.push(frame.clear());
+    }
+  }
+}
