@@ -9,6 +9,7 @@ import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.ContentChunk;
+import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.Mutation;
 import java.util.List;
@@ -29,8 +30,25 @@ public sealed interface Command {
    * A push with the decision for each mutation, which the leader made at {@code timeMillis} and its
    * {@code appliedIndex}. Its result is {@link CommandResult.Written}.
    */
-  record DecidedPush(Push push, List<Decision> decisions, long appliedIndex, long timeMillis)
+  record EncodedPush(
+      String team,
+      Author author,
+      Authority authority,
+      DecidedWrites writes,
+      long appliedIndex,
+      long timeMillis)
       implements Command {}
+
+  /** As {@link EncodedPush}, before feature level 3. */
+  record DecidedPush(Push push, List<Decision> decisions, long appliedIndex, long timeMillis)
+      implements Command {
+    public EncodedPush encode() {
+      DecidedWrites writes =
+          DecidedWrites.encode(push.mutations, decisions, new PatientCopy[decisions.size()]);
+      return new EncodedPush(
+          push.team, push.author, push.authority, writes, appliedIndex, timeMillis);
+    }
+  }
 
   /**
    * Releases the held writes {@code keys}, which must be whole groups, all or none. Its result is

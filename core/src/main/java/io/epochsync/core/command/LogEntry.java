@@ -10,15 +10,18 @@ public record LogEntry(int featureLevel, long timeMillis, List<Command> commands
 
   /** Returns the payload for commands that {@link Command#CODEC} has encoded. */
   public static byte[] encode(int featureLevel, long timeMillis, List<byte[]> encodedCommands) {
-    int byteCount = 0;
+    ByteWriter header =
+        new ByteWriter(32)
+            .writeByte(featureLevel)
+            .writeVarint(timeMillis)
+            .writeVarint(encodedCommands.size());
+    int byteCount = header.size();
     for (byte[] command : encodedCommands) {
       byteCount += command.length;
     }
-    return new ByteWriter(byteCount + 32)
-        .writeByte(featureLevel)
-        .writeVarint(timeMillis)
-        .writeList(encodedCommands, (command, writer) -> writer.writeRaw(command))
-        .toByteArray();
+    ByteWriter payload = new ByteWriter(byteCount).writeRaw(header);
+    encodedCommands.forEach(payload::writeRaw);
+    return payload.getArray();
   }
 
   public static LogEntry decode(byte[] payload) {

@@ -80,6 +80,7 @@ public final class ExportLog extends Persistent
     firstStoredBlock = ExportBlocks.getBlock(horizon);
   }
 
+  @Override
   public boolean isEnabled() {
     return isEnabled;
   }

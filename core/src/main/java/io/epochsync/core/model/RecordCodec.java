@@ -54,6 +54,11 @@ public final class RecordCodec<T> {
   private final BiConsumer<T, ByteWriter> encoder;
   private final Function<ByteReader, T> decoder;
 
+  /** A class with its own encoding, which its public constant {@code DECODER} reads. */
+  public interface SelfEncoding {
+    void write(ByteWriter writer);
+  }
+
   private RecordCodec(BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder) {
     this.encoder = encoder;
     this.decoder = decoder;
@@ -101,6 +106,9 @@ public final class RecordCodec<T> {
     if (basic != null) {
       return (RecordCodec<Object>) basic;
     }
+    if (SelfEncoding.class.isAssignableFrom(type)) {
+      return createSelfCodec(type);
+    }
     if (type.isEnum()) {
       Object[] values = type.getEnumConstants();
       return create(
@@ -126,6 +134,17 @@ public final class RecordCodec<T> {
           reader -> reader.readList(element.decoder));
     }
     return createCodec((Class<?>) type.getType());
+  }
+
+  @SuppressWarnings("unchecked") // SelfEncoding requires a constant of this type.
+  private static RecordCodec<Object> createSelfCodec(Class<?> type) {
+    try {
+      return create(
+          (value, writer) -> ((SelfEncoding) value).write(writer),
+          (Function<ByteReader, Object>) type.getField("DECODER").get(null));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException(type + " has no public constant DECODER", e);
+    }
   }
 
   /** A search of a few variants is faster than a hash lookup. */

@@ -1,6 +1,8 @@
 package io.epochsync.core.partition;
 
 import io.epochsync.core.command.Command;
+import io.epochsync.core.command.DecidedWrites;
+import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.Message;
@@ -25,8 +27,8 @@ record CommandPrefetcher(
 
   void prefetchCommand(Command command) {
     switch (command) {
-      case Command.Push push -> prefetchCopies(push);
-      case Command.DecidedPush decided -> prefetchDecidedPush(decided);
+      case Command.EncodedPush push -> prefetchPush(push);
+      case Command.DecidedPush decided -> prefetchPush(decided.encode());
       case Command.ReleaseGroups release ->
           prefetchHome(
               release.team(),
@@ -63,7 +65,8 @@ record CommandPrefetcher(
       case Command.CompleteFence complete -> prefetchTarget(complete.fence().target());
       case Command.RecordSyncs record -> prefetchCommand(record.toPulls());
       case Command.RecordPulls record -> record.syncs().forEach(this::prefetchDevice);
-      case Command.StartTerm _,
+      case Command.Push _,
+          Command.StartTerm _,
           Command.Trim _,
           Command.RecordCall _,
           Command.AdvancePurges _,
@@ -103,25 +106,28 @@ record CommandPrefetcher(
     }
   }
 
-  private void prefetchDecidedPush(Command.DecidedPush decided) {
-    prefetchCopies(decided.push());
-    for (int index = 0; index < decided.decisions().size(); index++) {
-      if (decided.decisions().get(index).isHold()) {
-        String patient = decided.push().mutations().get(index).patient();
-        newlyHeldPatients.add(patient);
-        partition.getHeldListing().prefetchPatient(patient, prefetch);
+  private void prefetchPush(Command.EncodedPush push) {
+    Team team = partition.findTeam(push.team());
+    // Once a load is awaited, the pages must be pinned even if all are in memory.
+    boolean hasMissed =
+        team != null
+            && (partition.store.hasUnloadedPages() || prefetch.getRequestedBytes() > 0)
+            && partition.store.attempt(
+                    prefetch, () -> push.writes().findCopies(team, partition.config.hashes()))
+                == null;
+    for (DecidedWrites.Cursor write = push.writes().new Cursor(); write.next(); ) {
+      if (write.getForm() == DecidedWrites.Form.HOLD) {
+        prefetchHold(push.team(), write.decodePatient());
+      } else if (hasMissed) {
+        findCopy(push.team(), write.decodePatient());
       }
     }
   }
 
-  private void prefetchCopies(Command.Push push) {
-    Team team = partition.findTeam(push.team());
-    // Once a load is awaited, the pages must be pinned even if all are in memory.
-    if (team != null
-        && (partition.store.hasUnloadedPages() || prefetch.getRequestedBytes() > 0)
-        && partition.store.attempt(prefetch, () -> team.findCopies(push.mutations())) == null) {
-      push.mutations().forEach(mutation -> findCopy(push.team(), mutation.patient()));
-    }
+  private void prefetchHold(String team, String patient) {
+    newlyHeldPatients.add(patient);
+    findCopy(team, patient);
+    partition.getHeldListing().prefetchPatient(patient, prefetch);
   }
 
   private @Nullable PatientCopy prefetchPatient(String teamName, String patient) {

@@ -9,7 +9,6 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.PatientCopy;
-import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
@@ -26,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class CommandRedaction {
   private CommandRedaction() {}
 
+  /** Leaves a push as it is, because {@link PushDecider} redacts it. */
   public static Command redactCommand(Partition state, Command command) {
     return switch (command) {
-      case Command.Push push -> redactPush(state, push);
       case Command.Deliver deliver ->
           redactDelivery(state.getAppliedSequence(deliver.source()), deliver);
       case Command.StageChunk stage
@@ -50,11 +49,6 @@ public final class CommandRedaction {
     };
   }
 
-  /** Returns whether {@code mutation} has lost its operations, so that a home must reroute it. */
-  static boolean isWithheld(Mutation mutation) {
-    return mutation.operations().isEmpty();
-  }
-
   /** A delayed copy of a delivery can arrive after a sweep has erased the original. */
   private static Command redactDelivery(long appliedSequence, Command.Deliver deliver) {
     List<byte[]> fragments = deliver.fragments();
@@ -68,15 +62,13 @@ public final class CommandRedaction {
             fragments.subList(appliedCount, fragments.size()));
   }
 
-  private static Command redactPush(Partition state, Command.Push push) {
-    Team team = state.findTeam(push.team());
+  /** {@code copies} has the team's copy of each mutation's patient, or null. */
+  static Command.Push redactPush(Command.Push push, @Nullable PatientCopy[] copies, Hashes hashes) {
     List<Mutation> redacted = null;
-    @Nullable PatientCopy[] copies =
-        team == null ? new PatientCopy[push.mutations().size()] : team.findCopies(push.mutations());
+
     for (int index = 0; index < push.mutations().size(); index++) {
       Mutation mutation = push.mutations().get(index);
-      Operations replacement =
-          findReplacement(copies[index], mutation, push.authority(), state.config.hashes());
+      Operations replacement = findReplacement(copies[index], mutation, push.authority(), hashes);
       if (replacement != null) {
         redacted = redacted == null ? new ArrayList<>(push.mutations()) : redacted;
         redacted.set(index, mutation.withOperations(replacement));
@@ -87,11 +79,14 @@ public final class CommandRedaction {
         : new Command.Push(push.team(), push.author(), push.authority(), redacted);
   }
 
-  /** Only a home reads operations, and it needs only the IDs of purged records. */
+  /**
+   * The log has the operations only of what a home decides, which needs only the IDs of purged
+   * records.
+   */
   private static @Nullable Operations findReplacement(
       @Nullable PatientCopy copy, Mutation mutation, Authority authority, Hashes hashes) {
     if (copy == null || copy.getRole() != PatientCopy.Role.HOME) {
-      return Operations.EMPTY;
+      return null;
     }
     // The home will refuse this import, whatever its operations are.
     if (authority instanceof Authority.AsImporter

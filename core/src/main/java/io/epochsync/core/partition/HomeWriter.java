@@ -7,6 +7,7 @@ import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.ConflictBits;
+import io.epochsync.core.patient.EncodedChange;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.JournalEntry;
@@ -106,16 +107,39 @@ record HomeWriter(
 
   void commitChange(PatientCopy copy, JournalEntry entry, long commitMillis) {
     team.appendChange(copy, entry, author.user(), commitMillis);
+    sendToMirrors(copy, entry.operations(), commitMillis);
+  }
+
+  /** Returns the object through which {@link #commitChange} gets this author's changes. */
+  EncodedChange createEncodedChange(long commitMillis) {
+    return new EncodedChange(author.user(), authorHash, getJournalMillis(), commitMillis);
+  }
+
+  /** As {@link #storeDecision}. The operations of {@code change} name no purged record. */
+  MutationResult commitChange(PatientCopy copy, EncodedChange change, long commitMillis) {
+    team.appendChange(copy, change);
+    if (!copy.getMirrors().isEmpty()) {
+      sendToMirrors(copy, change.decodeOperations(), commitMillis);
+    }
+    return MutationResult.applied(
+        change.getVersion(),
+        false,
+        change.hasConflicts()
+            ? ConflictBits.listConflictsLazily(change.decodeOperations(), change.decodeConflicts())
+            : List.of());
+  }
+
+  private void sendToMirrors(PatientCopy copy, Operations operations, long commitMillis) {
     for (TeamRef mirror : copy.getMirrors()) {
       partition.sendMessage(
           mirror.partition(),
           new Message.Mirror(
               mirror.name(),
               copy.getPatient(),
-              entry.version(),
+              copy.getVersion(),
               author.user(),
               commitMillis,
-              entry.operations()));
+              operations));
     }
   }
 

@@ -3,11 +3,15 @@ package io.epochsync.core.partition;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.DecidedWrites;
 import io.epochsync.core.command.Decision;
 import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxPosition;
+import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.EncodedChange;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Mutation;
@@ -15,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,52 +39,66 @@ final class MutationApplier {
     this.decider = decider;
   }
 
-  /** Applies {@code push}. Without the leader's {@code decided} form, this replica decides it. */
-  CommandResult applyPush(
-      Command.Push push, Command.@Nullable DecidedPush decided, long timeMillis) {
-    List<Mutation> mutations = push.mutations();
+  /**
+   * Applies {@code push}, whose decisions hold unless an entry since has changed their premises.
+   */
+  CommandResult applyPush(Command.EncodedPush push, long timeMillis) {
+    DecidedWrites writes = push.writes();
     Team team = partition.findTeam(push.team());
     if (team == null) {
-      return createResult(Collections.nCopies(mutations.size(), REROUTE));
+      return createResult(Collections.nCopies(writes.getCount(), REROUTE));
     }
-    boolean isPermitted = WriteAccess.findPermittedTeam(partition, push) != null;
+    // The leader decides only for a permitted author.
+    boolean isStillPermitted =
+        !team.mayHaveOtherMembersThanAt(push.appliedIndex())
+            || WriteAccess.isPermitted(team, push.author(), push.authority());
     HomeWriter writer =
         new HomeWriter(
-            partition,
-            team,
-            push.author(),
-            partition.getFeatureLevel(),
-            decided == null ? timeMillis : decided.timeMillis());
+            partition, team, push.author(), partition.getFeatureLevel(), push.timeMillis());
+    EncodedChange change = writer.createEncodedChange(timeMillis);
     long headOffset = team.getFeed().getHeadOffset();
-    @Nullable PatientCopy[] copies = team.findCopies(mutations);
-    List<WriteOutcome> outcomes = new ArrayList<>(copies.length);
-    for (int index = 0; index < copies.length; index++) {
-      PatientCopy copy = copies[index];
-      Mutation mutation = mutations.get(index);
-      Decision decision = null;
-      if (copy != null) {
-        boolean mayWrite =
-            isPermitted
-                && WriteAccess.maySequence(push.authority(), copy, mutation)
-                && prepareWrite(copy);
-        if (decided != null) {
-          decision = confirmDecision(copy, decided, index, mayWrite);
-        } else if (mayWrite) {
-          decision = decider.decideLogged(writer, push.authority(), copy, mutation);
-        }
+    List<WriteOutcome> outcomes = new ArrayList<>(writes.getCount());
+    DecidedWrites.Cursor write = writes.new Cursor();
+    for (PatientCopy copy : writes.findCopies(team, partition.config.hashes())) {
+      write.next();
+      if (copy == null || !confirmDecision(copy, push, write, isStillPermitted)) {
+        outcomes.add(routeAgain(team, push.author(), push.authority(), copy));
+      } else if (write.getForm() == DecidedWrites.Form.CHANGE) {
+        write.selectChange(change, copy.getVersion() + 1);
+        outcomes.add(new WriteOutcome.Decided(writer.commitChange(copy, change, timeMillis)));
+      } else {
+        DecidedWrites.Write decoded = write.decodeWrite();
+        outcomes.add(
+            new WriteOutcome.Decided(
+                writer.storeDecision(copy, decoded.mutation(), decoded.decision(), timeMillis)));
       }
-      if (copy != null && decision != null) {
+    }
+    return finishPush(team, headOffset, outcomes);
+  }
+
+  /** Decides and applies a push that was logged without decisions, as release 0.1.0 did. */
+  CommandResult applyPush(Command.Push push, long timeMillis) {
+    Team team = WriteAccess.findPermittedTeam(partition, push);
+    if (team == null) {
+      return createResult(Collections.nCopies(push.mutations().size(), REROUTE));
+    }
+    HomeWriter writer =
+        new HomeWriter(partition, team, push.author(), partition.getFeatureLevel(), timeMillis);
+    long headOffset = team.getFeed().getHeadOffset();
+    List<WriteOutcome> outcomes = new ArrayList<>();
+    for (Mutation mutation : push.mutations()) {
+      PatientCopy copy = team.findCopy(mutation.patient());
+      if (copy != null
+          && WriteAccess.maySequence(push.authority(), copy, mutation)
+          && prepareWrite(copy)) {
+        Decision decision = decider.decideLogged(writer, push.authority(), copy, mutation);
         outcomes.add(
             new WriteOutcome.Decided(writer.storeDecision(copy, mutation, decision, timeMillis)));
       } else {
-        outcomes.add(
-            Objects.requireNonNullElse(isPermitted ? findForward(push, copy) : null, REROUTE));
+        outcomes.add(routeAgain(team, push.author(), push.authority(), copy));
       }
     }
-    if (team.getFeed().getHeadOffset() > headOffset) {
-      partition.listener.onTeamChanged(team);
-    }
-    return createResult(outcomes);
+    return finishPush(team, headOffset, outcomes);
   }
 
   /** See {@link Partition#previewForwards}. */
@@ -89,14 +106,15 @@ final class MutationApplier {
     Team team = partition.findTeam(push.team());
     List<WriteOutcome> outcomes = new ArrayList<>(1);
     for (Mutation mutation : push.mutations()) {
-      WriteOutcome forward =
-          findForward(push, team == null ? null : team.findCopy(mutation.patient()));
-      if (forward == null) {
+      PatientCopy copy = team == null ? null : team.findCopy(mutation.patient());
+      if (team == null
+          || !(routeAgain(team, push.author(), push.authority(), copy)
+              instanceof WriteOutcome.Forward forward)) {
         return null;
       }
       outcomes.add(forward);
     }
-    return WriteAccess.findPermittedTeam(partition, push) == null ? null : createResult(outcomes);
+    return createResult(outcomes);
   }
 
   CommandResult releaseGroups(Command.ReleaseGroups release, long timeMillis) {
@@ -156,28 +174,42 @@ final class MutationApplier {
   }
 
   /**
-   * Returns the decision at {@code index} if it holds. Otherwise cancels those that depend on it.
+   * Returns whether the decision of {@code write} holds. Otherwise cancels those that depend on it.
    */
-  private static @Nullable Decision confirmDecision(
-      PatientCopy copy, Command.DecidedPush decided, int index, boolean mayWrite) {
-    Decision decision = decided.decisions().get(index);
+  private boolean confirmDecision(
+      PatientCopy copy, Command.EncodedPush push, DecidedWrites.Cursor write, boolean isPermitted) {
     // A canceled decision cancels no newer ones, or a busy patient would never get a write.
-    if (decision instanceof Decision.Skip || copy.hasCanceledDecisions(decided.appliedIndex())) {
-      return null;
+    if (write.getForm() == DecidedWrites.Form.SKIP
+        || copy.hasCanceledDecisions(push.appliedIndex())) {
+      return false;
     }
-    if (mayWrite && decision.entryCount() == copy.getEntryCount()) {
-      return decision;
+    if (isPermitted
+        && WriteAccess.maySequence(push.authority(), copy)
+        && prepareWrite(copy)
+        && write.getEntryCount() == copy.getEntryCount()) {
+      return true;
     }
     copy.cancelDecisions();
-    return null;
+    return false;
   }
 
-  private static @Nullable WriteOutcome findForward(Command.Push push, @Nullable PatientCopy copy) {
+  /** Returns the outcome of a write that {@code team} has not decided. */
+  private static WriteOutcome routeAgain(
+      Team team, Author author, Authority authority, @Nullable PatientCopy copy) {
     return copy != null
             && copy.getRole() == PatientCopy.Role.MIRROR
-            && push.authority() instanceof Authority.AsMember
-        ? new WriteOutcome.Forward(push.team(), copy.getAssignment().home())
-        : null;
+            && authority instanceof Authority.AsMember
+            && WriteAccess.isPermitted(team, author, authority)
+        ? new WriteOutcome.Forward(team.getName(), copy.getAssignment().home())
+        : REROUTE;
+  }
+
+  private CommandResult finishPush(
+      Team team, long previousHeadOffset, List<WriteOutcome> outcomes) {
+    if (team.getFeed().getHeadOffset() > previousHeadOffset) {
+      partition.listener.onTeamChanged(team);
+    }
+    return createResult(outcomes);
   }
 
   /** Returns whether {@code copy} can sequence a write now, and notes its mirrors' outboxes. */
@@ -185,8 +217,9 @@ final class MutationApplier {
     if (copy.getRole() != PatientCopy.Role.HOME) {
       return false;
     }
-    for (TeamRef mirror : copy.getMirrors()) {
-      Outbox outbox = partition.getOutbox(mirror.partition());
+    List<TeamRef> mirrors = copy.getMirrors();
+    for (int index = 0; index < mirrors.size(); index++) {
+      Outbox outbox = partition.getOutbox(mirrors.get(index).partition());
       if (partition.isFull(outbox)) {
         return false;
       }
@@ -196,6 +229,9 @@ final class MutationApplier {
   }
 
   private CommandResult createResult(List<WriteOutcome> outcomes) {
+    if (dependencies.isEmpty()) {
+      return new CommandResult.Written(outcomes, List.of());
+    }
     List<OutboxPosition> positions = new ArrayList<>(dependencies.size());
     dependencies.forEach(
         outbox ->

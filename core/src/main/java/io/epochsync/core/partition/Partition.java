@@ -31,7 +31,9 @@ import io.epochsync.core.team.BuildCache;
 import io.epochsync.core.team.Team;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -62,6 +64,13 @@ public final class Partition {
   private final ExportLog exportLog;
   private final Directory directory;
   private final NavigableMap<String, Team> teams = new TreeMap<>();
+
+  /**
+   * The same teams. Every command looks one up, and the tree would miss the CPU cache at each
+   * level.
+   */
+  private final Map<String, Team> teamsByHash = new HashMap<>();
+
   private final HeldListing heldListing;
   private final PartitionTable<Outbox> outboxes = new PartitionTable<>();
   private final PartitionTable<Inbox> inboxes = new PartitionTable<>();
@@ -203,12 +212,12 @@ public final class Partition {
 
   /** Returns the team, or null if it has never had a member or a patient. */
   public @Nullable Team findTeam(String name) {
-    return teams.get(name);
+    return teamsByHash.get(name);
   }
 
   /** Returns the copy or null. It can miss; see {@link CachedStore}. */
   public @Nullable PatientCopy findCopy(String teamName, String patient) {
-    Team team = teams.get(teamName);
+    Team team = findTeam(teamName);
     return team == null ? null : team.findCopy(patient);
   }
 
@@ -244,14 +253,12 @@ public final class Partition {
    */
   public @Nullable Command prepareCommand(
       Command command, long timeMillis, Reservation reservation, Prefetch prefetch) {
+    if (command instanceof Command.Push push) {
+      return decider.decidePush(push, timeMillis, reservation, prefetch);
+    }
     new CommandPrefetcher(this, prefetch, FeatureLevel.LATEST).prefetchCommand(command);
     Command redacted = store.attempt(prefetch, () -> CommandRedaction.redactCommand(this, command));
-    if (prefetch.hasLoads()) {
-      return null;
-    }
-    return redacted instanceof Command.Push push
-        ? decider.decidePush(push, timeMillis, reservation, prefetch)
-        : redacted;
+    return prefetch.hasLoads() ? null : redacted;
   }
 
   /** Forgets what {@link #prepareCommand} has decided. Call it when a leader's term ends. */
@@ -327,7 +334,13 @@ public final class Partition {
   }
 
   Team getOrCreateTeam(String name) {
-    return teams.computeIfAbsent(name, _ -> new Team(name, storage, cache));
+    Team team = findTeam(name);
+    if (team == null) {
+      team = new Team(name, storage, cache);
+      teams.put(name, team);
+      teamsByHash.put(name, team);
+    }
+    return team;
   }
 
   Outbox getOutbox(int destination) {
@@ -340,8 +353,9 @@ public final class Partition {
 
   /** Returns whether a write to {@code home} must wait for the partition of one of its mirrors. */
   boolean hasFullOutbox(PatientCopy home) {
-    for (TeamRef mirror : home.getMirrors()) {
-      Outbox outbox = outboxes.get(mirror.partition());
+    List<TeamRef> mirrors = home.getMirrors();
+    for (int index = 0; index < mirrors.size(); index++) {
+      Outbox outbox = outboxes.get(mirrors.get(index).partition());
       if (outbox != null && isFull(outbox)) {
         return true;
       }
@@ -377,10 +391,13 @@ public final class Partition {
   private CommandResult applyCommand(Command command, long timeMillis) {
     switch (command) {
       case Command.Push push -> {
-        return mutationApplier.applyPush(push, null, timeMillis);
+        return mutationApplier.applyPush(push, timeMillis);
+      }
+      case Command.EncodedPush push -> {
+        return mutationApplier.applyPush(push, timeMillis);
       }
       case Command.DecidedPush decided -> {
-        return mutationApplier.applyPush(decided.push(), decided, timeMillis);
+        return mutationApplier.applyPush(decided.encode(), timeMillis);
       }
       case Command.ReleaseGroups release -> {
         return mutationApplier.releaseGroups(release, timeMillis);

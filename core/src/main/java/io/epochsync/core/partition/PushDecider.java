@@ -2,6 +2,7 @@ package io.epochsync.core.partition;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
+import io.epochsync.core.command.DecidedWrites;
 import io.epochsync.core.command.Decision;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.model.FeatureLevel;
@@ -50,47 +51,62 @@ final class PushDecider {
   }
 
   /**
-   * Returns {@code push} with its decisions, which must be proposed before any later ones. Returns
-   * null, and decides nothing, if {@code prefetch} has got loads. The copies must be in memory.
+   * Returns {@code request} with its decisions, which must be proposed before any later ones.
+   * Returns null, and decides nothing, if {@code prefetch} has got loads.
    */
-  Command.@Nullable DecidedPush decidePush(
-      Command.Push push, long timeMillis, Reservation reservation, Prefetch prefetch) {
-    Batch batch = new Batch(push, FeatureLevel.LATEST, timeMillis);
+  Command.@Nullable EncodedPush decidePush(
+      Command.Push request, long timeMillis, Reservation reservation, Prefetch prefetch) {
+    @Nullable PatientCopy[] copies = prefetchCopies(request, prefetch);
+    Command.Push push =
+        copies == null
+            ? null
+            : partition.store.attempt(
+                prefetch,
+                () -> CommandRedaction.redactPush(request, copies, partition.config.hashes()));
+    if (copies == null || push == null) {
+      return null;
+    }
+    Batch batch = new Batch(push, copies, FeatureLevel.LATEST, timeMillis);
     batch.decideSeparately(prefetch);
     if (prefetch.hasLoads()) {
       return null;
     }
     batch.chainDecisions(reservation);
-    return new Command.DecidedPush(
-        removeDependencies(push),
-        List.of(batch.decisions),
+    return new Command.EncodedPush(
+        push.team(),
+        push.author(),
+        push.authority(),
+        DecidedWrites.encode(push.mutations(), Arrays.asList(batch.decisions), copies),
         partition.getAppliedIndex(),
         timeMillis);
   }
 
-  /** Only the decision reads {@code after} and the policies, so the log does without them. */
-  private static Command.Push removeDependencies(Command.Push push) {
-    List<Mutation> mutations = new ArrayList<>(push.mutations());
-    mutations.replaceAll(
-        mutation ->
-            mutation.after() == null && mutation.policies().isEmpty()
-                ? mutation
-                : new Mutation(
-                    mutation.key(),
-                    mutation.patient(),
-                    mutation.operations(),
-                    mutation.baseVersion(),
-                    null,
-                    mutation.holdOnConflict(),
-                    false));
-    return new Command.Push(push.team(), push.author(), push.authority(), mutations);
+  /** Returns the copy of each mutation's patient, or null if {@code prefetch} has got loads. */
+  private @Nullable PatientCopy @Nullable [] prefetchCopies(Command.Push push, Prefetch prefetch) {
+    Team team = partition.findTeam(push.team());
+    if (team == null) {
+      return new PatientCopy[push.mutations().size()];
+    }
+    @Nullable PatientCopy[] copies =
+        partition.store.attempt(prefetch, () -> team.findCopies(push.mutations()));
+    if (copies == null) {
+      push.mutations()
+          .forEach(
+              mutation ->
+                  partition.store.attempt(prefetch, () -> team.findCopy(mutation.patient())));
+    }
+    return copies;
   }
 
   /** Collects what the pushes that {@code entry} has without decisions will probably need. */
   void prefetchUndecided(LogEntry entry, Prefetch prefetch) {
     for (Command command : entry.commands()) {
       if (command instanceof Command.Push push) {
-        new Batch(push, entry.featureLevel(), entry.timeMillis()).decideSeparately(prefetch);
+        @Nullable PatientCopy[] copies = prefetchCopies(push, prefetch);
+        if (copies != null) {
+          new Batch(push, copies, entry.featureLevel(), entry.timeMillis())
+              .decideSeparately(prefetch);
+        }
       }
     }
   }
@@ -131,7 +147,7 @@ final class PushDecider {
      * Alone, a write misses the CPU cache about ten times in sequence. In short loops, the misses
      * overlap.
      */
-    Batch(Command.Push push, int featureLevel, long timeMillis) {
+    Batch(Command.Push push, @Nullable PatientCopy[] copies, int featureLevel, long timeMillis) {
       authority = push.authority();
       decisions = new Decision[push.mutations().size()];
       Arrays.fill(decisions, SKIP);
@@ -141,10 +157,8 @@ final class PushDecider {
           team == null
               ? null
               : new HomeWriter(partition, team, push.author(), featureLevel, timeMillis);
-      @Nullable PatientCopy[] copies =
-          team == null ? new PatientCopy[0] : team.findCopies(push.mutations());
 
-      for (int index = 0; index < copies.length; index++) {
+      for (int index = 0; team != null && index < copies.length; index++) {
         Mutation mutation = push.mutations().get(index);
         PatientCopy copy = copies[index];
         if (copy != null && WriteAccess.maySequence(authority, copy, mutation)) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * first, and those of version 7 by time.
  */
 record PackedKey(long high, long low, @Nullable String text) implements Comparable<PackedKey> {
-  private static final int UUID_LENGTH = 36;
+  static final int UUID_LENGTH = 36;
 
   /** For each ASCII character, its value as a lowercase hexadecimal digit, or -1. */
   private static final int[] DIGIT_VALUES =

@@ -116,10 +116,10 @@ public final class PatientContent {
     return hasBufferedEntries() ? position - lastBufferedPosition : 0;
   }
 
-  /** Updates the header by {@code entry}, which {@link #linkEntry} must get too. */
-  void countEntry(JournalEntry entry) {
+  /** Updates the header by an entry, which {@link #linkEntry} must get too. */
+  void countEntry(int operationBytes) {
     entryCount++;
-    recordBytesBound += entry.operations().getByteCount();
+    recordBytesBound += operationBytes;
   }
 
   /**
@@ -127,12 +127,24 @@ public final class PatientContent {
    * buffer it returns the memory that the entry adds to a load or a fold, and otherwise 0.
    */
   long linkEntry(JournalEntry entry, long position) {
+    hasPurgedData |= entry.kind() == JournalEntry.Kind.RECORD_PURGED;
+    return addToBuffer(entry.key().length() + entry.operations().getByteCount(), position)
+        ? entry.estimateDecodedBytes()
+        : 0;
+  }
+
+  long linkEntry(EncodedChange change, long position) {
+    return addToBuffer(PackedKey.UUID_LENGTH + change.operationBytes, position)
+        ? change.decodeEntry().estimateDecodedBytes()
+        : 0;
+  }
+
+  /** Returns whether the buffer is long. */
+  private boolean addToBuffer(int byteCount, long position) {
     lastBufferedPosition = position;
     bufferedCount++;
-    bufferedBytes +=
-        ENTRY_OVERHEAD_BYTES + entry.key().length() + entry.operations().getByteCount();
-    hasPurgedData |= entry.kind() == JournalEntry.Kind.RECORD_PURGED;
-    return bufferedBytes > MAX_JOURNAL_BYTES ? entry.estimateDecodedBytes() : 0;
+    bufferedBytes += ENTRY_OVERHEAD_BYTES + byteCount;
+    return bufferedBytes > MAX_JOURNAL_BYTES;
   }
 
   ContentSnapshot createSnapshot(TeamSegment segment, PatientStorage storage) {

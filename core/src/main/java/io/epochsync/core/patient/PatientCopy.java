@@ -235,6 +235,12 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
         + (view == null ? 0 : view.getIndex().getMemoryBytes());
   }
 
+  /** As {@link #prefetchMembers}, for what appending a decided write reads. */
+  public long prefetchForAppend() {
+    return content.getId()
+        + (view == null || view.hasPendingEntries() ? 0 : view.getIndex().getMemoryBytes());
+  }
+
   /** As {@link #prefetchMembers}, for the index entries of {@code write}. */
   public long prefetchEntries(HashedEntry write) {
     return view == null ? 0 : view.getIndex().prefetchEntries(write);
@@ -313,12 +319,25 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   /** Appends {@code entry}, which takes the next version, and its {@code change} to the feed. */
   public void appendChange(JournalEntry entry, Event.Change change) {
-    advanceVersion(entry, change.offset());
+    advanceVersion(entry.version(), change.offset());
     appendEntry(entry, change);
     if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
       purgeEndOffset = changeEndOffset;
       addPurgedRecord(entry.key());
       markGrown();
+    }
+  }
+
+  /** As the other form, for a home's {@code change} that takes the feed's {@code offset}. */
+  public void appendChange(EncodedChange change, long offset) {
+    advanceVersion(change.getVersion(), offset);
+    content.countEntry(change.operationBytes);
+    segment.appendChange(this, change, offset);
+    if (image != null || storage.journalListener.isEnabled()) {
+      publishEntry(change.decodeEntry());
+    }
+    if (view != null) {
+      view.followChange(change);
     }
   }
 
@@ -335,8 +354,8 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   /** Restores what the copy's row lacks of {@code record}. */
   void restoreEntry(SegmentRecord record) {
     if (record.offset() != SegmentRecord.NO_OFFSET && record.entry().version() > version) {
-      advanceVersion(record.entry(), record.offset());
-      content.countEntry(record.entry());
+      advanceVersion(record.entry().version(), record.offset());
+      content.countEntry(record.entry().operations().getByteCount());
     }
   }
 
@@ -348,8 +367,8 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     }
   }
 
-  private void advanceVersion(JournalEntry entry, long offset) {
-    Invariants.checkEqual(version + 1, entry.version(), "next version", admission);
+  private void advanceVersion(long nextVersion, long offset) {
+    Invariants.checkEqual(version + 1, nextVersion, "next version", admission);
     version++;
     changeEndOffset = offset + 1;
   }
@@ -358,23 +377,28 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     if (entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
       cancelDecisions();
     }
-    content.countEntry(entry);
+    content.countEntry(entry.operations().getByteCount());
     segment.appendEntry(this, entry, change);
-    if (role != Role.MIRROR) {
-      storage.journalListener.onEntry(patient, content.getEntryCount(), entry);
-    }
+
     // restoreEntry repeats all that these two kinds do to the row.
     if (entry.kind() != JournalEntry.Kind.APPLIED && entry.kind() != JournalEntry.Kind.MIRRORED) {
       markDirty();
     }
-    if (image != null) {
-      image.applyEntry(entry);
-    }
+    publishEntry(entry);
     if (view != null) {
       view.followEntry(entry);
     }
     if (entry.held() != null) {
       held = held.addWrite(entry.held());
+    }
+  }
+
+  private void publishEntry(JournalEntry entry) {
+    if (role != Role.MIRROR) {
+      storage.journalListener.onEntry(patient, content.getEntryCount(), entry);
+    }
+    if (image != null) {
+      image.applyEntry(entry);
     }
   }
 

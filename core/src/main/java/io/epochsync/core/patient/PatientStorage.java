@@ -12,7 +12,7 @@ public final class PatientStorage {
   public final TeamSegments segments = new TeamSegments();
   final ContentSizes sizes;
   final ChangeTracker changes;
-  final LongSupplier appliedIndex;
+  public final LongSupplier appliedIndex;
   final AssignmentInterner assignments = new AssignmentInterner();
 
   final PendingEntries pendingEntries = new PendingEntries();
@@ -21,6 +21,11 @@ public final class PatientStorage {
   /** Receives each journal entry of a home, with its number. */
   public interface JournalListener {
     void onEntry(String patient, long sequence, JournalEntry entry);
+
+    /** Returns false if {@link #onEntry} would ignore an entry, which then need not be decoded. */
+    default boolean isEnabled() {
+      return true;
+    }
   }
 
   public PatientStorage(

@@ -43,8 +43,8 @@ final class PendingEntries {
   }
 
   /** Compares hashes, because the entry in {@code slot} has usually left the CPU cache. */
-  boolean mayHaveKey(int slot, String key) {
-    return keyHashes[slot] == key.hashCode();
+  boolean mayHaveKey(int slot, int keyCode) {
+    return keyHashes[slot] == keyCode;
   }
 
   /** Frees {@code firstSlot} of a view, and returns the view's next slot. */

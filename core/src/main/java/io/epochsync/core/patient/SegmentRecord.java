@@ -55,6 +55,15 @@ public record SegmentRecord(
     return rowBytes;
   }
 
+  /** As the other form, with the same result. */
+  static int writeChange(
+      long link, long contentId, EncodedChange change, long offset, ByteWriter record) {
+    int rowStart = record.writeVarint(link).writeVarint(contentId).writeVarint(offset + 1).size();
+    int rowBytes = change.writeRow(record).size() - rowStart;
+    change.writeOutcome(record.writeByte(APPLIED_FORM));
+    return rowBytes;
+  }
+
   static void writeEntry(
       long link, long contentId, JournalEntry entry, String patient, ByteWriter record) {
     entry.write(

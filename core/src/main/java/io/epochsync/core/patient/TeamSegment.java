@@ -124,6 +124,19 @@ public final class TeamSegment {
     updateCharge();
   }
 
+  /** Appends {@code change} of {@code copy}, which takes the feed's {@code offset}. */
+  void appendChange(PatientCopy copy, EncodedChange change, long offset) {
+    ByteWriter record = owner.acquireScratch();
+    long link = copy.content.computeLink(log.getEndPosition());
+    int rowBytes = SegmentRecord.writeChange(link, copy.content.getId(), change, offset, record);
+    long position = log.appendRecord(record);
+    getTail().addChange(offset, position, rowBytes, change.committedAtMillis);
+    listCopy(copy);
+    chargeEntry(copy.content.linkEntry(change, position), position);
+    markDirty();
+    updateCharge();
+  }
+
   void restoreFlushedPosition(long position) {
     flushedPosition = position;
     log.restoreEndPosition(position);
@@ -190,11 +203,19 @@ public final class TeamSegment {
   }
 
   private void linkEntry(PatientCopy copy, JournalEntry entry, long position) {
+    listCopy(copy);
+    chargeEntry(copy.content.linkEntry(entry, position), position);
+  }
+
+  private void listCopy(PatientCopy copy) {
     if (!copy.content.hasBufferedEntries()) {
       bufferingCopies.add(copy);
       copy.markDeferred();
     }
-    decodedBytes += copy.content.linkEntry(entry, position);
+  }
+
+  private void chargeEntry(long entryDecodedBytes, long position) {
+    decodedBytes += entryDecodedBytes;
     if (decodedBytes > 0 || position - flushedPosition > MAX_UNFLUSHED_BYTES) {
       requestFlush();
     }

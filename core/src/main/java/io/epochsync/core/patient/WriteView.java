@@ -142,15 +142,32 @@ public final class WriteView extends Cache.Item {
       applyEntry(entry, new HashedEntry(entry, storage.hashes));
       return;
     }
-    if (!storage.pendingEntries.mayHaveKey(firstPendingSlot, entry.key())) {
+    countHeldWrite(entry, -1);
+    finishPendingEntry(entry.key().hashCode());
+  }
+
+  /** As {@link #followEntry}. Only a replica that has not decided {@code change} decodes it. */
+  void followChange(EncodedChange change) {
+    if (hasPendingEntries()) {
+      finishPendingEntry(change.keyCode);
+      return;
+    }
+    JournalEntry entry = change.decodeEntry();
+    applyEntry(
+        entry,
+        new HashedEntry(
+            storage.hashes.hashText(entry.key()),
+            change.decodeKey().getTimestamp(),
+            new HashedOperations(entry.operations(), storage.hashes)));
+  }
+
+  private void finishPendingEntry(int keyCode) {
+    if (!storage.pendingEntries.mayHaveKey(firstPendingSlot, keyCode)) {
       throw new IllegalStateException(
           copy.getAdmission()
-              + " got key "
-              + entry.key()
-              + ", expected the decided key "
+              + " got another key than the decided key "
               + listPendingEntries().getFirst().key());
     }
-    countHeldWrite(entry, -1);
     removePendingEntry();
     discardIfAbandoned();
   }

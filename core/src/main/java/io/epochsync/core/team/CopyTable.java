@@ -29,16 +29,10 @@ final class CopyTable {
   /** Returns the copy of each mutation's patient. Separate loops let the cache misses overlap. */
   @Nullable PatientCopy[] findAll(List<Mutation> mutations) {
     long[] patientHashes = new long[mutations.size()];
-    @Nullable PatientCopy[] results = new PatientCopy[patientHashes.length];
-    for (int index = 0; index < results.length; index++) {
+    for (int index = 0; index < patientHashes.length; index++) {
       patientHashes[index] = hasher.hashText(mutations.get(index).patient());
     }
-    for (int index = 0; index < results.length; index++) {
-      results[index] = findCandidate(patientHashes[index]);
-    }
-    for (PatientCopy candidate : results) {
-      sink += candidate == null ? 0 : candidate.prefetchFields();
-    }
+    @Nullable PatientCopy[] results = findCandidates(patientHashes);
     for (PatientCopy candidate : results) {
       sink += candidate == null ? 0 : candidate.prefetchMembers();
     }
@@ -48,6 +42,35 @@ final class CopyTable {
       if (candidate != null && !candidate.getPatient().equals(patient)) {
         results[index] = find(patient);
       }
+    }
+    return results;
+  }
+
+  /**
+   * Returns the copies that have {@code patientHashes} and {@code contentIds}, and null for any
+   * other. A content ID identifies a copy, so no patient ID is read.
+   */
+  @Nullable PatientCopy[] findAll(long[] patientHashes, long[] contentIds) {
+    @Nullable PatientCopy[] results = findCandidates(patientHashes);
+    for (PatientCopy candidate : results) {
+      sink += candidate == null ? 0 : candidate.prefetchForAppend();
+    }
+    for (int index = 0; index < results.length; index++) {
+      PatientCopy candidate = results[index];
+      if (candidate != null && candidate.getContentId() != contentIds[index]) {
+        results[index] = null;
+      }
+    }
+    return results;
+  }
+
+  private @Nullable PatientCopy[] findCandidates(long[] patientHashes) {
+    @Nullable PatientCopy[] results = new PatientCopy[patientHashes.length];
+    for (int index = 0; index < results.length; index++) {
+      results[index] = findCandidate(patientHashes[index]);
+    }
+    for (PatientCopy candidate : results) {
+      sink += candidate == null ? 0 : candidate.prefetchFields();
     }
     return results;
   }

@@ -58,6 +58,16 @@ final class Roster {
     return found;
   }
 
+  @Nullable PatientCopy[] findLoadedCopies(long[] patientHashes, long[] contentIds) {
+    @Nullable PatientCopy[] found = loadedCopies.findAll(patientHashes, contentIds);
+    for (PatientCopy copy : found) {
+      if (copy != null) {
+        copy.markUsed();
+      }
+    }
+    return found;
+  }
+
   Stream<PatientCopy> streamAdmittedAfter(long epoch) {
     return admissions
         .streamValuesAfter(PagedMap.formatKey(epoch))

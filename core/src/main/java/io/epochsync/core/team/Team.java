@@ -2,6 +2,7 @@ package io.epochsync.core.team;
 
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.patient.EncodedChange;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientStorage;
@@ -21,6 +22,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +47,14 @@ public final class Team extends Persistent {
   private final Map<String, Member> members = new HashMap<>();
   private final NavigableSet<String> sortedUsers = new TreeSet<>();
   private final Roster roster;
+  private final LongSupplier appliedIndex;
   private long patientCount;
   private long writePurgeCount;
   private long accessEpoch;
   private long membershipEpoch;
+
+  /** No member has changed after this log index. It is local to this replica. */
+  private long memberChangeIndex;
 
   /** The offset at which a recent resync started. It is local to this replica. */
   private long recentScanOffset = -1;
@@ -59,6 +65,8 @@ public final class Team extends Persistent {
   public Team(String name, PatientStorage storage, BuildCache cache) {
     roster = new Roster(name, storage);
     this.name = name;
+    appliedIndex = storage.appliedIndex;
+    memberChangeIndex = appliedIndex.getAsLong();
     changes = storage.store.changes;
     accessLog = new AccessLog(name, storage.store);
     feed = new Feed(name, accessLog, storage.segments.getSegment(name), changes, cache);
@@ -130,6 +138,11 @@ public final class Team extends Persistent {
         : null;
   }
 
+  /** Returns false only if every member is as it was after the log entry {@code index}. */
+  public boolean mayHaveOtherMembersThanAt(long index) {
+    return memberChangeIndex > index;
+  }
+
   /** Returns the copy or null. Every lookup of a copy can miss; see {@link PagedMap}. */
   public @Nullable PatientCopy findCopy(String patient) {
     return roster.findCopy(patient);
@@ -138,6 +151,13 @@ public final class Team extends Persistent {
   /** As {@link #findCopy}, for the patient of each mutation. */
   public @Nullable PatientCopy[] findCopies(List<Mutation> mutations) {
     return roster.findCopies(mutations);
+  }
+
+  /**
+   * Returns each copy that is in memory and has the given hash of its ID and content ID, or null.
+   */
+  public @Nullable PatientCopy[] findLoadedCopies(long[] patientHashes, long[] contentIds) {
+    return roster.findLoadedCopies(patientHashes, contentIds);
   }
 
   /** Returns the copies whose patient IDs follow {@code patient}, in ID order. */
@@ -210,6 +230,7 @@ public final class Team extends Persistent {
   }
 
   public void revokeMembership(String user) {
+    memberChangeIndex = appliedIndex.getAsLong();
     members.remove(user);
     sortedUsers.remove(user);
     changes.getNextCheckpoint().deleteRow(createMemberKey(user));
@@ -283,6 +304,14 @@ public final class Team extends Persistent {
     feed.sealFullTail();
   }
 
+  /** Appends {@code change} to the journal of the home {@code copy}, and to the feed. */
+  public void appendChange(PatientCopy copy, EncodedChange change) {
+    long offset = feed.getHeadOffset();
+    changes.getDigest().add(offset, change.getVersion());
+    copy.appendChange(change, offset);
+    feed.sealFullTail();
+  }
+
   @Override
   protected void captureRows(Checkpoint checkpoint) {
     checkpoint.putRow(
@@ -319,6 +348,7 @@ public final class Team extends Persistent {
   }
 
   private void indexMember(Member member) {
+    memberChangeIndex = appliedIndex.getAsLong();
     members.put(member.user(), member);
     sortedUsers.add(member.user());
   }

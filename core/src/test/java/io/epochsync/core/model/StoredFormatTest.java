@@ -2,6 +2,7 @@ package io.epochsync.core.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.command.DecidedWrites;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.store.Table;
 import java.io.IOException;
@@ -39,6 +40,7 @@ final class StoredFormatTest {
       }
     }
     describeType(Table.class);
+    describeType(DecidedWrites.Form.class);
     describeType(JournalEntry.Kind.class);
     if (Boolean.getBoolean("updateStoredFormat")) {
       Files.write(GOLDEN_FILE, descriptions.values());

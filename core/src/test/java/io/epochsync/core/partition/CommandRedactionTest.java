@@ -45,14 +45,15 @@ final class CommandRedactionTest {
   void writeToAPurgedRecordHasTheSameResultWithoutItsValues() {
     cluster.purgePatient("p1", "visit");
     assertThat(findMarkers(redactPush(NORTH))).containsExactly("chart");
+    cluster.getLeader(NORTH).getPartition().discardPendingDecisions();
     cluster.assignPatient("p1", SOUTH, EAST);
     cluster.getLeader(SOUTH).writeCheckpoint();
     cluster.getLeader(SOUTH).reloadPartition();
 
     for (TeamRef team : List.of(NORTH, SOUTH, EAST)) {
-      assertThat(findMarkers(redactPush(team)))
-          .isEqualTo(team.equals(SOUTH) ? Set.of("chart") : Set.of());
-      assertThat(cluster.commitCommand(team.partition(), redactPush(team)))
+      Command redacted = redactPush(team);
+      assertThat(findMarkers(redacted)).isEqualTo(team.equals(SOUTH) ? Set.of("chart") : Set.of());
+      assertThat(cluster.commitCommand(team.partition(), redacted))
           .isEqualTo(cluster.commitCommand(team.partition(), createPush(team)));
     }
   }
@@ -87,7 +88,7 @@ final class CommandRedactionTest {
   }
 
   private Command redactPush(TeamRef team) {
-    return CommandRedaction.redactCommand(cluster.getLeader(team).getPartition(), createPush(team));
+    return cluster.getLeader(team).prepareCommand(createPush(team), cluster.getTimeMillis());
   }
 
   private static Command createPush(TeamRef team) {

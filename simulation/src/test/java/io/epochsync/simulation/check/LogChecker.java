@@ -3,13 +3,19 @@ package io.epochsync.simulation.check;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.DecidedWrites;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.patient.ContentChunk;
+import io.epochsync.core.patient.EncodedChange;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -116,9 +122,9 @@ public final class LogChecker {
 
   private void checkOutcomes(Command command, List<WriteOutcome> outcomes) {
     switch (command) {
-      case Command.DecidedPush decided -> {
-        writes.setCommandTime(decided.timeMillis());
-        checkOutcomes(decided.push(), outcomes);
+      case Command.EncodedPush push -> {
+        writes.setCommandTime(push.timeMillis());
+        checkOutcomes(decodePush(push), outcomes);
       }
       case Command.Push push when push.authority() instanceof Authority.AsImporter ->
           checkImport(push.mutations().getFirst().patient(), outcomes.getFirst());
@@ -135,6 +141,25 @@ public final class LogChecker {
       }
       default -> violations.require(false, "the model does not know a write command", command);
     }
+  }
+
+  /** Returns the patients of {@code push}, with the keys and operations that its entry has. */
+  private static Command.Push decodePush(Command.EncodedPush push) {
+    List<Mutation> mutations = new ArrayList<>();
+    EncodedChange change = new EncodedChange("", 0, 0, 0);
+    for (DecidedWrites.Cursor write = push.writes().new Cursor(); write.next(); ) {
+      mutations.add(
+          switch (write.getForm()) {
+            case SKIP -> Mutation.of("", write.decodePatient(), Operations.EMPTY);
+            case HOLD, OTHER -> write.decodeWrite().mutation();
+            case CHANGE -> {
+              write.selectChange(change, 0);
+              yield Mutation.of(
+                  change.decodeEntry().key(), write.decodePatient(), change.decodeOperations());
+            }
+          });
+    }
+    return new Command.Push(push.team(), push.author(), push.authority(), mutations);
   }
 
   private void checkPush(Command.Push push, List<WriteOutcome> outcomes) {

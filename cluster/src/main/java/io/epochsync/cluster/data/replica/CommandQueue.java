@@ -21,7 +21,6 @@ import io.epochsync.protocol.ApiException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -51,17 +50,13 @@ public final class CommandQueue {
   private final PartitionReplica replica;
   private final Deque<Pending> queue = new ArrayDeque<>();
 
-  /** The entries that are proposed and not applied, by payload. */
-  private final IdentityHashMap<byte[], LogEntry> proposals =
-      new IdentityHashMap<>(MAX_UNCOMMITTED_ENTRIES);
-
+  private int uncommittedCount;
   private long lastProposalMillis;
   private boolean isFlushScheduled;
   private boolean isTimerScheduled;
   private @Nullable UnavailableException closure;
 
   private record Pending(
-      Command command,
       byte[] encoded,
       long weight,
       CommandDeadline deadline,
@@ -112,11 +107,6 @@ public final class CommandQueue {
         ? context.bulkWrites.submitCommand(
             replica.partition, bulkWeight, request, () -> enqueue(command, deadline, bulkWeight))
         : enqueue(command, deadline, 0);
-  }
-
-  /** Returns the entry that this queue encoded as {@code payload}, which saves decoding it. */
-  @Nullable LogEntry findProposal(byte[] payload) {
-    return proposals.get(payload);
   }
 
   void close(UnavailableException failure) {
@@ -191,7 +181,6 @@ public final class CommandQueue {
     replica.addLoad(1 + encoded.length / 1024);
     Pending pending =
         new Pending(
-            command,
             encoded,
             Math.max(encoded.length, bulkWeight),
             deadline,
@@ -230,12 +219,12 @@ public final class CommandQueue {
   }
 
   private boolean canPropose() {
-    return !queue.isEmpty() && proposals.size() < MAX_UNCOMMITTED_ENTRIES;
+    return !queue.isEmpty() && uncommittedCount < MAX_UNCOMMITTED_ENTRIES;
   }
 
   /** Returns how much longer the queued commands wait for others to share their entry. */
   private long getBatchingMillis() {
-    return proposals.size() < BATCHING_ENTRY_COUNT
+    return uncommittedCount < BATCHING_ENTRY_COUNT
         ? 0
         : lastProposalMillis + MAX_BATCHING_MILLIS - context.loop.getMonotonicMillis();
   }
@@ -260,11 +249,8 @@ public final class CommandQueue {
       return;
     }
     lastProposalMillis = context.loop.getMonotonicMillis();
-    int featureLevel = replica.getWriteLevel();
-    byte[] payload = LogEntry.encode(featureLevel, timeMillis, commands);
-    proposals.put(
-        payload,
-        new LogEntry(featureLevel, timeMillis, proposed.stream().map(Pending::command).toList()));
+    byte[] payload = LogEntry.encode(replica.getWriteLevel(), timeMillis, commands);
+    uncommittedCount++;
     CompletableFuture<Object> proposal = replica.getGroup().propose(payload);
     // Only an immediate failure is a refusal. After a later one, the entry can still commit.
     if (proposal.isCompletedExceptionally()) {
@@ -274,7 +260,7 @@ public final class CommandQueue {
         context.loop,
         proposal,
         results -> {
-          finishEntry(payload);
+          finishEntry();
           for (int index = 0; index < proposed.size(); index++) {
             CommandResult result = (CommandResult) ((List<?>) results).get(index);
             proposed.get(index).reservation.releaseUnusedQuota(result);
@@ -282,13 +268,13 @@ public final class CommandQueue {
           }
         },
         failure -> {
-          finishEntry(payload);
+          finishEntry();
           proposed.forEach(pending -> pending.result.completeExceptionally(failure));
         });
   }
 
-  private void finishEntry(byte[] payload) {
-    proposals.remove(payload);
+  private void finishEntry() {
+    uncommittedCount--;
     scheduleFlush();
   }
 }

@@ -275,9 +275,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
   private @Nullable LogEntry decodeEntry(byte[] payload) {
     if (payload != decodedPayload) {
-      LogEntry proposal =
-          replica.isLeader() ? replica.getLeadership().commands.findProposal(payload) : null;
-      decodedEntry = proposal != null || payload.length == 0 ? proposal : LogEntry.decode(payload);
+      decodedEntry = payload.length == 0 ? null : LogEntry.decode(payload);
       decodedPayload = payload;
     }
     return decodedEntry;
