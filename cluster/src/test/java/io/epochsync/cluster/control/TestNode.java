@@ -48,17 +48,19 @@ final class TestNode implements DataPlane {
   private @Nullable ClusterView view;
   private @Nullable Shard mainShard;
   private LevelRange supportedLevels = NodeRuntime.RELEASE_LEVELS;
+  private int shardCount;
   private boolean usesProductionDataPlane;
   private @Nullable DataPlane productionDataPlane;
 
   TestNode(ClusterNodeConfig config, SimulatedMachine machine) {
     this.config = config;
     this.machine = machine;
+    shardCount = 1 + config.nodeId() % 3;
   }
 
-  /** Nodes differ in their shard counts, unless they use the production data plane. */
+  /** The production data plane runs on one shard. */
   void startProcess(boolean createCluster) {
-    machine.startProcess(usesProductionDataPlane ? 1 : 1 + getId() % 3);
+    machine.startProcess(usesProductionDataPlane ? 1 : shardCount);
     node =
         ClusterNode.start(
             config,
@@ -94,6 +96,11 @@ final class TestNode implements DataPlane {
   /** Takes effect at the next start. */
   void setSupportedLevels(int minimum, int maximum) {
     supportedLevels = new LevelRange(minimum, maximum);
+  }
+
+  /** Takes effect at the next start. */
+  void setShardCount(int count) {
+    shardCount = count;
   }
 
   void useProductionDataPlane() {

@@ -8,6 +8,7 @@ import io.epochsync.cluster.control.planning.LeaderTransfer;
 import io.epochsync.cluster.control.planning.LoadPlanner;
 import io.epochsync.cluster.control.planning.NodePlanner;
 import io.epochsync.cluster.control.planning.ReplicaPlanner;
+import io.epochsync.cluster.control.planning.ShardLeaderPlanner;
 import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.state.ClusterSettings;
 import io.epochsync.cluster.control.state.ClusterState;
@@ -30,8 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the planners in order of priority, once per heartbeat interval, for one leader of the
- * controller: node records, then replica moves, then leader counts, and load only when nothing else
- * is due. Runs on the event loop.
+ * controller: node records, then replica moves, then the leader counts of nodes and of shards, and
+ * load only when nothing else is due. Runs on the event loop.
  */
 final class Balancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
@@ -145,6 +146,11 @@ final class Balancer {
     if (transfers.isEmpty()
         && moves.isSettled()
         && state.getPlacements().stream().allMatch(observation::isHealthy)) {
+      List<LeaderTransfer> shardTransfers = ShardLeaderPlanner.planTransfers(state, observation);
+      if (!shardTransfers.isEmpty()) {
+        issueTransfers(shardTransfers, "the leader counts of shards");
+        return moves.placements();
+      }
       LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation);
       issueTransfers(swaps.transfers(), "load");
       return swaps.placements();

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +46,14 @@ public final class LoadPlanner {
   private final ClusterState state;
   private final Observation observation;
   private final ReplicaDistribution distribution;
+  private final ShardLeaderCounts shardCounts;
   private final Set<Integer> swappedGroups = new HashSet<>();
   private final Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
 
   private LoadPlanner(ClusterState state, Observation observation) {
     this.state = state;
     this.observation = observation;
+    shardCounts = new ShardLeaderCounts(state, observation);
     distribution =
         new ReplicaDistribution(state.getNodes().stream().map(NodeRecord::descriptor).toList());
   }
@@ -108,7 +111,8 @@ public final class LoadPlanner {
             busyNode,
             quietNodes.stream().filter(node -> successorNodes.contains(node.id())).toList(),
             minGain,
-            this::listLeaderOptions);
+            this::listLeaderOptions,
+            this::keepsShardsEven);
     if (swap != null) {
       plan.transfers()
           .add(new LeaderTransfer(swap.busyGroup(), busyNode.id(), swap.quietNode().id()));
@@ -121,7 +125,8 @@ public final class LoadPlanner {
             busyNode,
             quietNodes.stream().limit(MAX_REPLICA_SWAP_PARTNERS).toList(),
             minGain,
-            this::listReplicaOptions);
+            this::listReplicaOptions,
+            _ -> true);
     if (swap != null) {
       plan.placements()
           .add(
@@ -142,7 +147,8 @@ public final class LoadPlanner {
       NodeLoad busyNode,
       List<NodeLoad> quietNodes,
       long minGain,
-      BiFunction<NodeLoad, Integer, List<Option>> optionLister) {
+      BiFunction<NodeLoad, Integer, List<Option>> optionLister,
+      Predicate<Swap> isPermitted) {
     Swap bestSwap = null;
     long highestGain = minGain;
     for (NodeLoad quietNode : quietNodes) {
@@ -151,14 +157,20 @@ public final class LoadPlanner {
         for (Option quiet : returnOptions) {
           long movedLoad = busy.load() - quiet.load();
           long gain = Math.min(movedLoad, busyNode.load() - quietNode.load() - movedLoad);
-          if (gain > highestGain && busy.isLeader() == quiet.isLeader()) {
+          Swap swap = new Swap(busyNode, busy.group(), quietNode, quiet.group());
+          if (gain > highestGain && busy.isLeader() == quiet.isLeader() && isPermitted.test(swap)) {
             highestGain = gain;
-            bestSwap = new Swap(busyNode, busy.group(), quietNode, quiet.group());
+            bestSwap = swap;
           }
         }
       }
     }
     return bestSwap;
+  }
+
+  private boolean keepsShardsEven(Swap swap) {
+    return shardCounts.permitsSwap(swap.busyNode().id(), swap.busyGroup(), swap.quietGroup())
+        && shardCounts.permitsSwap(swap.quietNode().id(), swap.quietGroup(), swap.busyGroup());
   }
 
   private List<Option> listLeaderOptions(NodeLoad source, int destination) {

@@ -115,7 +115,8 @@ final class HostedReplica implements ReplicaListener {
   ReplicaReport createReport() {
     return running == null
         ? ReplicaReport.createWaiting(group, waitReason)
-        : running.createReport(getPlacement(), loop.getMonotonicMillis());
+        : running.createReport(
+            getPlacement(), host.getShard().getIndex(), loop.getMonotonicMillis());
   }
 
   void open() {

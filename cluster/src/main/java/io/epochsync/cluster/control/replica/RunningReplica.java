@@ -92,7 +92,7 @@ final class RunningReplica {
         .toList();
   }
 
-  ReplicaReport createReport(Placement placement, long nowMillis) {
+  ReplicaReport createReport(Placement placement, int shard, long nowMillis) {
     ReplicaStatus status = raft.getStatus();
     ReplicaReport.Leadership leadership =
         raft.isLeader()
@@ -103,6 +103,7 @@ final class RunningReplica {
             : null;
     return new ReplicaReport(
         placement.group(),
+        shard,
         status.appliedIndex(),
         findWaitReason(),
         loadMeter.measureLoad(data.getLoadCounter(), raft.isLeader(), nowMillis),

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.control.state;
 
 import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.List;
@@ -9,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica in a heartbeat.
  *
+ * @param shard the index of the node's shard that owns the replica
  * @param waitingFor what the replica waits for before it serves, or null if it serves
  * @param leadership null unless the replica leads
  */
 public record ReplicaReport(
     int group,
+    int shard,
     long appliedIndex,
     @Nullable String waitingFor,
     Load load,
@@ -37,14 +40,15 @@ public record ReplicaReport(
    */
   public record Leadership(int term, long reachedRevision, List<Integer> successorNodes) {}
 
-  /** Returns the report of a replica that is not running. */
+  /** Returns the report of a replica that is not running, and so has no use for a shard. */
   public static ReplicaReport createWaiting(int group, String waitingFor) {
-    return new ReplicaReport(group, 0, waitingFor, Load.NONE, null);
+    return new ReplicaReport(group, Shard.MAIN_INDEX, 0, waitingFor, Load.NONE, null);
   }
 
   static ReplicaReport read(ByteReader reader) {
     return new ReplicaReport(
         reader.readBoundedInt(RaftHost.CONTROLLER_GROUP),
+        reader.readBoundedInt(Shard.MAX_COUNT),
         reader.readVarint(),
         reader.readOptionalString(),
         new Load(reader.readVarint(), reader.readSignedVarint()),
@@ -59,6 +63,7 @@ public record ReplicaReport(
   void write(ByteWriter writer) {
     writer
         .writeVarint(group)
+        .writeVarint(shard)
         .writeVarint(appliedIndex)
         .writeOptionalString(waitingFor)
         .writeVarint(load.recent())
