@@ -15,14 +15,14 @@ final class ShardBalanceTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void leadersSpreadOverNodesAndShardsAfterARestartAndThenStay(int shardCount) {
+  void leadersSpreadOverNodesAndShardsAfterARollingRestartAndThenStay(int shardCount) {
     TestCluster cluster = new TestCluster(1, NODE_COUNT, 3, PARTITION_COUNT, 3).formCluster();
     for (TestNode node : cluster.getNodes()) {
-      node.killProcess();
+      cluster.stopNode(node);
       node.setShardCount(shardCount);
       node.startProcess(false);
+      cluster.waitUntilSettled();
     }
-    cluster.waitUntilSettled();
     cluster.runFor(20_000);
     List<List<Integer>> shards = listLeadingShards(cluster);
 
