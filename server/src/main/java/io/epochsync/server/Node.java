@@ -198,6 +198,7 @@ public final class Node implements AutoCloseable {
         () -> {
           double cpuLoad = system.getCpuLoad();
           loops.forEach(loop -> loop.setCpuLoad(cpuLoad));
+          stores.setCpuLoad(cpuLoad);
         });
     NettyNetwork network =
         NettyNetwork.bind(

@@ -11,11 +11,13 @@ import org.rocksdb.RateLimiterMode;
  */
 final class CompactionThrottle implements AutoCloseable {
   static final long BACKGROUND_BYTES_PER_SECOND = 16L << 20;
+  static final long IDLE_BYTES_PER_SECOND = 128L << 20;
   static final long MIN_ERASURE_BYTES_PER_SECOND = 48L << 20;
 
   /** An erasure can read all files in this time, so that no sweep is delayed by much more. */
   static final long MAX_FULL_READ_SECONDS = 300;
 
+  private static final double MAX_IDLE_CPU_LOAD = 0.4;
   private static final int MAX_DOUBLING_COUNT = 10;
   private static final long REFILL_PERIOD_MICROS = 10_000;
 
@@ -28,6 +30,7 @@ final class CompactionThrottle implements AutoCloseable {
   private final int[] demandCounts = new int[Urgency.values().length];
   private int levelZeroFileCount;
   private long tableBytes;
+  private boolean isIdle;
 
   /** The most urgent compaction that runs or waits sets the rate. */
   enum Urgency {
@@ -43,6 +46,12 @@ final class CompactionThrottle implements AutoCloseable {
   synchronized void setDatabaseSize(int levelZeroFileCount, long tableBytes) {
     this.levelZeroFileCount = levelZeroFileCount;
     this.tableBytes = tableBytes;
+    updateRate();
+  }
+
+  /** An idle machine finishes its compactions, so that the next burst finds none. */
+  synchronized void setCpuLoad(double cpuLoad) {
+    isIdle = cpuLoad >= 0 && cpuLoad < MAX_IDLE_CPU_LOAD;
     updateRate();
   }
 
@@ -69,7 +78,8 @@ final class CompactionThrottle implements AutoCloseable {
                 levelZeroFileCount - (long) CompactionPlanner.SPLIT_FILE_COUNT,
                 0,
                 MAX_DOUBLING_COUNT);
-    limiter.setBytesPerSecond(bytesPerSecond << doublingCount);
+    limiter.setBytesPerSecond(
+        Math.max(bytesPerSecond << doublingCount, isIdle ? IDLE_BYTES_PER_SECOND : 0));
   }
 
   private boolean hasDemand(Urgency urgency) {

@@ -193,6 +193,10 @@ final class Database implements AutoCloseable {
     database.awaitObsoleteFileDeletion();
   }
 
+  void setCpuLoad(double cpuLoad) {
+    database.runUntilSpaceIsAvailable(_ -> database.getThrottle().setCpuLoad(cpuLoad));
+  }
+
   long getBatchCount() {
     return batchCount.get();
   }

@@ -84,6 +84,11 @@ public final class RocksStoreProvider implements StoreProvider {
     }
   }
 
+  /** Reports the busy fraction of the machine's CPU, or a negative number if it is unknown. */
+  public void setCpuLoad(double cpuLoad) {
+    database.setCpuLoad(cpuLoad);
+  }
+
   @Override
   public void close() {
     database.close();

@@ -11,6 +11,19 @@ class CompactionThrottleTest {
   private static final long UNREACHABLE_BYTES_PER_SECOND = 10L << 30;
 
   @Test
+  void limitIsHigherOnlyWhileTheMachineIsKnownToBeIdle() {
+    NativeLibrary.load();
+    try (CompactionThrottle throttle = new CompactionThrottle()) {
+      for (double cpuLoad : new double[] {0.1, 0.7, 0, -1}) {
+        throttle.setCpuLoad(cpuLoad);
+        assertThat(throttle.getLimiter().getBytesPerSecond() > BACKGROUND_BYTES_PER_SECOND)
+            .as("the limit is higher at the load %s", cpuLoad)
+            .isEqualTo(cpuLoad == 0.1 || cpuLoad == 0);
+      }
+    }
+  }
+
+  @Test
   void limitOfAnErasureGrowsWithALargeDatabase() {
     NativeLibrary.load();
     try (CompactionThrottle throttle = new CompactionThrottle()) {
