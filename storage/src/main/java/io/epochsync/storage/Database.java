@@ -135,7 +135,9 @@ final class Database implements AutoCloseable {
           for (RowBatch.Write write : rows.getWrites()) {
             byte[] key = Keys.encodeRowKey(prefix, write.key());
             byte[] value = write.value();
-            if (value == null) {
+            if (write.isPrefix()) {
+              batch.deleteRange(key, Keys.computePrefixEnd(key));
+            } else if (value == null) {
               batch.delete(key);
             } else {
               batch.put(key, value);

@@ -3,8 +3,10 @@ package io.epochsync.storage;
 import io.epochsync.core.store.RowBatch;
 import io.epochsync.core.store.RowChunk;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,16 +35,18 @@ final class RowExport {
   /** Saves the unread rows that {@code batch} is about to change. */
   void saveRows(RowBatch batch) {
     for (RowBatch.Write write : batch.getWrites()) {
-      if (failureReason == null
-          && Arrays.compareUnsigned(write.key(), nextKey) >= 0
-          && !savedRows.containsKey(write.key())) {
-        byte[] key = write.key().clone();
-        var row = new RowBatch.Write(key, database.get(Keys.encodeRowKey(prefix, key)));
-        savedRows.put(key, row);
-        savedBytes += computeSize(row);
-        if (savedBytes > MAX_SAVED_BYTES) {
-          fail("more than " + MAX_SAVED_BYTES + " bytes of unread rows were overwritten");
-        }
+      byte[] rowKey = Keys.encodeRowKey(prefix, write.key());
+      if (write.isPrefix()) {
+        database.scan(
+            List.of(Keys.Range.ofPrefix(rowKey)),
+            prefix.length,
+            () -> true,
+            (key, value) -> {
+              saveRow(key, () -> value);
+              return failureReason == null;
+            });
+      } else {
+        saveRow(write.key(), () -> database.get(rowKey));
       }
     }
   }
@@ -70,6 +74,19 @@ final class RowExport {
         });
     addSavedRows(chunk, null);
     return chunk.toByteArray();
+  }
+
+  private void saveRow(byte[] key, Supplier<byte @Nullable []> currentValue) {
+    if (failureReason == null
+        && Arrays.compareUnsigned(key, nextKey) >= 0
+        && !savedRows.containsKey(key)) {
+      var row = new RowBatch.Write(key.clone(), currentValue.get());
+      savedRows.put(row.key(), row);
+      savedBytes += computeSize(row);
+      if (savedBytes > MAX_SAVED_BYTES) {
+        fail("more than " + MAX_SAVED_BYTES + " bytes of unread rows were overwritten");
+      }
+    }
   }
 
   /** Adds the saved rows up to and including {@code lastKey}, or all, until the chunk is full. */

@@ -45,6 +45,8 @@ final class Tuning implements AutoCloseable {
     // Large values arrive compressed. Blob files mix groups, so erasing one would rewrite them all.
     options.setCompressionType(CompressionType.NO_COMPRESSION);
     options.setWriteBufferSize(MEMTABLE_BYTES).setMaxWriteBufferNumber(3);
+    // After each deletion of a range, the next read sorts all those of the memtable.
+    options.setMemtableMaxRangeDeletions(8_192);
     // The Compactor starts all compactions, and delays writes if they fall behind.
     options.setDisableAutoCompactions(true).setNumLevels(CompactionPlanner.LEVEL_COUNT);
     options.setLevelCompactionDynamicLevelBytes(false);

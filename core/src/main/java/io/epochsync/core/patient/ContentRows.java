@@ -1,6 +1,6 @@
 package io.epochsync.core.patient;
 
-import io.epochsync.core.store.RowBatch;
+import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import io.epochsync.protocol.ByteReader;
@@ -130,13 +130,9 @@ public record ContentRows(
     return joinValues(pieces.values());
   }
 
-  /** Also deletes the pieces that earlier steps of the checkpoint have put in {@code batch}. */
-  void deleteRows(Store store, RowBatch batch) {
-    store.scanPrefix(createPrefix(), (key, value) -> batch.delete(key));
-    if (!unstoredPieces.isEmpty()) {
-      batch.delete(createPrefix());
-      unstoredPieces.forEach(piece -> batch.delete(piece.createKey(id)));
-    }
+  /** Also deletes the pieces that earlier steps of {@code checkpoint} write. */
+  static void captureDeletion(long id, Checkpoint checkpoint) {
+    checkpoint.addStep((_, batch) -> batch.deletePrefix(Table.PATIENT_CONTENT.createKey(id)));
   }
 
   private void scanPieces(Store store, BiConsumer<byte[], byte[]> visitor) {

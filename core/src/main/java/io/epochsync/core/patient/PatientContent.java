@@ -258,7 +258,7 @@ public final class PatientContent {
 
   /** Adds the deletion of every row of this content to {@code checkpoint}. */
   public void captureDeletion(Checkpoint checkpoint) {
-    checkpoint.addStep(createRows()::deleteRows);
+    ContentRows.captureDeletion(id, checkpoint);
     isDeleted = true;
     bufferedCount = 0;
     stagedRows = null;

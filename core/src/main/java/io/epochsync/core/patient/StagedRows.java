@@ -51,7 +51,7 @@ public final class StagedRows {
 
   /** Adds the deletion of every piece to {@code checkpoint}. */
   public void captureDeletion(Checkpoint checkpoint) {
-    checkpoint.addStep(createSnapshot()::deleteRows);
+    ContentRows.captureDeletion(id, checkpoint);
   }
 
   ContentRows createSnapshot() {

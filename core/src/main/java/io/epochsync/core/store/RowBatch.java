@@ -6,8 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes that a {@link Store} applies atomically and in order. Not thread-safe. */
 public final class RowBatch {
-  /** A put, or a delete if {@code value} is null. */
-  public record Write(byte[] key, byte @Nullable [] value) {}
+  /**
+   * A put, or a delete if {@code value} is null.
+   *
+   * @param isPrefix whether the delete also applies to every key that starts with {@code key}
+   */
+  public record Write(byte[] key, byte @Nullable [] value, boolean isPrefix) {
+    public Write(byte[] key, byte @Nullable [] value) {
+      this(key, value, false);
+    }
+  }
 
   private final List<Write> writes = new ArrayList<>();
   private long byteCount;
@@ -20,6 +28,15 @@ public final class RowBatch {
   public void delete(byte[] key) {
     writes.add(new Write(key, null));
     byteCount += key.length;
+  }
+
+  /** Deletes the rows whose keys start with {@code prefix}, without reading them. */
+  public void deletePrefix(byte[] prefix) {
+    if (prefix.length == 0) {
+      throw new IllegalArgumentException("the prefix of a deletion must not be empty");
+    }
+    writes.add(new Write(prefix, null, true));
+    byteCount += 2L * prefix.length;
   }
 
   /** Returns the size of all keys and values. */

@@ -50,11 +50,16 @@ public final class InMemoryStore implements Store {
     checkOpen();
     List<RowBatch.Write> undoBatch = new ArrayList<>();
     for (var write : batch.getWrites()) {
-      byte[] key = write.key().clone();
-      byte[] previous = replaceRow(key, write.value() == null ? null : write.value().clone());
-      undoBatch.add(new RowBatch.Write(key, previous));
-      if (previous != null) {
-        obsoleteValues.add(previous);
+      List<byte[]> keys = new ArrayList<>(List.of(write.key().clone()));
+      if (write.isPrefix()) {
+        scanPrefix(write.key(), (key, _) -> keys.add(key));
+      }
+      for (byte[] key : keys) {
+        byte[] previous = replaceRow(key, write.value() == null ? null : write.value().clone());
+        undoBatch.add(new RowBatch.Write(key, previous));
+        if (previous != null) {
+          obsoleteValues.add(previous);
+        }
       }
     }
     undoBatches.add(undoBatch);

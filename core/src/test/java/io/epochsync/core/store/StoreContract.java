@@ -51,6 +51,38 @@ public abstract class StoreContract {
     assertThat(store.get(encode("c"))).isEmpty();
   }
 
+  /** The prefixes have the length of a patient's, and the rows end up in many files. */
+  @Test
+  void deletesAndErasesPrefixesInOrderWithOtherWrites() {
+    Random random = new Random(1);
+    Map<String, String> expected = new TreeMap<>();
+    writeRows(store, "patient-0", "deleted-value");
+    for (int round = 0; round < 60; round++) {
+      RowBatch batch = new RowBatch();
+      for (int index = 0; index < 12; index++) {
+        String prefix = "patient-" + random.nextInt(10);
+        if (random.nextInt(8) == 0) {
+          batch.deletePrefix(encode(prefix));
+          expected.keySet().removeIf(key -> key.startsWith(prefix));
+        } else {
+          String key = prefix + "/" + random.nextInt(100);
+          batch.put(encode(key), encode("round " + round));
+          expected.put(key, "round " + round);
+        }
+      }
+      store.write(batch);
+      for (int patient = 1; patient < 10; patient++) {
+        String prefix = "patient-" + patient;
+        assertThat(scanKeys(prefix))
+            .isEqualTo(expected.keySet().stream().filter(key -> key.startsWith(prefix)).toList());
+      }
+      store.sync();
+    }
+    store.eraseDeletedRows();
+    assertThat(isOnDisk("deleted-value")).isFalse();
+    assertThat(readRows(store)).isEqualTo(expected);
+  }
+
   @Test
   void scansAPrefixInUnsignedOrder() {
     writeRows(store, "a\377", "", "a\200", "", "a\1", "", "a", "", "b", "", "\377\377", "", "", "");
@@ -250,6 +282,9 @@ public abstract class StoreContract {
       String value = random.nextInt(4) == 0 ? null : (random.nextLong() + " ").repeat(1000);
       writeRows(store, (random.nextBoolean() ? "" : "\377") + random.nextInt(300), value);
     }
+    RowBatch batch = new RowBatch();
+    batch.deletePrefix(encode((random.nextBoolean() ? "" : "\377") + random.nextInt(10, 30)));
+    store.write(batch);
   }
 
   private List<String> scanKeys(String prefix) {
