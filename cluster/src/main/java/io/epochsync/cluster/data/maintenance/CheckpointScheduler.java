@@ -35,6 +35,14 @@ public final class CheckpointScheduler {
   private int runningCount;
   private boolean isSaving;
 
+  enum Action {
+    NONE,
+    /** Stores the buffered changes of one partition. */
+    CHECKPOINT,
+    /** Also flushes its largest segments. */
+    FLUSH
+  }
+
   public CheckpointScheduler(DataContext context) {
     this.context = context;
   }
@@ -65,25 +73,47 @@ public final class CheckpointScheduler {
         usedBytes + sumValues(machines, PartitionStateMachine::getCheckpointingBytes)
                 > budgetBytes * 3 / 2
             || (lacksPages && pages.getUsedBytes() > pages.getBudgetBytes() * 5 / 4));
-    int maxRunningCount =
-        usedBytes > budgetBytes || lacksPages
-            ? MAX_RUNNING_CHECKPOINTS
-            : usedBytes > budgetBytes * 2 / 3 && !context.isUnderBulkLoad() ? 1 : 0;
     // On a full disk a checkpoint blocks its thread, which long reads also need.
-    if (context.host.getLogStatus().isDiskFull()) {
-      maxRunningCount = Math.min(1, maxRunningCount);
-    }
-    if (runningCount >= maxRunningCount) {
+    boolean isUrgent =
+        (usedBytes > budgetBytes || lacksPages) && !context.host.getLogStatus().isDiskFull();
+    if (runningCount >= (isUrgent ? MAX_RUNNING_CHECKPOINTS : 1)) {
       return;
     }
     if (lacksPages && usedBytes <= budgetBytes) {
       findLargest(machines, CheckpointScheduler::getChangedPageBytes).ifPresent(this::releasePages);
-    } else if (sumValues(machines, CheckpointScheduler::getBufferedBytes) > usedBytes / 4) {
-      findLargest(machines, CheckpointScheduler::getBufferedBytes).ifPresent(this::runCheckpoint);
-    } else {
-      findLargest(machines, PartitionStateMachine::getReleasableBytes)
-          .ifPresent(this::releaseSegments);
+      return;
     }
+    long bufferedBytes = sumValues(machines, CheckpointScheduler::getBufferedBytes);
+    switch (selectAction(
+        usedBytes - bufferedBytes, bufferedBytes, budgetBytes, context.isUnderBulkLoad())) {
+      case CHECKPOINT ->
+          findLargest(machines, CheckpointScheduler::getBufferedBytes)
+              .ifPresent(this::runCheckpoint);
+      case FLUSH ->
+          findLargest(machines, PartitionStateMachine::getReleasableBytes)
+              .ifPresent(this::releaseSegments);
+      case NONE -> {}
+    }
+  }
+
+  /**
+   * Buffered changes, such as the patients of a reassignment wave, displace no segment from the
+   * first two thirds of the budget: the next checkpoint must write them anyway.
+   */
+  static Action selectAction(
+      long segmentBytes, long bufferedBytes, long budgetBytes, boolean isUnderBulkLoad) {
+    long usedBytes = segmentBytes + bufferedBytes;
+    long calmBytes = budgetBytes * 2 / 3;
+    if (usedBytes > budgetBytes) {
+      return bufferedBytes > usedBytes / 4 ? Action.CHECKPOINT : Action.FLUSH;
+    }
+    if (usedBytes <= calmBytes || isUnderBulkLoad) {
+      return Action.NONE;
+    }
+    if (segmentBytes > calmBytes) {
+      return Action.FLUSH;
+    }
+    return bufferedBytes > budgetBytes / 16 ? Action.CHECKPOINT : Action.NONE;
   }
 
   private void releasePages(PartitionStateMachine machine) {
