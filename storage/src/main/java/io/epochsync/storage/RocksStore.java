@@ -87,9 +87,10 @@ final class RocksStore implements Store {
   }
 
   @Override
-  public void eraseDeletedRows() {
+  public Runnable prepareErasure() {
     getPrefix();
-    database.eraseGroup(groupId, lastBatchNumber, CompactionThrottle.Urgency.ERASURE);
+    long batchNumber = lastBatchNumber;
+    return () -> database.eraseGroup(groupId, batchNumber, CompactionThrottle.Urgency.ERASURE);
   }
 
   @Override

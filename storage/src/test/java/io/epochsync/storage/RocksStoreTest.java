@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochsync.core.store.CorruptStoreException;
+import io.epochsync.core.store.Store;
 import io.epochsync.core.store.StoreContract;
 import io.epochsync.core.store.StoreProvider;
 import java.io.IOException;
@@ -74,7 +75,7 @@ class RocksStoreTest extends StoreContract {
             (_, _) -> {
               erasure.completeAsync(
                   () -> {
-                    store.eraseDeletedRows();
+                    store.prepareErasure().run();
                     return null;
                   });
               assertThatThrownBy(() -> erasure.get(1, SECONDS))
@@ -101,7 +102,7 @@ class RocksStoreTest extends StoreContract {
       }
       for (int round = 0; round < 20; round++) {
         writeRows(store, "small", "value " + round);
-        CompletableFuture.runAsync(store::eraseDeletedRows).get(60, SECONDS);
+        CompletableFuture.runAsync(() -> store.prepareErasure().run()).get(60, SECONDS);
       }
     }
     assertThat(isOnDisk("value 18")).isFalse();
@@ -123,7 +124,7 @@ class RocksStoreTest extends StoreContract {
         store.sync();
       }
       writeRows(store, "key0", null, "key1", "new", "key2", null);
-      store.eraseDeletedRows();
+      store.prepareErasure().run();
       assertThat(isOnDisk("old-value")).isFalse();
     }
     otherWrites.join();
@@ -132,15 +133,33 @@ class RocksStoreTest extends StoreContract {
   @Test
   void erasureRewritesNoFileOfAnotherGroup() {
     writeRows(provider.openStore(2), "a", "other group", "\377a", "other group");
-    provider.openStore(2).eraseDeletedRows();
+    provider.openStore(2).prepareErasure().run();
     List<Path> otherFiles = listFiles(".sst");
     writeRows(store, "a", "deleted-value", "b", "1");
     store.sync();
     writeRows(store, "a", null);
 
-    store.eraseDeletedRows();
+    store.prepareErasure().run();
 
     assertThat(listFiles(".sst")).containsAll(otherFiles).hasSize(otherFiles.size() + 1);
+  }
+
+  @Test
+  void preparedErasuresFlushOnceAlthoughWritesContinue() {
+    Store other = provider.openStore(2);
+    writeRows(other, "a", "deleted-value");
+    other.sync();
+    writeRows(other, "a", "1");
+    writeRows(store, "a", "1");
+    Runnable firstErasure = store.prepareErasure();
+    Runnable secondErasure = other.prepareErasure();
+
+    firstErasure.run();
+    writeRows(other, "b", "later-value");
+    secondErasure.run();
+
+    assertThat(isOnDisk("deleted-value")).isFalse();
+    assertThat(isOnDisk("later-value")).isFalse();
   }
 
   /** The flushes exceed the limit of level 0 several times, so they end only if it is merged. */
@@ -186,7 +205,7 @@ class RocksStoreTest extends StoreContract {
       assertThat(scannedKeys)
           .isEqualTo(keys.stream().filter(key -> key.startsWith(prefix)).toList());
     }
-    store.eraseDeletedRows();
+    store.prepareErasure().run();
     assertThat(isOnDisk("deleted-value")).isFalse();
   }
 
@@ -223,7 +242,7 @@ class RocksStoreTest extends StoreContract {
       Path quarantine = Path.of(file.getParent() + "-corrupt");
       assertThat(listFiles(".sst")).isEmpty();
       assertThat(quarantine.resolve(file.getFileName())).hasBinaryContent(content);
-      replacement.openStore(0).eraseDeletedRows();
+      replacement.openStore(0).prepareErasure().run();
       assertThat(quarantine).doesNotExist();
     }
   }
@@ -256,7 +275,7 @@ class RocksStoreTest extends StoreContract {
     int groupCount = 40;
     for (int group = 0; group < groupCount; group++) {
       writeRows(provider.openStore(group), "a", "1");
-      provider.openStore(group).eraseDeletedRows();
+      provider.openStore(group).prepareErasure().run();
     }
     provider.close();
     List<Path> files = listFiles(".sst");
@@ -300,7 +319,7 @@ class RocksStoreTest extends StoreContract {
         assertThatThrownBy(() -> sync.get(1, SECONDS)).isInstanceOf(TimeoutException.class);
         String key = "second" + round;
         var write = CompletableFuture.runAsync(() -> writeRows(store, key, "2"));
-        var erasure = CompletableFuture.runAsync(store::eraseDeletedRows);
+        var erasure = CompletableFuture.runAsync(() -> store.prepareErasure().run());
         assertThatThrownBy(() -> write.get(1, SECONDS)).isInstanceOf(TimeoutException.class);
         assertThat(store.get(encode("first" + round))).hasSize(2_000_000);
         Files.delete(filler);
@@ -326,7 +345,7 @@ class RocksStoreTest extends StoreContract {
     }
     long fillerBytes = Files.getFileStore(directory).getUsableSpace() - 500_000;
     assertThat(runCommand("fallocate", "-l", "" + fillerBytes, filler.toString())).isTrue();
-    var erasure = CompletableFuture.runAsync(store::eraseDeletedRows);
+    var erasure = CompletableFuture.runAsync(() -> store.prepareErasure().run());
     assertThatThrownBy(() -> erasure.get(3, SECONDS)).isInstanceOf(TimeoutException.class);
     Files.delete(filler);
     erasure.get();

@@ -24,7 +24,9 @@ final class EmptyStore implements Store {
   public void sync() {}
 
   @Override
-  public void eraseDeletedRows() {}
+  public Runnable prepareErasure() {
+    return () -> {};
+  }
 
   @Override
   public Export openExport() {

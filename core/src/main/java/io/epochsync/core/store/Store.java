@@ -48,8 +48,11 @@ public interface Store {
   /** Makes every earlier write durable. */
   void sync();
 
-  /** Removes every deleted or overwritten value from the disk. */
-  void eraseDeletedRows();
+  /**
+   * Returns a job that removes from the disk every value that has been deleted or overwritten by
+   * now. The stores of a node share part of the work if all prepare before the first job runs.
+   */
+  Runnable prepareErasure();
 
   Export openExport();
 

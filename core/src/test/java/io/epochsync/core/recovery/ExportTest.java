@@ -196,7 +196,7 @@ final class ExportTest {
   }
 
   private Set<String> scanNorth() {
-    north.getStore().eraseDeletedRows();
+    north.getStore().prepareErasure().run();
     return MarkerScanner.findMarkers(north.getStore()::scanDisk);
   }
 

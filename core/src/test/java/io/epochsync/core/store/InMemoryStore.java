@@ -3,6 +3,7 @@ package io.epochsync.core.store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -72,9 +73,15 @@ public final class InMemoryStore implements Store {
   }
 
   @Override
-  public synchronized void eraseDeletedRows() {
-    sync();
-    obsoleteValues.clear();
+  public synchronized Runnable prepareErasure() {
+    checkOpen();
+    Set<byte[]> erasedValues = Set.copyOf(obsoleteValues);
+    return () -> {
+      synchronized (this) {
+        sync();
+        obsoleteValues.removeIf(erasedValues::contains);
+      }
+    };
   }
 
   @Override

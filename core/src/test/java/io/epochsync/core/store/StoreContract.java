@@ -78,7 +78,7 @@ public abstract class StoreContract {
       }
       store.sync();
     }
-    store.eraseDeletedRows();
+    store.prepareErasure().run();
     assertThat(isOnDisk("deleted-value")).isFalse();
     assertThat(readRows(store)).isEqualTo(expected);
   }
@@ -142,7 +142,7 @@ public abstract class StoreContract {
     try (var _ = provider.openStore(2).openExport()) {
       assertThat(isOnDisk("deleted-value")).isTrue();
       assertThat(isOnDisk("overwritten-value")).isTrue();
-      store.eraseDeletedRows();
+      store.prepareErasure().run();
       assertThat(isOnDisk("deleted-value")).isFalse();
       assertThat(isOnDisk("overwritten-value")).isFalse();
     }
@@ -155,7 +155,7 @@ public abstract class StoreContract {
     writeRows(store, "\377a", "deleted-value", "\377b", "replaced-value");
     store.sync();
     writeRows(store, "\377a", null);
-    store.eraseDeletedRows();
+    store.prepareErasure().run();
     assertThat(isOnDisk("deleted-value")).isFalse();
 
     beginImport("\377c", "interrupted-value");
@@ -163,7 +163,7 @@ public abstract class StoreContract {
     store.sync();
     crashAndRestart();
     beginImport("\377e", "destroyed-value").commit();
-    store.eraseDeletedRows();
+    store.prepareErasure().run();
     assertThat(readRows(store)).containsOnlyKeys("\377e");
     assertThat(isOnDisk("replaced-value")).isFalse();
     assertThat(isOnDisk("interrupted-value")).isFalse();
@@ -184,7 +184,7 @@ public abstract class StoreContract {
       byte[] chunk;
       do {
         writeRandomRows(random, 150);
-        store.eraseDeletedRows();
+        store.prepareErasure().run();
         chunk = export.readChunk();
         assertThat(chunk.length).isLessThan(1_200_000);
         rowImport.writeChunk(chunk);
@@ -209,7 +209,7 @@ public abstract class StoreContract {
     assertThatIllegalStateException().isThrownBy(rowImport::commit);
     crashAndRestart();
     assertThat(readRows(store)).containsOnlyKeys("new");
-    store.eraseDeletedRows();
+    store.prepareErasure().run();
     assertThat(isOnDisk("replaced-value")).isFalse();
   }
 
@@ -223,7 +223,7 @@ public abstract class StoreContract {
     assertThat(readRows(store)).containsOnlyKeys("old");
     beginImport("new", "2").commit();
     assertThat(readRows(store)).containsOnlyKeys("new");
-    store.eraseDeletedRows();
+    store.prepareErasure().run();
     assertThat(isOnDisk("interrupted-value")).isFalse();
     assertThat(isOnDisk("aborted-value")).isFalse();
   }

@@ -91,7 +91,7 @@ final class FeedScrubTest {
   }
 
   private Set<String> eraseAndScanStore() {
-    replica.getStore().eraseDeletedRows();
+    replica.getStore().prepareErasure().run();
     return MarkerScanner.findMarkers(replica.getStore()::scanDisk);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.store.Checkpoint;
@@ -12,6 +13,7 @@ import io.epochsync.core.store.Store;
 import io.epochsync.core.team.Team;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,10 @@ final class ReplicaErasure {
   private final PartitionReplica replica;
   private final PartitionStateMachine stateMachine;
   private final Sweep.Task task;
-  private boolean isScrubbed;
+
+  /** Null until the rows are scrubbed. */
+  private @Nullable Runnable fileErasure;
+
   private boolean isErased;
 
   ReplicaErasure(
@@ -45,7 +50,7 @@ final class ReplicaErasure {
 
   /** Deletes or overwrites every row with purged data. The task's log index must be applied. */
   CompletableFuture<Void> scrubRows() {
-    if (isScrubbed) {
+    if (fileErasure != null) {
       return completedFuture(null);
     }
     Partition state = replica.getState();
@@ -66,10 +71,12 @@ final class ReplicaErasure {
     // A block that was truncated meanwhile is not rewritten, and only a checkpoint deletes its row.
     return completion
         .thenCompose(_ -> throttle.runJob(stateMachine::checkpoint))
-        .thenRun(
-            () -> {
+        .thenCompose(
+            _ -> replica.store.runJob(EventLoop.Priority.MAINTENANCE, Store::prepareErasure))
+        .thenAccept(
+            erasure -> {
               stateMachine.cancelExports();
-              isScrubbed = true;
+              fileErasure = erasure;
             });
   }
 
@@ -78,9 +85,10 @@ final class ReplicaErasure {
     if (isErased) {
       return completedFuture(null);
     }
+    Runnable erasure = Objects.requireNonNull(fileErasure);
     context.builds.discardPartition(replica.partition);
     return throttle
-        .runCompaction(() -> replica.store.runTask(Store::eraseDeletedRows))
+        .runCompaction(() -> replica.store.runTask(_ -> erasure.run()))
         .thenRun(() -> isErased = true);
   }
 
