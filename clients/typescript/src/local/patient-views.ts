@@ -1,6 +1,6 @@
 import { encodeViewVersion } from '../protocol/form.js';
 import type { Form, ViewVersion } from '../protocol/form.js';
-import { checkMutationSize } from '../protocol/mutation.js';
+import { checkMutationSize } from '../protocol/push.js';
 import type { ValidEdit } from '../protocol/mutation.js';
 import { applyOperations } from '../protocol/operations.js';
 import type { Records } from '../protocol/operations.js';

@@ -58,8 +58,8 @@ export function isPlainObject(value: unknown): value is Record<string, unknown> 
 }
 
 /** Returns the text of a JSON object from its names and the JSON texts of its values. */
-export function joinMembers(members: Iterable<readonly [string, JsonText | string]>): string {
-  return `{${Array.from(members, ([name, text]) => `${JSON.stringify(name)}:${text.toString()}`).join(',')}}`;
+function joinMembers(members: Iterable<readonly [string, string]>): string {
+  return `{${Array.from(members, ([name, text]) => `${JSON.stringify(name)}:${text}`).join(',')}}`;
 }
 
 /** Returns the JSON object in `text`, or an empty one if there is none. */

@@ -1,4 +1,5 @@
 export const MAX_MUTATION_BYTES = 1 << 20;
+export const MAX_MUTATIONS_PER_PUSH = 5000;
 export const MAX_FIELD_NAME_BYTES = 128;
 export const MAX_VALUE_DEPTH = 64;
 export const MIN_PAGE_BYTES = 1 << 10;

@@ -1,8 +1,8 @@
 import { decodeViewVersion, listRecords } from './form.js';
 import type { Dependency, Form, History, ViewVersion } from './form.js';
-import { isPlainObject, joinMembers, JsonText } from './json-text.js';
+import { isPlainObject, JsonText } from './json-text.js';
 import type { JsonInput } from './json-text.js';
-import { checkIdentifier, MAX_FIELD_NAME_BYTES, MAX_MUTATION_BYTES } from './limits.js';
+import { checkIdentifier, MAX_FIELD_NAME_BYTES } from './limits.js';
 import { OPERATION_KINDS } from './operations.js';
 import type { Operation, OperationKind } from './operations.js';
 import { encodeUtf8 } from './utf8.js';
@@ -107,16 +107,6 @@ export function validateEdit(edit: Edit): ValidEdit {
   };
 }
 
-/** Throws a `RangeError` if the server would reject `mutation` for its size. */
-export function checkMutationSize(mutation: Mutation): void {
-  const byteCount = encodeUtf8(encodeMutation(mutation)).length;
-  if (byteCount > MAX_MUTATION_BYTES) {
-    throw new RangeError(
-      `the edit of patient ${mutation.patient} has ${byteCount} bytes, expected at most ${MAX_MUTATION_BYTES}`,
-    );
-  }
-}
-
 function normalizeOperations(inputs: readonly OperationInput[]): Operation[] {
   if (!isArray(inputs) || inputs.length === 0) {
     throw new TypeError('operations must be an array with at least one element');
@@ -156,53 +146,6 @@ export function checkNoMembers(parameter: string, unknownMembers: object): void 
   if (name !== undefined) {
     throw new TypeError(`${parameter} has the unknown member ${JSON.stringify(name)}`);
   }
-}
-
-/**
- * Returns the JSON text of one element of a push request's `mutations`.
- *
- * @param history the index of the mutation's history in the request's `histories`
- */
-export function encodeMutation(
-  { key, patient, operations, baseVersion, after, team, holdOnConflict, createPatient }: Mutation,
-  history?: number,
-): string {
-  const members = {
-    key,
-    patient,
-    baseVersion,
-    history,
-    after: after?.map(encodeDependency),
-    team,
-    onConflict: holdOnConflict ? 'hold' : 'overwrite',
-    createPatient: createPatient || undefined,
-  };
-  return appendMember(
-    JSON.stringify(members),
-    'operations',
-    `[${operations.map(encodeOperation).join(',')}]`,
-  );
-}
-
-function encodeDependency({ key, version, fields, deletions }: Dependency): object {
-  const fieldsByRecord = new Map<string, string[]>(fields.map(([record]) => [record, []]));
-  fields.forEach(([record, field]) => fieldsByRecord.get(record)?.push(field));
-  return {
-    key,
-    version,
-    fields: fields.length > 0 ? Object.fromEntries(fieldsByRecord) : undefined,
-    deletions: deletions.length > 0 ? deletions : undefined,
-  };
-}
-
-function encodeOperation({ op, record, set, unset }: Operation): string {
-  const json = JSON.stringify({ op, record, unset: unset.length > 0 ? unset : undefined });
-  return set.size > 0 ? appendMember(json, 'set', joinMembers(set)) : json;
-}
-
-/** Adds a member to the text of a non-empty object. `JSON.stringify` cannot embed JSON text. */
-function appendMember(objectJson: string, name: string, valueJson: string): string {
-  return `${objectJson.slice(0, -1)},"${name}":${valueJson}}`;
 }
 
 /** Unlike `Array.isArray`, it does not narrow a readonly array to `any[]`. */

@@ -1,19 +1,16 @@
 import { createRetryError, isRequestRefused, QuotaError } from '../errors.js';
 import type { QueuedMutation, UploadQueue } from '../local/upload-queue.js';
 import { isDependencyLost } from '../local/write-tracker.js';
-import { encodeMutation } from '../protocol/mutation.js';
+import { PushEncoder } from '../protocol/push.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
-import { encodeBatch, SizeLimit } from './size-limit.js';
+import { selectBatch, SizeLimit } from './size-limit.js';
 import type { RequestBatch } from './size-limit.js';
 
-/**
- * Bounds what a lost connection makes the client send again. A mutation has at least 120 bytes, so a
- * push stays below the server's limit of 5,000 mutations.
- */
+/** Bounds what a lost connection makes the client send again. */
 const MAX_PUSH_BYTES = 512 << 10;
 const INITIAL_PUSH_BYTES = 64 << 10;
 /** A push of this size has one mutation. */
-const MIN_PUSH_BYTES = 200;
+const MIN_PUSH_BYTES = 90;
 /** Only a full batch that is answered within this time makes the next one larger. */
 const MAX_GROWTH_LATENCY_MILLIS = 5000;
 
@@ -126,39 +123,21 @@ function listQueuedMutations(queue: UploadQueue, patients: readonly string[]): Q
 export function encodePush(
   mutations: readonly QueuedMutation[],
   limit: SizeLimit,
-): { batch: RequestBatch; body: string } {
-  const historyIndexes = new Map<string, number>();
-  const batch = encodeBatch(
-    mutations,
-    limit,
-    (mutation) => encodeQueuedMutation(mutation, historyIndexes.get(encodeHistory(mutation))),
-    (mutation) => {
-      const json = encodeHistory(mutation);
-      if (json === '' || historyIndexes.has(json)) {
-        return 0;
-      }
-      historyIndexes.set(json, historyIndexes.size);
-      return json.length;
-    },
+): { batch: RequestBatch; body: Uint8Array<ArrayBuffer> } {
+  const encoder = new PushEncoder();
+  const batch = selectBatch(mutations, limit, (mutation) =>
+    encoder.addMutation(addPlaceholders(mutation)),
   );
-  const histories = [...new Set(batch.mutations.map(encodeHistory))].filter(Boolean);
-  return { batch, body: `{"histories":[${histories.join(',')}],"mutations":${batch.json}}` };
-}
-
-function encodeHistory({ history }: QueuedMutation): string {
-  return history ? JSON.stringify({ team: history.team, cursor: history.cursor }) : '';
+  return { batch, body: encoder.encodeBody(batch.mutations.length) };
 }
 
 /** Names each purged record without a value, so that the server holds the rest for review. */
-function encodeQueuedMutation(mutation: QueuedMutation, historyIndex: number | undefined): string {
+function addPlaceholders(mutation: QueuedMutation): QueuedMutation {
   const placeholders = (mutation.purgedRecords ?? []).map((record) => ({
     op: 'update' as const,
     record,
     set: new Map<string, never>(),
     unset: [],
   }));
-  return encodeMutation(
-    { ...mutation, operations: [...mutation.operations, ...placeholders] },
-    historyIndex,
-  );
+  return { ...mutation, operations: [...mutation.operations, ...placeholders] };
 }

@@ -1,6 +1,6 @@
 import { ApiError, isRequestRefused, NetworkError, StoreError } from '../errors.js';
 import type { QueuedMutation } from '../local/upload-queue.js';
-import { encodeUtf8 } from '../protocol/utf8.js';
+import { MAX_MUTATIONS_PER_PUSH } from '../protocol/limits.js';
 
 /** A timeout allows this long for the upload of a full batch, so a failure lowers the assumed rate. */
 const FULL_BATCH_UPLOAD_MILLIS = 8000;
@@ -10,8 +10,7 @@ const MIN_UPLOAD_BYTES_PER_MILLI = 1;
 /** The elements of one request body. */
 export interface RequestBatch {
   readonly mutations: readonly QueuedMutation[];
-  /** A JSON array with one element for each mutation. */
-  readonly json: string;
+
   readonly byteCount: number;
   /** Added to the request's timeout, because `fetch` reports no upload progress. */
   readonly uploadMillis: number;
@@ -51,35 +50,31 @@ export class SizeLimit {
 }
 
 /**
- * Encodes the longest prefix of `mutations` that fits in `limit`, and at least one mutation.
+ * Selects the longest prefix of `mutations` that fits in `limit`, and at least one mutation.
  *
- * @param getSharedBytes returns what a mutation adds to the request outside its element
+ * @param encodeMutation is called in order, and returns the bytes that a mutation adds to the request
  */
-export function encodeBatch(
+export function selectBatch(
   mutations: readonly QueuedMutation[],
   limit: SizeLimit,
-  encodeElement: (mutation: QueuedMutation) => string,
-  getSharedBytes: (mutation: QueuedMutation) => number = () => 0,
+  encodeMutation: (mutation: QueuedMutation) => number,
 ): RequestBatch {
-  const elements: string[] = [];
+  let mutationCount = 0;
   let byteCount = 0;
-  for (const mutation of mutations) {
-    const sharedBytes = getSharedBytes(mutation);
-    const element = encodeElement(mutation);
-    const elementBytes = encodeUtf8(element).length + sharedBytes;
-    if (elements.length > 0 && byteCount + elementBytes > limit.byteCount) {
+  for (const mutation of mutations.slice(0, MAX_MUTATIONS_PER_PUSH)) {
+    const mutationBytes = encodeMutation(mutation);
+    if (mutationCount > 0 && byteCount + mutationBytes > limit.byteCount) {
       break;
     }
-    elements.push(element);
-    byteCount += elementBytes;
+    mutationCount++;
+    byteCount += mutationBytes;
   }
   const bytesPerMilli = Math.max(
     MIN_UPLOAD_BYTES_PER_MILLI,
     limit.byteCount / FULL_BATCH_UPLOAD_MILLIS,
   );
   return {
-    mutations: mutations.slice(0, elements.length),
-    json: `[${elements.join(',')}]`,
+    mutations: mutations.slice(0, mutationCount),
     byteCount,
     uploadMillis: Math.floor(byteCount / bytesPerMilli),
   };

@@ -3,7 +3,7 @@ import type { LocalState } from '../local/local-state.js';
 import type { QueuedMutation } from '../local/upload-queue.js';
 import { listRecords } from '../protocol/form.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
-import { encodeBatch, SizeLimit } from './size-limit.js';
+import { selectBatch, SizeLimit } from './size-limit.js';
 
 /** A request thus stays below the server's limit of 5,000 entries. */
 const MIN_ENTRY_BYTES = 60;
@@ -35,9 +35,11 @@ export class StatusCheck {
       this.finishPass();
       return { outcome: 'finished', hasRelease: false };
     }
-    const batch = encodeBatch(mutations, this.size, encodeQuery);
+    // IDs are ASCII, so a query has one byte for each character.
+    const batch = selectBatch(mutations, this.size, (mutation) => encodeQuery(mutation).length);
+    const body = `{"writes":[${batch.mutations.map(encodeQuery).join(',')}]}`;
     const answers = await transport
-      .getWriteStatuses(route.selectBaseUrl(), batch)
+      .getWriteStatuses(route.selectBaseUrl(), batch, body)
       .catch((error: unknown) => {
         this.size.recordFailure(error, batch.byteCount);
         throw error;

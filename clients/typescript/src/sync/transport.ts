@@ -8,6 +8,7 @@ import type { Identity } from '../protocol/identity.js';
 import { isPlainObject, parseObject } from '../protocol/json-text.js';
 import type { MutationResult, WriteStatus } from '../protocol/mutation.js';
 import { PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
+import { decodeResults, PUSH_MEDIA_TYPE, RESULT_STATUSES } from '../protocol/push.js';
 import { decodeUtf8 } from '../protocol/utf8.js';
 import { batchPages } from './page-batches.js';
 import { PeerWatcher } from './peer-watcher.js';
@@ -21,7 +22,7 @@ const JSON_MEDIA_TYPE = 'application/json';
 /** Counted in pages of the requested size. */
 const MAX_PAGES_PER_BATCH = 4;
 const MAX_RETRY_AFTER_MILLIS = 3_600_000;
-const RESULT_STATUSES = ['applied', 'held', 'rejected', 'retry'] as const;
+const WRITE_STATUSES: readonly unknown[] = [...RESULT_STATUSES, 'unknown'];
 
 interface PullBody extends Partial<Identity> {
   readonly cursor: string | null;
@@ -35,7 +36,8 @@ interface ApiRequest {
   readonly baseUrl: string;
   readonly path: string;
   readonly mediaType?: string;
-  readonly body?: string;
+  /** A binary body has the media type of its response. */
+  readonly body?: string | Uint8Array<ArrayBuffer>;
   /** Replaces the owner's token. With null, the request has none. */
   readonly token?: string | null | undefined;
   /** Added to the timeout for the response's headers. */
@@ -68,13 +70,36 @@ export class Transport {
     }));
   }
 
-  push(baseUrl: string, batch: RequestBatch, body: string): Promise<Answer<MutationResult>[]> {
-    return this.sendBatch({ baseUrl, path: 'push', body }, batch, RESULT_STATUSES);
+  async push(
+    baseUrl: string,
+    batch: RequestBatch,
+    body: Uint8Array<ArrayBuffer>,
+  ): Promise<Answer<MutationResult>[]> {
+    const { uploadMillis } = batch;
+    const request = { baseUrl, path: 'push', mediaType: PUSH_MEDIA_TYPE, body, uploadMillis };
+    const { firstKey, results } = decodeResults(await readBytes(this.send(request)));
+    if (firstKey !== batch.mutations[0]?.key) {
+      throw new MalformedDataError('the response of push has an unexpected key');
+    }
+    return pairResults(request.path, batch, results);
   }
 
-  getWriteStatuses(baseUrl: string, batch: RequestBatch): Promise<Answer<WriteStatus>[]> {
-    const request = { baseUrl, path: 'writes/status', body: `{"writes":${batch.json}}` };
-    return this.sendBatch(request, batch, [...RESULT_STATUSES, 'unknown']);
+  async getWriteStatuses(
+    baseUrl: string,
+    batch: RequestBatch,
+    body: string,
+  ): Promise<Answer<WriteStatus>[]> {
+    const request = { baseUrl, path: 'writes/status', body, uploadMillis: batch.uploadMillis };
+    const results = await readObjects(this.send(request), 'results');
+    const statuses = results.map(({ key, ...result }, index) => {
+      if (key !== batch.mutations[index]?.key || !WRITE_STATUSES.includes(result.status)) {
+        throw new MalformedDataError(
+          `results[${index}] of ${request.path} has an unexpected key or status`,
+        );
+      }
+      return result as unknown as WriteStatus;
+    });
+    return pairResults(request.path, batch, statuses);
   }
 
   /** Yields the pages after `request.cursor`, in batches for one transaction each. */
@@ -127,29 +152,6 @@ export class Transport {
       this.hasTokenFailed ||= error instanceof TokenError;
       throw error;
     }
-  }
-
-  /** Returns one answer for each mutation of `batch`, in order. */
-  private async sendBatch<Result extends WriteStatus>(
-    request: ApiRequest,
-    { mutations, uploadMillis }: RequestBatch,
-    statuses: readonly Result['status'][],
-  ): Promise<Answer<Result>[]> {
-    const results = await readObjects(this.send({ ...request, uploadMillis }), 'results');
-    if (results.length !== mutations.length) {
-      throw new MalformedDataError(
-        `${request.path} has ${results.length} results, expected ${mutations.length}`,
-      );
-    }
-    return mutations.map((mutation, index) => {
-      const { key, ...result } = results[index] ?? {};
-      if (key !== mutation.key || !statuses.some((status) => status === result.status)) {
-        throw new MalformedDataError(
-          `results[${index}] of ${request.path} has an unexpected key or status`,
-        );
-      }
-      return { mutation, result: result as unknown as Result };
-    });
   }
 
   /**
@@ -219,7 +221,7 @@ export class Transport {
         }),
         Accept: mediaType,
         'Epochsync-Client': CLIENT_NAME,
-        ...(body && { 'Content-Type': JSON_MEDIA_TYPE }),
+        ...(body && { 'Content-Type': typeof body === 'string' ? JSON_MEDIA_TYPE : mediaType }),
       };
       const response = await awaitNetwork(
         () =>
@@ -253,12 +255,30 @@ export class Transport {
   }
 }
 
+/** Returns one answer for each of `mutations`, in order. */
+function pairResults<Result extends WriteStatus>(
+  path: string,
+  { mutations }: RequestBatch,
+  results: readonly Result[],
+): Answer<Result>[] {
+  if (results.length !== mutations.length) {
+    throw new MalformedDataError(
+      `${path} has ${results.length} results, expected ${mutations.length}`,
+    );
+  }
+  return mutations.map((mutation, index) => ({ mutation, result: results[index] as Result }));
+}
+
 async function readText(chunks: AsyncIterable<Uint8Array>): Promise<string> {
+  return decodeUtf8(await readBytes(chunks));
+}
+
+async function readBytes(chunks: AsyncIterable<Uint8Array>): Promise<Uint8Array> {
   const body = new ByteWriter();
   for await (const chunk of chunks) {
     body.writeRaw(chunk);
   }
-  return decodeUtf8(body.toBytes());
+  return body.toBytes();
 }
 
 /** Reads a JSON object and returns its member `name`, which must be an array of objects. */

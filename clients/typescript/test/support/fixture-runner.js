@@ -8,6 +8,7 @@ import { encodePush } from '../../dist/sync/pusher.js';
 import { SizeLimit } from '../../dist/sync/size-limit.js';
 import { encodeQuery } from '../../dist/sync/status-check.js';
 import { decodeBase64 } from './responses.js';
+import { decodePush } from './push-json.js';
 
 const MAX_OFFLINE_DURATION_MILLIS = 7 * 24 * 3600 * 1000;
 
@@ -158,7 +159,7 @@ class FixtureRunner {
       queue.listPatients().flatMap((patient) => queue.listQueued(patient)),
     );
     queued.sort((left, right) => (left.key < right.key ? -1 : 1));
-    const push = JSON.parse(encodePush(queued, new SizeLimit(1, Infinity)).body);
+    const push = decodePush(encodePush(queued, new SizeLimit(1, Infinity)).body);
     const actual = push.mutations.map(({ key, operations, history, after, ...members }, index) => {
       const sent = {
         name: this.namesByKey.get(key),

@@ -1,6 +1,7 @@
 // Runs in Node.js and in Chromium, so it returns what it observed instead of asserting.
 import { SyncClient } from '../../dist/index.js';
 import { formatRecords } from './fixture-runner.js';
+import { convertPushes } from './push-json.js';
 import { createPageResponse, createUnsignedToken, decodeBase64, encodePage } from './responses.js';
 
 /** Creates the IndexedDB database `name` from a dump whose segments are in base64. */
@@ -30,7 +31,7 @@ export async function inspectStore(store) {
     getToken: () => createUnsignedToken(),
     getNowMillis: () => Date.UTC(2027, 0, 1),
     store,
-    fetch: async (url, request) => {
+    fetch: convertPushes(async (url, request) => {
       const [name, body] = [url.split('/').at(-1), JSON.parse(request.body)];
       if (!request.headers.Authorization) {
         return Response.json({ code: 'unauthenticated' }, { status: 401 });
@@ -49,7 +50,7 @@ export async function inspectStore(store) {
           ? body.mutations.map(({ key }) => ({ key, status: 'applied', version: 6 }))
           : body?.writes.map(({ key }) => ({ key, status: 'held', reason: 'conflict' }));
       return Response.json({ teams: [], results });
-    },
+    }),
   });
   try {
     const patients = {};

@@ -1,6 +1,7 @@
 import { SyncClient } from '@epochsync/client';
 import { openSqliteStore } from '@epochsync/client/sqlite';
 import { readFixture } from './files.js';
+import { convertPushes } from './push-json.js';
 import { createPageResponse, createUnsignedToken, encodePage } from './responses.js';
 
 export const FIRST_PAGE = readFixture('operations.json').steps[0].page;
@@ -26,18 +27,20 @@ export const DEFAULT_HANDLERS = {
 
 /**
  * Opens a client whose requests go to the member of `handlers` that the URL's last segment names, as
- * `(request, url)`, or else to `tokenless`. A test can change `handlers` later.
+ * `(request, url)`, or else to `tokenless`. A test can change `handlers` later. Handlers see
+ * pushes as JSON.
  */
 export async function openClient(context, handlers = {}, options = {}) {
+  const callHandler = async (url, request) => {
+    const name = request.headers.Authorization ? url.split('/').at(-1) : 'tokenless';
+    return { ...DEFAULT_HANDLERS, ...handlers }[name](request, url);
+  };
   const client = await SyncClient.open({
     baseUrls: ['http://127.0.0.1'],
     getToken: () => createUnsignedToken(),
-    fetch: async (url, request) => {
-      const name = request.headers.Authorization ? url.split('/').at(-1) : 'tokenless';
-      return { ...DEFAULT_HANDLERS, ...handlers }[name](request, url);
-    },
     initialDelayMillis: 1,
     ...options,
+    fetch: convertPushes(options.fetch ?? callHandler),
     store: options.store ?? (await openSqliteStore(':memory:')),
   });
   context.after(() => client.close());

@@ -3,6 +3,8 @@ import { createServer } from 'node:http';
 import { buffer } from 'node:stream/consumers';
 import { pipeline } from 'node:stream/promises';
 import { waitUntil } from '../support/cluster.js';
+import { decodeResults } from '../../dist/protocol/push.js';
+import { decodePush } from '../support/push-json.js';
 
 /** The last path segments of a client's requests. */
 export const ALL_CALLS = ['teams', 'pull', 'push', 'status'];
@@ -118,9 +120,14 @@ export class Proxy {
     const { url, headers } = request;
     const response = await this.#fetchFromNode(request, body);
     const content = Buffer.from(await response.arrayBuffer());
-    const results = call === 'push' && response.ok ? JSON.parse(content).results : [];
+    const results = call === 'push' && response.ok ? decodeResults(content).results : [];
+    const keys = results.length > 0 ? decodePush(body).mutations.map(({ key }) => key) : [];
     this.#pushResults.push(
-      ...results.map((result) => ({ ...result, token: headers.authorization })),
+      ...results.map((result, index) => ({
+        ...result,
+        key: keys[index],
+        token: headers.authorization,
+      })),
     );
     // Mutations behind any other retry also get `unavailable`, and a repeat would not change that.
     const retryReasons = new Set(
