@@ -26,6 +26,9 @@ public final class RpcTypes {
   public static final int READ_PATIENTS = 37;
   public static final int READ_USER = 38;
   public static final int LIST_HELD_WRITES = 39;
+  public static final int COUNT_HELD_WRITES = 150;
+  public static final int READ_REVIEW_ACCESS = 151;
+  public static final int LIST_AWAITING_WRITES = 152;
   public static final int TRUNCATE_FEEDS = 40;
   public static final int READ_PURGE = 41;
   public static final int OFFER_READERS = 43;

@@ -53,6 +53,35 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/PushResults"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/patients/{patient}/held:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+    get:
+      operationId: listAwaitingWrites
+      summary: List a patient's held writes without their values
+      security: [{token: ["device"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/AwaitingWrites"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/patients/{patient}/held/withdraw:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+    post:
+      operationId: withdrawWrites
+      summary: Discard the user's own held writes, all or none
+      security: [{token: ["device"]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JointDiscard"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PushResults"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/teams/{team}/pull:
     parameters:
       - $ref: "#/components/parameters/team"
@@ -238,7 +267,7 @@ paths:
     get:
       operationId: getHeldWrite
       summary: Read a held or discarded mutation, and the review of its group
-      security: [{token: ["admin:read"]}]
+      security: [{token: ["admin:read"]}, {token: ["review:TEAM"]}]
       responses:
         "200":
           description: Success
@@ -252,7 +281,7 @@ paths:
     post:
       operationId: releaseHeldWrite
       summary: Apply a held mutation
-      security: [{token: ["admin:write"]}]
+      security: [{token: ["admin:write"]}, {token: ["review:TEAM"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Release"}}}
@@ -268,7 +297,7 @@ paths:
     post:
       operationId: releaseHeldWrites
       summary: Apply whole groups of held mutations, all or none
-      security: [{token: ["admin:write"]}]
+      security: [{token: ["admin:write"]}, {token: ["review:TEAM"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         required: true
@@ -286,7 +315,7 @@ paths:
     post:
       operationId: copyHeldWrite
       summary: Apply a held mutation that cannot be released as a new mutation, and discard it
-      security: [{token: ["admin:write"]}]
+      security: [{token: ["admin:write"]}, {token: ["review:TEAM"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Release"}}}
@@ -303,7 +332,7 @@ paths:
     post:
       operationId: discardHeldWrite
       summary: Discard a held mutation
-      security: [{token: ["admin:write"]}]
+      security: [{token: ["admin:write"]}, {token: ["review:TEAM"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200":
@@ -317,7 +346,7 @@ paths:
     post:
       operationId: copyHeldWrites
       summary: Apply whole groups, and copy the mutations that cannot be released
-      security: [{token: ["admin:write"]}]
+      security: [{token: ["admin:write"]}, {token: ["review:TEAM"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         required: true
@@ -334,7 +363,7 @@ paths:
     post:
       operationId: discardHeldWrites
       summary: Discard held mutations, all or none
-      security: [{token: ["admin:write"]}]
+      security: [{token: ["admin:write"]}, {token: ["review:TEAM"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         required: true
@@ -349,11 +378,13 @@ paths:
     get:
       operationId: listHeldWrites
       summary: List held or discarded mutations without their operations
-      security: [{token: ["admin:read"]}]
+      security: [{token: ["admin:read"]}, {token: ["review:TEAM"]}]
       parameters:
         - $ref: "#/components/parameters/teamFilter"
         - $ref: "#/components/parameters/patientFilter"
         - $ref: "#/components/parameters/heldStatus"
+        - $ref: "#/components/parameters/heldReason"
+        - $ref: "#/components/parameters/userFilter"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -361,6 +392,17 @@ paths:
           description: Success
           content:
             application/json: {schema: {$ref: "#/components/schemas/HeldWriteList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/held/teams:
+    get:
+      operationId: countHeldWrites
+      summary: Count the held writes of each team
+      security: [{token: ["admin:read"]}, {token: ["review:TEAM"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/TeamQueues"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/import:
     post:
@@ -381,7 +423,7 @@ paths:
     post:
       operationId: runBatch
       summary: Run team, member, device, assignment and purge calls, each authorized by itself
-      security: [{token: ["admin:access"]}, {token: ["admin:purge"]}]
+      security: [{token: ["admin:access"]}, {token: ["admin:purge"]}, {token: ["admin:write"]}, {token: ["review:TEAM"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         required: true
@@ -751,6 +793,7 @@ components:
     teamFilter: {name: team, in: query, schema: {$ref: "#/components/schemas/Id"}}
     patientFilter: {name: patient, in: query, schema: {$ref: "#/components/schemas/Id"}}
     heldStatus: {name: status, in: query, schema: {enum: [held, discarded], default: held}}
+    heldReason: {name: reason, in: query, schema: {type: string}}
     userFilter: {name: user, in: query, schema: {$ref: "#/components/schemas/Id"}}
     since: {name: since, in: query, schema: {$ref: "#/components/schemas/Time"}}
     after: {name: after, in: query, description: The `next` of the previous response., schema: {type: string}}
@@ -1071,6 +1114,24 @@ components:
         store: {type: [string, "null"]}
         client: {type: [string, "null"], description: The Epochsync-Client header of the last pull.}
         lastSyncAt: {$ref: "#/components/schemas/Time"}
+    AwaitingWrites:
+      type: object
+      required: [count, held]
+      properties:
+        count: {type: integer}
+        held: {type: array, items: {$ref: "#/components/schemas/HeldWrite"}}
+    TeamQueues:
+      type: object
+      required: [teams]
+      properties:
+        teams: {type: array, items: {$ref: "#/components/schemas/TeamQueue"}}
+    TeamQueue:
+      type: object
+      required: [team, count, oldestHeldAt]
+      properties:
+        team: {$ref: "#/components/schemas/Id"}
+        count: {type: integer, format: int64}
+        oldestHeldAt: {$ref: "#/components/schemas/Time"}
     HeldWriteList:
       type: object
       required: [held, next]
@@ -1090,6 +1151,7 @@ components:
         status: {enum: [held, discarded]}
         heldAt: {$ref: "#/components/schemas/Time"}
         admissionTeam: {$ref: "#/components/schemas/Id"}
+        conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}, description: Only in the list of its author's tablet.}
         discardedBy: {$ref: "#/components/schemas/Id"}
         discardedAt: {$ref: "#/components/schemas/Time"}
         baseVersion: {type: integer, format: int64}

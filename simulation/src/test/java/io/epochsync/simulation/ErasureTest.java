@@ -129,7 +129,8 @@ final class ErasureTest {
     push.run();
     fixture.callNode(
         node ->
-            node.getHeldWriteService().discardHeldWrites(AdminCall.of("admin"), "p", List.of("k")));
+            node.getHeldWriteService()
+                .discardHeldWrites(AdminCall.of("admin"), "p", List.of("k"), null));
     assertThat(fixture.findMarkers()).contains("visit");
 
     fixture.cluster.getCheckers().writes().recordKeyPurge("k");

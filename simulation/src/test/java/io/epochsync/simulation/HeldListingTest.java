@@ -39,7 +39,11 @@ final class HeldListingTest {
         .cluster
         .callNode(
             scenario.leader,
-            process -> process.getHeldWriteService().listHeldWrites(null, "p1", false, null, 10))
+            process ->
+                process
+                    .getHeldWriteService()
+                    .listHeldWrites(
+                        new HeldWriteService.Filter(null, "p1", false, null, null), null, 10))
         .thenApply(page -> page.items().stream().map(HeldWriteService.HeldSummary::key).toList());
   }
 }

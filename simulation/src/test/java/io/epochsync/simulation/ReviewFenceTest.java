@@ -50,7 +50,8 @@ final class ReviewFenceTest {
     scenario.awaitResult(
         scenario.administrator.repeatChange(
             "discard",
-            (node, call) -> node.getHeldWriteService().discardHeldWrites(call, "p1", List.of("k")),
+            (node, call) ->
+                node.getHeldWriteService().discardHeldWrites(call, "p1", List.of("k"), null),
             _ -> {}));
     scenario.scheduler.runFor(5_000);
   }

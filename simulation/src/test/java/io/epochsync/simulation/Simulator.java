@@ -171,7 +171,10 @@ final class Simulator {
           callCluster(
               "list held writes",
               process ->
-                  process.getHeldWriteService().listHeldWrites(null, null, false, after, 100));
+                  process
+                      .getHeldWriteService()
+                      .listHeldWrites(
+                          new HeldWriteService.Filter(null, null, false, null, null), after, 100));
       writes.addAll(page.items());
       next = page.next();
     } while (next != null);

@@ -30,6 +30,10 @@ final class HeldCommands extends AdminSubcommand {
           @Nullable String team,
       @Option(names = "--patient", paramLabel = "PATIENT", description = "Only this patient.")
           @Nullable String patient,
+      @Option(names = "--reason", paramLabel = "REASON", description = "Only this reason.")
+          @Nullable String reason,
+      @Option(names = "--user", paramLabel = "USER", description = "Only this author.")
+          @Nullable String user,
       @Option(names = "--discarded", description = "List discarded writes instead.")
           boolean listsDiscarded)
       throws IOException {
@@ -38,7 +42,14 @@ final class HeldCommands extends AdminSubcommand {
         "held",
         new Filter("team", team),
         new Filter("patient", patient),
+        new Filter("reason", reason),
+        new Filter("user", user),
         new Filter("status", listsDiscarded ? "discarded" : null));
+  }
+
+  @Command(name = "teams", description = "Count the held writes of each team.")
+  void countWrites() throws IOException {
+    getOutput().printDocument(getClient().send("GET", "/held/teams"));
   }
 
   @Command(

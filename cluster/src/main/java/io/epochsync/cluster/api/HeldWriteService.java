@@ -9,8 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls of administrators on held writes. Any thread may call them, with identifiers that are
- * already validated. Futures complete on the event loop and fail only with {@link ApiException}.
+ * The calls on held writes. Any thread may call them, with identifiers that are already validated.
+ * Futures complete on the event loop and fail only with {@link ApiException}.
+ *
+ * <p>{@code reviewerTeams} are the teams for which the caller reviews, or null for all. The held
+ * writes of other teams are not found.
  */
 public interface HeldWriteService {
   /**
@@ -27,7 +30,7 @@ public interface HeldWriteService {
       long heldAtMillis,
       @Nullable String admissionTeam) {}
 
-  /** What to release. {@link Command.ReleaseGroups} defines the components. */
+  /** What to release. {@link Command.Review} defines the components. */
   record Release(List<String> keys, @Nullable Long overwrittenVersion, boolean isCopy) {}
 
   /** A conflict of the held write {@code key}. */
@@ -45,22 +48,50 @@ public interface HeldWriteService {
     record Incomplete(List<String> missingKeys) implements ReleaseResult {}
   }
 
-  /** Lists the held or the discarded writes by patient, and then in order of arrival. */
-  CompletableFuture<Listing<HeldSummary>> listHeldWrites(
+  /** Selects the held or the discarded writes that match each component that is not null. */
+  record Filter(
       @Nullable String team,
       @Nullable String patient,
       boolean isDiscarded,
-      @Nullable String after,
-      int limit);
+      MutationResult.@Nullable Reason reason,
+      @Nullable String user) {}
+
+  /** The number of held writes that {@code team} reviews, and when the oldest arrived. */
+  record TeamQueue(String team, long count, long oldestHeldAtMillis) {}
+
+  /**
+   * What a tablet may know of a held write.
+   *
+   * @param conflicts null unless the caller is its author. They name only what the write names.
+   */
+  record AwaitingWrite(HeldSummary summary, @Nullable List<MutationResult.Conflict> conflicts) {}
+
+  /** The oldest held writes of a patient, of which there are {@code count} in all. */
+  record AwaitingList(List<AwaitingWrite> writes, int count) {}
+
+  /** Lists writes by patient, and then in order of arrival. */
+  CompletableFuture<Listing<HeldSummary>> listHeldWrites(
+      Filter filter, @Nullable String after, int limit);
+
+  /** Returns the queues that are not empty, in order of team. */
+  CompletableFuture<List<TeamQueue>> countHeldWrites(@Nullable List<String> reviewerTeams);
 
   /** Sends a {@link GatedResponse.HeldWrite} to {@code channel}, or fails it. */
-  void readHeldWrite(String patient, String key, ResponseChannel channel);
+  void readHeldWrite(
+      String patient, String key, @Nullable List<String> reviewerTeams, ResponseChannel channel);
 
   /** Releases all of the writes or none, and admits a patient that awaits admission. */
   CompletableFuture<ReleaseResult> releaseHeldWrites(
-      AdminCall call, String patient, Release release);
+      AdminCall call, String patient, Release release, @Nullable List<String> reviewerTeams);
 
   /** Discards all of the writes or none, and returns their new outcomes. */
   CompletableFuture<List<MutationResult>> discardHeldWrites(
-      AdminCall call, String patient, List<String> keys);
+      AdminCall call, String patient, List<String> keys, @Nullable List<String> reviewerTeams);
+
+  /** Lists the held writes of {@code patient} for a tablet that has the patient. */
+  CompletableFuture<AwaitingList> listAwaitingWrites(Caller caller, String patient);
+
+  /** As {@link #discardHeldWrites}, for the own writes of a user whose tablet has the patient. */
+  CompletableFuture<List<MutationResult>> withdrawWrites(
+      Caller caller, String patient, List<String> keys);
 }

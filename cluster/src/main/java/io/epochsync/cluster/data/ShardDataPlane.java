@@ -9,7 +9,9 @@ import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.admin.AuditTrail;
+import io.epochsync.cluster.data.admin.AwaitingWrites;
 import io.epochsync.cluster.data.admin.DeviceLookup;
+import io.epochsync.cluster.data.admin.HeldWriteCounts;
 import io.epochsync.cluster.data.admin.HeldWriteListing;
 import io.epochsync.cluster.data.admin.HeldWrites;
 import io.epochsync.cluster.data.admin.NodeAdminService;
@@ -64,6 +66,9 @@ final class ShardDataPlane implements DataPlane {
           HeldWriteListing.LIST,
           RestoreQueries.FIND_DIVERGENCES,
           RestoreQueries.FIND_RESTORED_VERSIONS,
+          HeldWriteCounts.COUNT,
+          HeldWrites.READ_ACCESS,
+          AwaitingWrites.LIST,
           Purges.FIND_DISCARDED_WRITE,
           StatusJob.READ,
           Retention.TRUNCATE,

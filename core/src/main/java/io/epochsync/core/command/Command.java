@@ -9,6 +9,7 @@ import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.ContentChunk;
+import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.Mutation;
@@ -51,29 +52,50 @@ public sealed interface Command {
   }
 
   /**
-   * Releases the held writes {@code keys}, which must be whole groups, all or none. Its result is
-   * {@link CommandResult.Written}, with an outcome for each key.
+   * Decides the held writes {@code keys}, all or none. Its result is {@link CommandResult.Written},
+   * with an outcome for each key. A leader that cannot decide logs it as it is, which reroutes it.
    *
    * @param overwrittenVersion the patient version up to which the actor accepts conflicts, or null
-   * @param isCopy whether the writes that cannot be released, of which there must be one, are
-   *     applied as mutations of the actor
-   * @param callId if an attempt of the call is refused, so are the later ones
+   * @param reviewerTeams the teams for which the actor may decide, or null for all
+   * @param callId if an attempt of a release is refused, so are the later ones
    */
-  record ReleaseGroups(
+  record Review(
       String team,
       String patient,
+      Action action,
       List<String> keys,
       @Nullable Long overwrittenVersion,
-      boolean isCopy,
       String actor,
+      @Nullable List<String> reviewerTeams,
       long callId)
-      implements Command {}
+      implements Command {
+    /** The order of the constants is part of the storage format. */
+    public enum Action {
+      /** The keys must be whole groups. */
+      RELEASE,
+      /**
+       * As a release. The writes that cannot be released, of which there must be one, become the
+       * actor's.
+       */
+      COPY,
+      DISCARD,
+      /** A discard of the actor's own writes. */
+      WITHDRAW
+    }
+  }
 
   /**
-   * Discards the held writes {@code keys}, all or none. Its result is {@link
-   * CommandResult.Written}, with an outcome for each key.
+   * A review with the leader's decision, which holds only at {@code assignmentEpoch}.
+   *
+   * @param held the patient's totals after {@code steps}
    */
-  record DiscardHeld(String team, String patient, List<String> keys, String actor)
+  record DecidedReview(
+      Review review,
+      Precondition precondition,
+      long assignmentEpoch,
+      List<ReviewStep> steps,
+      HeldTotals held,
+      List<WriteOutcome> outcomes)
       implements Command {}
 
   /** Before feature level 3, drops a held write or, at level 1, releases it without a check. */
@@ -108,6 +130,13 @@ public sealed interface Command {
 
   /** Applies outbox fragments. Its result is {@link CommandResult.Delivered}. */
   record Deliver(int source, long firstSequence, List<byte[]> fragments) implements Command {}
+
+  /**
+   * A delivery with the leader's decisions for the record purges that it brings to homes. From
+   * feature level 3 on, a delivery ends before a purge without a decision that holds, and its
+   * source sends the rest again.
+   */
+  record DecidedDelivery(Deliver deliver, List<PurgeDecision> purges) implements Command {}
 
   /**
    * Stages a chunk of a handoff whose announcement has been delivered. Its result is {@link

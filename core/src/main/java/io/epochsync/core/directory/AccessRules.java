@@ -144,6 +144,9 @@ final class AccessRules {
     }
     TeamRef home = kept.contains(old.home()) ? old.home() : teams.getFirst();
     Assignment assignment = new Assignment(old.epoch() + 1, home, teams);
+    if (home.isUnassigned() && featureLevel.getAsInt() >= FeatureLevel.DEPENDENT_WRITES) {
+      entry.lastTeams = old.getTeamNames();
+    }
     entry.patient =
         new PatientEntry(
             assignment,

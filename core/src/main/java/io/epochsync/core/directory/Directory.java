@@ -107,6 +107,21 @@ public final class Directory {
     return entry == null ? null : entry.patient;
   }
 
+  /**
+   * Returns the teams that review the held writes of {@code patient} while its home has no team:
+   * those that discharged it, or the one that awaits its admission.
+   */
+  public List<String> listLastTeams(String patient) {
+    DirectoryEntry entry = findEntry(Target.ofPatient(patient));
+    if (entry == null || entry.patient == null) {
+      return List.of();
+    }
+    TeamRef admissionTeam = entry.patient.findAdmissionTeam();
+    return admissionTeam == null
+        ? Objects.requireNonNullElse(entry.lastTeams, entry.patient.assignment().getTeamNames())
+        : List.of(admissionTeam.name());
+  }
+
   public UserEntry getUser(String user) {
     DirectoryEntry entry = findEntry(Target.ofUser(user));
     return entry == null ? UserEntry.EMPTY : entry.user;

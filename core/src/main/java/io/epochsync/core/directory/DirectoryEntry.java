@@ -25,6 +25,12 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
   /** The recent operations of administrators, which {@link CallLedger} maintains. */
   List<CallLedger.Operation> operations = List.of();
 
+  /**
+   * The teams from which the patient was last discharged, or null if feature level 3 has seen no
+   * discharge.
+   */
+  @Nullable List<String> lastTeams;
+
   record Row(
       Target target,
       @Nullable PatientEntry patient,
@@ -33,7 +39,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
       @Nullable Progress progress,
       List<Long> recentRequestIds,
       @Nullable PurgeFindings findings,
-      @Nullable List<CallLedger.Operation> operations) {}
+      @Nullable List<CallLedger.Operation> operations,
+      @Nullable List<String> lastTeams) {}
 
   DirectoryEntry(Target target) {
     this.target = target;
@@ -46,6 +53,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
     queue = List.copyOf(row.queue);
     progress = row.progress;
     findings = row.findings;
+    lastTeams = row.lastTeams;
     operations = row.operations == null ? List.of() : List.copyOf(row.operations);
     recentRequestIds = List.copyOf(row.recentRequestIds);
   }
@@ -65,7 +73,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
 
   @Override
   protected Row captureRow(Checkpoint checkpoint) {
-    return new Row(target, patient, user, queue, progress, recentRequestIds, findings, operations);
+    return new Row(
+        target, patient, user, queue, progress, recentRequestIds, findings, operations, lastTeams);
   }
 
   @Override

@@ -10,8 +10,8 @@ import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /** Turns the fragments of one source's {@link Outbox} into messages, each exactly once. */
 public final class Inbox extends Persistent {
@@ -52,15 +52,23 @@ public final class Inbox extends Persistent {
     return messages;
   }
 
-  /** Applies the fragments that are next in sequence, and returns the last applied sequence. */
-  public long receive(long firstSequence, List<byte[]> fragments, Consumer<Message> handler) {
+  /**
+   * Applies the fragments that are next in sequence, up to the first message for which {@code
+   * handler} returns false. Returns the last applied sequence.
+   */
+  public long receive(long firstSequence, List<byte[]> fragments, Predicate<Message> handler) {
     List<byte[]> newFragments = selectNewFragments(firstSequence, fragments);
     int decodedCount = decodeMessages(newFragments, handler);
     if (decodedCount > 0 && partialMessage.size() > 0) {
       partialMessage = new ByteWriter(0);
     }
-    appendFragments(newFragments.subList(decodedCount, newFragments.size()), partialMessage);
-    appliedSequence += newFragments.size();
+    List<byte[]> remaining = newFragments.subList(decodedCount, newFragments.size());
+    boolean hasStopped =
+        remaining.stream().anyMatch(fragment -> new ByteReader(fragment).readBoolean());
+    if (!hasStopped) {
+      appendFragments(remaining, partialMessage);
+    }
+    appliedSequence += hasStopped ? decodedCount : newFragments.size();
     changes.markDirty(this);
     return appliedSequence;
   }
@@ -80,8 +88,11 @@ public final class Inbox extends Persistent {
         : fragments.subList((int) start, fragments.size());
   }
 
-  /** Returns the number of {@code fragments} that belong to complete messages. */
-  private int decodeMessages(List<byte[]> fragments, Consumer<Message> handler) {
+  /**
+   * Returns the number of {@code fragments} that belong to the messages that {@code handler} has
+   * accepted.
+   */
+  private int decodeMessages(List<byte[]> fragments, Predicate<Message> handler) {
     int start = 0;
     for (int index = 0; index < fragments.size(); index++) {
       ByteReader reader = new ByteReader(fragments.get(index));
@@ -96,7 +107,9 @@ public final class Inbox extends Persistent {
           appendFragments(parts, message);
           reader = new ByteReader(message.getArray(), 0, message.size());
         }
-        handler.accept(Message.CODEC.read(reader));
+        if (!handler.test(Message.CODEC.read(reader))) {
+          break;
+        }
         start = index + 1;
       }
     }

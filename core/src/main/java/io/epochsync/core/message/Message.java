@@ -5,6 +5,7 @@ import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.CopySummary;
+import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.Operations;
 import java.util.List;
@@ -20,6 +21,9 @@ public sealed interface Message {
 
   /** From the home: a team gains the patient, or becomes its home, once it has all chunks. */
   record Announce(HandoffKey key, String patient, CopySummary summary) implements Message {}
+
+  /** As {@link Announce}, for the new home of a patient that has held or discarded writes. */
+  record AnnounceHeld(Announce announcement, HeldTotals held) implements Message {}
 
   /** From the directory to the home: give the patient its new teams. */
   record Reassign(String team, String patient, Assignment assignment) implements Message {}

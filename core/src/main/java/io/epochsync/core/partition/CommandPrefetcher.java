@@ -6,46 +6,54 @@ import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.Message;
+import io.epochsync.core.migration.LegacyReview;
 import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Team;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up what applying a command will read, so that a worker can load what is missing. */
+/**
+ * Looks up what applying a command will read, so that a worker can load what is missing. Only the
+ * feature levels before 3 read images.
+ *
+ * @param purges collects the record purges of the deliveries
+ */
 record CommandPrefetcher(
-    Partition partition, Prefetch prefetch, int featureLevel, Set<String> newlyHeldPatients) {
+    Partition partition,
+    Prefetch prefetch,
+    int featureLevel,
+    Set<String> newlyHeldPatients,
+    List<Message.PurgeRecords> purges) {
   CommandPrefetcher(Partition partition, Prefetch prefetch, int featureLevel) {
-    this(partition, prefetch, featureLevel, new HashSet<>());
+    this(partition, prefetch, featureLevel, new HashSet<>(), new ArrayList<>(0));
   }
 
   void prefetchCommand(Command command) {
     switch (command) {
       case Command.EncodedPush push -> prefetchPush(push);
       case Command.DecidedPush decided -> prefetchPush(decided.encode());
-      case Command.ReleaseGroups release ->
-          prefetchHome(
-              release.team(),
-              release.patient(),
-              image -> HeldDecision.loadPages(image, release.keys(), partition.config.hashes()));
-      case Command.DiscardHeld discard ->
-          prefetchHome(discard.team(), discard.patient(), image -> image.loadKeys(discard.keys()));
+      case Command.Review review -> prefetchPatient(review.team(), review.patient());
+      case Command.DecidedReview decided -> prefetchCommand(decided.review());
+      case Command.DecidedDelivery decided -> prefetchCommand(decided.deliver());
       case Command.ResolveHeld resolve ->
           prefetchHome(
               resolve.team(),
               resolve.patient(),
-              image -> LegacyHeldDecision.loadPages(image, List.of(resolve.key())));
+              image -> LegacyReview.loadPages(image, List.of(resolve.key())));
       case Command.ReleaseHeld release ->
           prefetchHome(
               release.team(),
               release.patient(),
-              image -> LegacyHeldDecision.loadPages(image, release.keys()));
+              image -> LegacyReview.loadPages(image, release.keys()));
       case Command.Deliver deliver ->
           partition
               .getInbox(deliver.source())
@@ -55,11 +63,17 @@ record CommandPrefetcher(
         Message.Announce announcement = partition.incomingHandoffs.findAnnouncement(stage.key());
         if (announcement != null) {
           prefetchPatient(stage.key().team(), announcement.patient());
+          prefetchListing(announcement.patient(), announcement.summary().assignment());
         }
       }
-      case Command.FinishHandoff finish ->
-          partition.store.attempt(
-              prefetch, () -> partition.getOutgoingHandoffs().findSourceCopy(finish.id()));
+      case Command.FinishHandoff finish -> {
+        PatientCopy source =
+            partition.store.attempt(
+                prefetch, () -> partition.getOutgoingHandoffs().findSourceCopy(finish.id()));
+        if (source != null) {
+          prefetchListing(source.getPatient(), source.getAssignment());
+        }
+      }
       case Command.Submit submit -> prefetchTarget(submit.target(), submit.request());
       case Command.SubmitCall call -> prefetchCommand(call.submit());
       case Command.CompleteFence complete -> prefetchTarget(complete.fence().target());
@@ -81,29 +95,49 @@ record CommandPrefetcher(
       case Message.Mirror mirror -> findCopy(mirror.team(), mirror.patient());
       case Message.Barrier barrier -> findCopy(barrier.team(), barrier.patient());
       case Message.Activate activate -> findCopy(activate.team(), activate.patient());
-      case Message.Admit admit -> prefetchPatient(admit.team(), admit.patient());
-      case Message.Evict evict -> prefetchPatient(evict.team(), evict.patient());
-      case Message.Reassign reassign when featureLevel == FeatureLevel.INITIAL ->
-          prefetchHome(reassign.team(), reassign.patient(), PatientImage::loadAllPages);
-      // A handoff lists the held writes, and an earlier command of the entry can add the first.
-      case Message.Reassign reassign when newlyHeldPatients.contains(reassign.patient()) ->
-          prefetchHome(reassign.team(), reassign.patient(), _ -> {});
-      case Message.Reassign reassign -> {
-        PatientCopy home = prefetchPatient(reassign.team(), reassign.patient());
-        if (home != null) {
-          partition.store.attempt(prefetch, home::listHeldWrites);
+      case Message.Admit admit -> {
+        prefetchPatient(admit.team(), admit.patient());
+        if (featureLevel == FeatureLevel.INITIAL) {
+          prefetchListing(admit.patient(), admit.transfer().assignment());
         }
       }
-      case Message.PurgeRecords purge ->
+      case Message.Evict evict -> prefetchPatient(evict.team(), evict.patient());
+      case Message.Reassign reassign -> prefetchReassignment(reassign);
+      case Message.PurgeRecords purge when featureLevel < FeatureLevel.DEPENDENT_WRITES ->
           prefetchHome(purge.team(), purge.patient(), image -> image.loadRecords(purge.records()));
+      case Message.PurgeRecords purge -> {
+        purges.add(purge);
+        prefetchPatient(purge.team(), purge.patient());
+      }
       case Message.Report report -> prefetchTarget(report.target());
       case Message.ReportFindings report -> prefetchTarget(Target.ofPatient(report.patient()));
       case Message.Announce _,
           Message.PurgeExport _,
+          Message.AnnounceHeld _,
           Message.Grant _,
           Message.Revoke _,
           Message.RevokeDevices _ -> {}
     }
+  }
+
+  private void prefetchReassignment(Message.Reassign reassign) {
+    PatientCopy home = prefetchPatient(reassign.team(), reassign.patient());
+    // An earlier command of the entry can add the first held write.
+    boolean hasHeldWrites =
+        newlyHeldPatients.contains(reassign.patient())
+            || (home != null && !home.getHeldTotals().isEmpty());
+    if (featureLevel == FeatureLevel.INITIAL) {
+      prefetchHome(reassign.team(), reassign.patient(), PatientImage::loadAllPages);
+    } else if (hasHeldWrites && featureLevel < FeatureLevel.DEPENDENT_WRITES) {
+      prefetchHome(reassign.team(), reassign.patient(), _ -> {});
+    }
+    if (hasHeldWrites) {
+      prefetchListing(reassign.patient(), reassign.assignment());
+    }
+  }
+
+  private void prefetchListing(String patient, Assignment assignment) {
+    partition.getHeldListing().prefetchPatient(patient, assignment, prefetch);
   }
 
   private void prefetchPush(Command.EncodedPush push) {
@@ -126,14 +160,16 @@ record CommandPrefetcher(
 
   private void prefetchHold(String team, String patient) {
     newlyHeldPatients.add(patient);
-    findCopy(team, patient);
-    partition.getHeldListing().prefetchPatient(patient, prefetch);
+    PatientCopy copy = findCopy(team, patient);
+    if (copy != null) {
+      prefetchListing(patient, copy.getAssignment());
+    }
   }
 
   private @Nullable PatientCopy prefetchPatient(String teamName, String patient) {
     Team team = partition.findTeam(teamName);
     PatientCopy copy = findCopy(teamName, patient);
-    partition.getHeldListing().prefetchPatient(patient, prefetch);
+    partition.getHeldListing().prefetchRows(patient, prefetch);
     if (copy != null && copy.getAssignment().home().isUnassigned()) {
       prefetchTarget(Target.ofPatient(patient));
     }

@@ -1,25 +1,52 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.patient.Assignment;
+import io.epochsync.core.patient.Handoff;
+import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.store.PagedMap;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.RowValue;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The patients of a partition whose homes have held writes. Lookups can miss; see {@link PagedMap}.
+ * The patients of a partition whose homes have held or discarded writes, by patient and by the
+ * teams that review them. A home that moves away stays listed until its handoff ends. Lookups can
+ * miss; see {@link PagedMap}.
  */
 public final class HeldListing {
   private static final RecordCodec<Row> CODEC = RecordCodec.of(Row.class);
+  private static final RecordCodec<TeamRow> TEAM_CODEC = RecordCodec.of(TeamRow.class);
+  private static final String TEAM_MAP = "teams";
 
   private final Partition partition;
   private final PagedMap<Row, RowValue<Row>> rows;
+  private final PagedMap<TeamRow, RowValue<TeamRow>> teamRows;
 
-  private record Row(String patient, String team) {
+  /**
+   * A listed patient.
+   *
+   * @param handoffId the handoff that has evicted the copy from the team {@code home}, or null
+   */
+  public record Entry(String patient, String home, @Nullable Long handoffId, HeldTotals totals) {}
+
+  /** An entry in the queue of {@code team}. */
+  public record TeamRow(String team, Entry entry) {
+    RowValue<TeamRow> toValue() {
+      return new RowValue<>(createTeamKey(team, entry.patient), this);
+    }
+  }
+
+  /** Release 0.2.0 stored neither {@code teams} nor {@code entry}. */
+  private record Row(
+      String patient, String home, @Nullable List<String> teams, @Nullable Entry entry) {
     RowValue<Row> toValue() {
       return new RowValue<>(patient, this);
     }
@@ -28,42 +55,153 @@ public final class HeldListing {
   HeldListing(Partition partition) {
     this.partition = partition;
     rows = new PagedMap<>(partition.store, Table.HELD_PATIENT, "", CODEC, Row::toValue, _ -> {});
+    teamRows =
+        new PagedMap<>(
+            partition.store, Table.HELD_PATIENT, TEAM_MAP, TEAM_CODEC, TeamRow::toValue, _ -> {});
   }
 
-  /** Returns the homes from that of {@code firstPatient} on, in order of patient ID. */
-  public Stream<PatientCopy> streamHomesFrom(String firstPatient) {
-    return Stream.concat(
-            Stream.ofNullable(rows.find(firstPatient)), rows.streamValuesAfter(firstPatient))
-        .map(
-            value ->
-                Objects.requireNonNull(partition.findCopy(value.getRow().team, value.getKey())));
+  /** Returns the entries of {@code team}, or else of all teams, from {@code firstPatient} on. */
+  public Stream<Entry> streamEntriesFrom(@Nullable String team, String firstPatient) {
+    if (team == null) {
+      return streamFrom(rows, firstPatient).map(row -> Objects.requireNonNull(row.entry));
+    }
+    return streamTeamRowsFrom(team, firstPatient)
+        .takeWhile(row -> row.team.equals(team))
+        .map(TeamRow::entry);
   }
 
-  void prefetchPatient(String patient, Prefetch prefetch) {
-    partition.store.attempt(prefetch, () -> containsPatient(patient));
+  /** Returns the rows by team and then by patient. */
+  public Stream<TeamRow> streamTeamRowsFrom(String firstTeam, String firstPatient) {
+    return streamFrom(teamRows, createTeamKey(firstTeam, firstPatient));
   }
 
-  private boolean containsPatient(String patient) {
-    return rows.find(patient) != null;
+  public PatientCopy getCopy(Entry entry) {
+    return Objects.requireNonNull(
+        entry.handoffId == null
+            ? partition.findCopy(entry.home, entry.patient)
+            : partition.getOutgoingHandoffs().findSourceCopy(entry.handoffId));
+  }
+
+  /**
+   * Returns the teams that review {@code patient}, whose home or directory entry is in this
+   * partition.
+   */
+  public List<String> listReviewTeams(String patient, Assignment assignment) {
+    // The home of a patient without a team is in the partition of its directory entry.
+    return assignment.home().isUnassigned()
+        ? partition.getDirectory().listLastTeams(patient)
+        : assignment.getTeamNames();
+  }
+
+  /**
+   * Looks up the rows that {@code patient} has, and those that it needs under {@code assignment}.
+   */
+  void prefetchPatient(String patient, Assignment assignment, Prefetch prefetch) {
+    prefetchRows(patient, prefetch);
+    prefetchTeamRows(
+        patient,
+        partition.store.attempt(prefetch, () -> listReviewTeams(patient, assignment)),
+        prefetch);
+  }
+
+  void prefetchRows(String patient, Prefetch prefetch) {
+    Row row = partition.store.attempt(prefetch, () -> findRow(patient));
+    prefetchTeamRows(patient, row == null ? null : row.teams, prefetch);
   }
 
   void load(Store store) {
-    PagedMap.loadBoundaries(store, Table.HELD_PATIENT, _ -> rows);
+    PagedMap.loadBoundaries(
+        store, Table.HELD_PATIENT, owner -> owner.equals(TEAM_MAP) ? teamRows : rows);
   }
 
-  /** Lists {@code copy} exactly if it has held writes. */
+  /** Completes the rows of release 0.2.0. The rest of the partition must be loaded. */
+  void migrateRows() {
+    if (!teamRows.hasPages()) {
+      for (Row row : streamFrom(rows, "").filter(row -> row.entry == null).toList()) {
+        updateCopy(Objects.requireNonNull(partition.findCopy(row.home, row.patient)));
+      }
+    }
+  }
+
+  /** Lists {@code copy} exactly if it has held or discarded writes. */
   void updateCopy(PatientCopy copy) {
     if (copy.getHeldTotals().isEmpty()) {
       removeCopy(copy);
-    } else if (!containsPatient(copy.getPatient())) {
-      rows.add(new Row(copy.getPatient(), copy.getAdmission().team()).toValue());
+    } else {
+      putCopy(copy, listReviewTeams(copy.getPatient(), copy.getAssignment()), null);
+    }
+  }
+
+  /** Lists {@code home}, which {@code plan} moves to {@code assignment}, under its new teams. */
+  void reassignCopy(PatientCopy home, Assignment assignment, Handoff.Plan plan) {
+    Row row = home.getHeldTotals().isEmpty() ? null : findRow(home.getPatient());
+    boolean isEvicted = plan.finalRole() == null;
+    if (row == null || (isEvicted && plan.recipients().isEmpty())) {
+      removeCopy(home);
+    } else {
+      putCopy(
+          home,
+          assignment.home().isUnassigned()
+              ? Objects.requireNonNull(row.teams)
+              : assignment.getTeamNames(),
+          isEvicted ? plan.id() : null);
+    }
+  }
+
+  void finishHandoff(String patient, long handoffId) {
+    Row row = findRow(patient);
+    if (row != null && Objects.equals(Objects.requireNonNull(row.entry).handoffId, handoffId)) {
+      removeRow(row);
     }
   }
 
   void removeCopy(PatientCopy copy) {
-    RowValue<Row> listed = rows.find(copy.getPatient());
-    if (listed != null && listed.getRow().team.equals(copy.getAdmission().team())) {
-      rows.remove(copy.getPatient());
+    Row row = findRow(copy.getPatient());
+    if (row != null && row.home.equals(copy.getAdmission().team())) {
+      removeRow(row);
     }
+  }
+
+  private void putCopy(PatientCopy copy, List<String> teams, @Nullable Long handoffId) {
+    Entry entry =
+        new Entry(copy.getPatient(), copy.getAdmission().team(), handoffId, copy.getHeldTotals());
+    Row previous = findRow(entry.patient);
+    if (previous != null && previous.teams != null) {
+      removeTeamRows(entry.patient, Lists.subtract(previous.teams, teams));
+    }
+    rows.put(new Row(entry.patient, entry.home, teams, entry).toValue());
+    teams.forEach(team -> teamRows.put(new TeamRow(team, entry).toValue()));
+  }
+
+  private void removeRow(Row row) {
+    removeTeamRows(row.patient, Objects.requireNonNull(row.teams));
+    rows.remove(row.patient);
+  }
+
+  private void removeTeamRows(String patient, List<String> teams) {
+    teams.forEach(team -> teamRows.remove(createTeamKey(team, patient)));
+  }
+
+  private void prefetchTeamRows(String patient, @Nullable List<String> teams, Prefetch prefetch) {
+    if (teams != null) {
+      teams.forEach(
+          team ->
+              partition.store.attempt(prefetch, () -> teamRows.find(createTeamKey(team, patient))));
+    }
+  }
+
+  private @Nullable Row findRow(String patient) {
+    RowValue<Row> value = rows.find(patient);
+    return value == null ? null : value.getRow();
+  }
+
+  private static <R> Stream<R> streamFrom(PagedMap<R, RowValue<R>> map, String firstKey) {
+    return Stream.concat(Stream.ofNullable(map.find(firstKey)), map.streamValuesAfter(firstKey))
+        .map(RowValue::getRow);
+  }
+
+  /** A space sorts before every character of an ID. */
+  private static String createTeamKey(String team, String patient) {
+    return team + " " + patient;
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Stores, in the home copies of one team, one author's writes that were decided at {@code
  * timeMillis}.
  */
-record HomeWriter(
+public record HomeWriter(
     Partition partition,
     Team team,
     Author author,

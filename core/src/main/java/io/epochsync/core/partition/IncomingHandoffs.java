@@ -6,6 +6,7 @@ import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.ContentChunk;
+import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.PatientContent;
 import io.epochsync.core.patient.StagedRows;
 import io.epochsync.core.store.Store;
@@ -21,14 +22,16 @@ import org.jspecify.annotations.Nullable;
  * is a late duplicate, and is never stored. Owned by the state thread.
  */
 final class IncomingHandoffs {
-  private static final RecordCodec<Message.Announce> ANNOUNCEMENT_CODEC =
-      RecordCodec.of(Message.Announce.class);
+  private static final RecordCodec<Announced> ANNOUNCEMENT_CODEC = RecordCodec.of(Announced.class);
   private static final RecordCodec<Progress> PROGRESS_CODEC = RecordCodec.of(Progress.class);
   private static final CommandResult COMPLETE = new CommandResult.Staged(null);
 
   private final Partition partition;
-  private final Map<HandoffKey, Message.Announce> announcements = new HashMap<>();
+  private final Map<HandoffKey, Announced> announcements = new HashMap<>();
   private final Map<HandoffKey, Staging> stagings = new HashMap<>();
+
+  /** {@code held} is null unless a {@link Message.AnnounceHeld} has brought it. */
+  record Announced(Message.Announce announcement, @Nullable HeldTotals held) {}
 
   private record Progress(HandoffKey key, long contentId, long exportHash, int chunkCount) {}
 
@@ -40,7 +43,7 @@ final class IncomingHandoffs {
 
   void load(Store store) {
     Table.HANDOFF_ANNOUNCEMENT.loadRows(
-        store, ANNOUNCEMENT_CODEC, row -> announcements.put(row.key(), row));
+        store, ANNOUNCEMENT_CODEC, row -> announcements.put(row.announcement.key(), row));
     Table.HANDOFF_PROGRESS.loadRows(
         store,
         PROGRESS_CODEC,
@@ -48,25 +51,27 @@ final class IncomingHandoffs {
   }
 
   Message.@Nullable Announce findAnnouncement(HandoffKey key) {
-    return announcements.get(key);
+    Announced announced = announcements.get(key);
+    return announced == null ? null : announced.announcement;
   }
 
-  void addAnnouncement(Message.Announce announcement) {
-    announcements.put(announcement.key(), announcement);
+  void addAnnouncement(Message.Announce announcement, @Nullable HeldTotals held) {
+    Announced announced = new Announced(announcement, held);
+    announcements.put(announcement.key(), announced);
     partition
         .changes
         .getNextCheckpoint()
         .putRow(
             createRowKey(Table.HANDOFF_ANNOUNCEMENT, announcement.key()),
             ANNOUNCEMENT_CODEC,
-            announcement);
+            announced);
   }
 
   /**
    * Stages the chunk if it is the next one. After the last, passes the content to {@code adopter}.
    */
   CommandResult stageChunk(
-      Command.StageChunk command, BiConsumer<Message.Announce, PatientContent> adopter) {
+      Command.StageChunk command, BiConsumer<Announced, PatientContent> adopter) {
     HandoffKey key = command.key();
     ContentChunk chunk = command.chunk();
     if (!announcements.containsKey(key)) {
@@ -103,7 +108,7 @@ final class IncomingHandoffs {
     return new StagedRows(partition.allocateContentId(), false);
   }
 
-  private Message.Announce removeAnnouncement(HandoffKey key) {
+  private Announced removeAnnouncement(HandoffKey key) {
     if (stagings.remove(key) != null) {
       partition.changes.getNextCheckpoint().deleteRow(createRowKey(Table.HANDOFF_PROGRESS, key));
     }

@@ -1,28 +1,26 @@
 package io.epochsync.core.partition;
 
-import io.epochsync.core.directory.PurgeFindings;
+import io.epochsync.core.command.PurgeDecision;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.FeatureLevel;
-import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Handoff;
+import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientContent;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.ReceivedPatient;
-import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.core.team.Team;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the messages that a partition's teams and directories receive. */
 final class MessageApplier {
@@ -32,7 +30,8 @@ final class MessageApplier {
     this.partition = partition;
   }
 
-  void apply(Message message, long timeMillis) {
+  /** Returns false, and does not apply {@code message}, if it lacks a decision that holds. */
+  boolean apply(Message message, List<PurgeDecision> decisions, long timeMillis) {
     switch (message) {
       case Message.Mirror mirror -> {
         Team team = partition.getOrCreateTeam(mirror.team());
@@ -51,7 +50,7 @@ final class MessageApplier {
         ReceivedPatient received =
             ReceivedPatient.unpackTransfer(admit.transfer(), partition.allocateContentId());
         partition.changes.addBufferedBytes(admit.transfer().image().length);
-        admitPatient(admit.team(), admit.patient(), received);
+        admitPatient(admit.team(), admit.patient(), received, null);
         partition
             .getExportLog()
             .append(
@@ -62,7 +61,9 @@ final class MessageApplier {
                     List.of()));
       }
       case Message.Announce announcement ->
-          partition.incomingHandoffs.addAnnouncement(announcement);
+          partition.incomingHandoffs.addAnnouncement(announcement, null);
+      case Message.AnnounceHeld announced ->
+          partition.incomingHandoffs.addAnnouncement(announced.announcement(), announced.held());
       case Message.Reassign reassign -> reassignPatient(reassign);
       case Message.Barrier barrier ->
           updateCopy(
@@ -81,12 +82,13 @@ final class MessageApplier {
               (team, copy) -> {
                 sendToMirrors(
                     copy, mirror -> new Message.Evict(mirror, evict.patient(), evict.isPurge()));
+                partition.getHeldListing().removeCopy(copy);
                 evictPatient(team, copy, evict.isPurge());
                 copy.deleteContent();
               });
-      case Message.PurgeRecords purge ->
-          updateCopy(
-              purge.team(), purge.patient(), (team, copy) -> purgeRecords(team, copy, purge));
+      case Message.PurgeRecords purge -> {
+        return tryPurgeRecords(purge, decisions);
+      }
       case Message.PurgeExport purge -> purgeExport(purge);
       case Message.Grant grant ->
           updateTeam(
@@ -110,14 +112,17 @@ final class MessageApplier {
                 partition.listener.onAccessRevoked(team, revoke.user());
               });
     }
+    return true;
   }
 
-  /** Admits the patient of {@code announcement}, whose last chunk has arrived. */
-  void adoptContent(Message.Announce announcement, PatientContent content) {
+  /** Admits the {@code announced} patient, whose last chunk has arrived. */
+  void adoptContent(IncomingHandoffs.Announced announced, PatientContent content) {
+    Message.Announce announcement = announced.announcement();
     admitPatient(
         announcement.key().team(),
         announcement.patient(),
-        new ReceivedPatient(announcement.summary(), content));
+        new ReceivedPatient(announcement.summary(), content),
+        announced.held());
   }
 
   /**
@@ -125,6 +130,9 @@ final class MessageApplier {
    */
   void finishHandoff(long id) {
     Handoff.Plan plan = partition.getOutgoingHandoffs().removeHandoff(id);
+    if (plan != null) {
+      partition.getHeldListing().finishHandoff(plan.patient(), id);
+    }
     if (plan != null && plan.finalRole() != null) {
       PatientCopy.Role role = plan.finalRole();
       updateCopy(
@@ -151,7 +159,8 @@ final class MessageApplier {
         teamName, Target.ofPatient(patient), team -> update.accept(team, getCopy(team, patient)));
   }
 
-  private void admitPatient(String teamName, String patient, ReceivedPatient received) {
+  private void admitPatient(
+      String teamName, String patient, ReceivedPatient received, @Nullable HeldTotals held) {
     updateTeam(
         teamName,
         Target.ofPatient(patient),
@@ -161,6 +170,9 @@ final class MessageApplier {
             copy = team.admitPatient(patient, partition.storage, received);
           } else {
             copy.takeOver(received);
+          }
+          if (held != null) {
+            copy.setHeldTotals(held);
           }
           partition.getHeldListing().updateCopy(copy);
         });
@@ -172,12 +184,17 @@ final class MessageApplier {
     PatientCopy home = getCopy(team, patient);
     Handoff.Plan plan = new Reassignment(partition, home, reassign.assignment()).notifyTeams();
     boolean hasHandoff = !plan.recipients().isEmpty();
+    if (plan.finalRole() == PatientCopy.Role.PENDING_HOME && !home.getHeldTotals().isEmpty()) {
+      // The reviewers of a team that loses the patient read from this copy too.
+      partition.listener.onRemoval(team, team.invalidateReads(patient));
+    }
     if (plan.finalRole() == null) {
       evictPatient(team, home, false);
     } else {
       home.setAssignment(
           hasHandoff ? PatientCopy.Role.PENDING_HOME : plan.finalRole(), reassign.assignment());
     }
+    partition.getHeldListing().reassignCopy(home, reassign.assignment(), plan);
     if (hasHandoff) {
       partition.getOutgoingHandoffs().addHandoff(plan, home);
     } else if (plan.finalRole() == null) {
@@ -190,11 +207,39 @@ final class MessageApplier {
   }
 
   private void evictPatient(Team team, PatientCopy copy, boolean isPurge) {
-    partition.getHeldListing().removeCopy(copy);
     partition.listener.onRemoval(team, team.evictPatient(copy, isPurge));
   }
 
-  private void purgeRecords(Team team, PatientCopy copy, Message.PurgeRecords purge) {
+  private boolean tryPurgeRecords(Message.PurgeRecords purge, List<PurgeDecision> decisions) {
+    PatientCopy copy = getCopy(partition.getOrCreateTeam(purge.team()), purge.patient());
+    boolean isMirror = copy.getRole() == PatientCopy.Role.MIRROR;
+    PurgeDecision decision = isMirror ? null : findDecision(copy, purge, decisions);
+    if (!isMirror && decision == null) {
+      return false;
+    }
+    updateTeam(
+        purge.team(),
+        Target.ofPatient(purge.patient()),
+        team -> purgeRecords(team, copy, purge, decision));
+    return true;
+  }
+
+  private @Nullable PurgeDecision findDecision(
+      PatientCopy home, Message.PurgeRecords purge, List<PurgeDecision> decisions) {
+    if (partition.getFeatureLevel() < FeatureLevel.DEPENDENT_WRITES) {
+      return PurgeDecider.decidePurge(partition, home, purge.records());
+    }
+    for (PurgeDecision decision : decisions) {
+      if (decision.patient().equals(purge.patient())) {
+        return decision.precondition().confirmState(home) ? decision : null;
+      }
+    }
+    return null;
+  }
+
+  /** Only a home has a {@code decision}. */
+  private void purgeRecords(
+      Team team, PatientCopy copy, Message.PurgeRecords purge, @Nullable PurgeDecision decision) {
     List<String> records =
         copy.getRole() == PatientCopy.Role.MIRROR
             ? purge.records()
@@ -204,22 +249,22 @@ final class MessageApplier {
     List<String> writeIds =
         records.stream().filter(id -> HeldWrite.findPurgedKey(id) != null).toList();
     List<String> recordIds = Lists.subtract(records, writeIds);
-    if (copy.getRole() != PatientCopy.Role.MIRROR
-        && partition.getFeatureLevel() != FeatureLevel.INITIAL) {
+    if (decision != null && partition.getFeatureLevel() != FeatureLevel.INITIAL) {
       sendToDirectory(
-          purge.patient(),
-          new Message.ReportFindings(purge.patient(), inspectRecords(copy, records)));
+          purge.patient(), new Message.ReportFindings(purge.patient(), decision.findings()));
     }
     writeIds.forEach(copy::purgeDiscardedWrite);
     if (!writeIds.isEmpty()) {
-      partition.listener.onRemoval(team, team.recordWritePurge(purge.patient()));
+      partition.listener.onRemoval(team, team.invalidateReads(purge.patient()));
     }
     for (String record : recordIds) {
       partition.listener.onRemoval(
           team, team.purgeRecord(copy, record, purge.actor(), purge.timeMillis()));
     }
-    copy.dropPurgedHeldWrites();
-    partition.getHeldListing().updateCopy(copy);
+    if (decision != null) {
+      copy.setHeldTotals(decision.held());
+      partition.getHeldListing().updateCopy(copy);
+    }
     sendToMirrors(
         copy,
         mirror ->
@@ -231,24 +276,9 @@ final class MessageApplier {
     partition.getExportLog().addPurge(purge.patient(), purge.records());
     Team team = partition.findExportTeam();
     if (team != null) {
-      partition.listener.onRemoval(team, team.recordWritePurge(purge.patient()));
+      partition.listener.onRemoval(team, team.invalidateReads(purge.patient()));
     }
     sendToDirectory(purge.patient(), new Message.Report(Target.ofPatient(purge.patient())));
-  }
-
-  /** A record also exists if only a held or discarded write names it. */
-  private PurgeFindings inspectRecords(PatientCopy home, List<String> unpurgedRecords) {
-    Hashes hashes = partition.config.hashes();
-    List<String> missingRecords = new ArrayList<>(unpurgedRecords);
-    missingRecords.removeIf(
-        record ->
-            HeldWrite.findPurgedKey(record) != null
-                || home.getImage().getStatus(record) != RecordStatus.MISSING);
-    if (!missingRecords.isEmpty()) {
-      Set<Long> heldRecordHashes = home.getImage().getLedger().collectHeldRecordHashes(hashes);
-      missingRecords.removeIf(record -> heldRecordHashes.contains(hashes.hashText(record)));
-    }
-    return new PurgeFindings(missingRecords.size() < unpurgedRecords.size(), missingRecords);
   }
 
   /** Does nothing unless {@code copy} is the home. */

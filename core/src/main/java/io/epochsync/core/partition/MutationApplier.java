@@ -9,6 +9,7 @@ import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxPosition;
+import io.epochsync.core.migration.LegacyReview;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.EncodedChange;
@@ -117,60 +118,47 @@ final class MutationApplier {
     return createResult(outcomes);
   }
 
-  CommandResult releaseGroups(Command.ReleaseGroups release, long timeMillis) {
-    return decideHeldWrites(
-        release.team(),
-        release.patient(),
-        release.keys().size(),
-        release.actor(),
-        timeMillis,
-        decision -> decision.releaseGroups(release));
+  /** Without a {@code decided} form that holds, all keys of {@code review} are rerouted. */
+  CommandResult applyReview(
+      Command.Review review, Command.@Nullable DecidedReview decided, long timeMillis) {
+    ReviewApplier applier =
+        prepareReview(review.team(), review.patient(), review.actor(), timeMillis);
+    if (applier == null
+        || decided == null
+        || !decided.precondition().confirmState(applier.copy())
+        || decided.assignmentEpoch() != applier.copy().getAssignment().epoch()) {
+      return createResult(Collections.nCopies(review.keys().size(), REROUTE));
+    }
+    if (!decided.steps().isEmpty()) {
+      applier.copy().cancelDecisions();
+      applier.applySteps(decided.steps(), decided.held());
+    }
+    return createResult(decided.outcomes());
   }
 
-  CommandResult discardHeldWrites(Command.DiscardHeld discard, long timeMillis) {
-    return decideHeldWrites(
-        discard.team(),
-        discard.patient(),
-        discard.keys().size(),
-        discard.actor(),
-        timeMillis,
-        decision -> decision.discardWrites(discard.keys()));
-  }
-
-  CommandResult replayResolution(Command.ResolveHeld resolve, long timeMillis) {
-    return decideHeldWrites(
-        resolve.team(),
-        resolve.patient(),
-        1,
-        resolve.actor(),
-        timeMillis,
-        decision -> List.of(decision.toLegacy().resolveWrite(resolve)));
-  }
-
-  CommandResult replayRelease(Command.ReleaseHeld release, long timeMillis) {
-    return decideHeldWrites(
-        release.team(),
-        release.patient(),
-        release.keys().size(),
-        release.actor(),
-        timeMillis,
-        decision -> decision.toLegacy().releaseWrites(release));
-  }
-
-  /** Reroutes all keys if the team cannot sequence a write to {@code patient} now. */
-  private CommandResult decideHeldWrites(
-      String teamName,
+  /** Applies a review that was logged before feature level 3. */
+  CommandResult replayReview(
+      String team,
       String patient,
-      int keyCount,
+      List<String> keys,
       String actor,
       long timeMillis,
-      Function<HeldDecision, List<WriteOutcome>> action) {
+      Function<LegacyReview, List<WriteOutcome>> action) {
+    ReviewApplier applier = prepareReview(team, patient, actor, timeMillis);
+    return createResult(
+        applier == null
+            ? Collections.nCopies(keys.size(), REROUTE)
+            : action.apply(new LegacyReview(applier, keys, partition.config.hashes())));
+  }
+
+  /** Returns null if the team cannot sequence a write to {@code patient} now. */
+  private @Nullable ReviewApplier prepareReview(
+      String teamName, String patient, String actor, long timeMillis) {
     Team team = partition.findTeam(teamName);
     PatientCopy copy = team == null ? null : team.findCopy(patient);
-    return createResult(
-        team == null || copy == null || !prepareWrite(copy)
-            ? Collections.nCopies(keyCount, REROUTE)
-            : action.apply(new HeldDecision(partition, team, copy, actor, timeMillis)));
+    return team == null || copy == null || !prepareWrite(copy)
+        ? null
+        : new ReviewApplier(partition, team, copy, actor, timeMillis);
   }
 
   /**

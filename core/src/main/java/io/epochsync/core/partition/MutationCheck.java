@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  * @param conflicts see {@link ConflictBits}
  * @param isExact false if the patient's image can give another result than its index did
  */
-record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, boolean isExact) {
+public record MutationCheck(
+    MutationResult.@Nullable Reason refusal, byte[] conflicts, boolean isExact) {
   /**
    * Checks {@code operations} in one pass over {@code index}. Every field with a change that is not
    * {@code seen} conflicts, and none if that is null. {@code mayRecreate} tests the hash of a
    * deleted record.
    */
-  static MutationCheck checkIndex(
+  public static MutationCheck checkIndex(
       HashedOperations operations,
       @Nullable SeenVersions seen,
       PatientIndex index,
@@ -114,7 +115,7 @@ record MutationCheck(MutationResult.@Nullable Reason refusal, byte[] conflicts, 
   }
 
   /** Returns why the checked {@code mutation} is held, or null if it is not. */
-  MutationResult.@Nullable Reason findHoldReason(Mutation mutation) {
+  public MutationResult.@Nullable Reason findHoldReason(Mutation mutation) {
     return refusal == null && mutation.holdOnConflict() && conflicts.length > 0
         ? MutationResult.Reason.CONFLICT
         : refusal;

@@ -4,6 +4,8 @@ import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.command.Precondition;
+import io.epochsync.core.command.PurgeDecision;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.directory.CallLedger;
 import io.epochsync.core.directory.Directory;
@@ -14,6 +16,7 @@ import io.epochsync.core.message.Message;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxBudget;
 import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Invariants;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.TeamRef;
@@ -145,7 +148,12 @@ public final class Partition {
     Table.PATIENT_HEADER.migrateRows(
         store, PatientCopy.ROW_CODEC, partition.changes, partition::migrateCopy);
     partition.storage.segments.load(store, partition::findCopy);
+    partition.heldListing.migrateRows();
     return partition;
+  }
+
+  public Hashes getHashes() {
+    return config.hashes();
   }
 
   public long getAppliedIndex() {
@@ -256,9 +264,19 @@ public final class Partition {
     if (command instanceof Command.Push push) {
       return decider.decidePush(push, timeMillis, reservation, prefetch);
     }
-    new CommandPrefetcher(this, prefetch, FeatureLevel.LATEST).prefetchCommand(command);
+    CommandPrefetcher prefetcher = new CommandPrefetcher(this, prefetch, FeatureLevel.LATEST);
+    prefetcher.prefetchCommand(command);
     Command redacted = store.attempt(prefetch, () -> CommandRedaction.redactCommand(this, command));
-    return prefetch.hasLoads() ? null : redacted;
+    if (prefetch.hasLoads()) {
+      return null;
+    }
+    return switch (Objects.requireNonNull(redacted)) {
+      case Command.Review review ->
+          store.attempt(prefetch, () -> ReviewDecider.decideReview(this, review));
+      case Command.Deliver deliver ->
+          PurgeDecider.decideDelivery(this, deliver, prefetcher.purges(), prefetch);
+      default -> redacted;
+    };
   }
 
   /** Forgets what {@link #prepareCommand} has decided. Call it when a leader's term ends. */
@@ -333,6 +351,11 @@ public final class Partition {
     return featureLevel;
   }
 
+  /** Returns the state of {@code home} after the writes that this replica has decided. */
+  Precondition createPrecondition(PatientCopy home) {
+    return new Precondition(home.getDecidedEntryCount(), appliedIndex);
+  }
+
   Team getOrCreateTeam(String name) {
     Team team = findTeam(name);
     if (team == null) {
@@ -388,6 +411,16 @@ public final class Partition {
     heldListing.updateCopy(copy);
   }
 
+  private CommandResult applyDelivery(
+      Command.Deliver deliver, List<PurgeDecision> purges, long timeMillis) {
+    return new CommandResult.Delivered(
+        getInbox(deliver.source())
+            .receive(
+                deliver.firstSequence(),
+                deliver.fragments(),
+                message -> messageApplier.apply(message, purges, timeMillis)));
+  }
+
   private CommandResult applyCommand(Command command, long timeMillis) {
     switch (command) {
       case Command.Push push -> {
@@ -399,25 +432,35 @@ public final class Partition {
       case Command.DecidedPush decided -> {
         return mutationApplier.applyPush(decided.encode(), timeMillis);
       }
-      case Command.ReleaseGroups release -> {
-        return mutationApplier.releaseGroups(release, timeMillis);
+      case Command.Review review -> {
+        return mutationApplier.applyReview(review, null, timeMillis);
       }
-      case Command.DiscardHeld discard -> {
-        return mutationApplier.discardHeldWrites(discard, timeMillis);
+      case Command.DecidedReview decided -> {
+        return mutationApplier.applyReview(decided.review(), decided, timeMillis);
       }
       case Command.ResolveHeld resolve -> {
-        return mutationApplier.replayResolution(resolve, timeMillis);
+        return mutationApplier.replayReview(
+            resolve.team(),
+            resolve.patient(),
+            List.of(resolve.key()),
+            resolve.actor(),
+            timeMillis,
+            review -> review.resolveWrite(resolve));
       }
       case Command.ReleaseHeld release -> {
-        return mutationApplier.replayRelease(release, timeMillis);
+        return mutationApplier.replayReview(
+            release.team(),
+            release.patient(),
+            release.keys(),
+            release.actor(),
+            timeMillis,
+            review -> review.releaseWrites(release));
       }
       case Command.Deliver deliver -> {
-        return new CommandResult.Delivered(
-            getInbox(deliver.source())
-                .receive(
-                    deliver.firstSequence(),
-                    deliver.fragments(),
-                    message -> messageApplier.apply(message, timeMillis)));
+        return applyDelivery(deliver, List.of(), timeMillis);
+      }
+      case Command.DecidedDelivery decided -> {
+        return applyDelivery(decided.deliver(), decided.purges(), timeMillis);
       }
       case Command.StageChunk stage -> {
         return incomingHandoffs.stageChunk(stage, messageApplier::adoptContent);

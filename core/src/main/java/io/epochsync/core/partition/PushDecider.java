@@ -182,7 +182,10 @@ final class PushDecider {
             attemptDecision(candidate, candidate.isChained, mayLoad ? prefetch : new Prefetch());
         decisions[candidate.index] = decision;
         if (decision.isHold()) {
-          partition.getHeldListing().prefetchPatient(candidate.mutation.patient(), prefetch);
+          partition
+              .getHeldListing()
+              .prefetchPatient(
+                  candidate.mutation.patient(), candidate.copy.getAssignment(), prefetch);
         }
         followsHold &= candidate.isChained;
         if (mayLoad && needsImageLater(candidate, decision, followsHold)) {

@@ -40,14 +40,27 @@ record Reassignment(Partition partition, PatientCopy home, Assignment assignment
             new Message.Admit(team.name(), patient, home.createTransfer(role, assignment)));
       } else {
         HandoffKey key = new HandoffKey(partition.config.partition(), id, team.name());
-        partition.sendMessage(
-            destination,
-            new Message.Announce(key, patient, CopySummary.of(home, role, assignment)));
+        partition.sendMessage(destination, createAnnouncement(key, role));
         recipients.add(
             new Handoff.Recipient(team, role, partition.getOutbox(destination).getLastSequence()));
       }
     }
     return new Handoff.Plan(id, old.home().name(), patient, recipients, findFinalRole(old));
+  }
+
+  private Message createAnnouncement(HandoffKey key, PatientCopy.Role role) {
+    boolean hasHeldWrites = role != PatientCopy.Role.MIRROR && !home.getHeldTotals().isEmpty();
+    boolean listsWrites =
+        hasHeldWrites && partition.getFeatureLevel() < FeatureLevel.DEPENDENT_WRITES;
+    Message.Announce announcement =
+        new Message.Announce(
+            key,
+            home.getPatient(),
+            CopySummary.of(
+                home, role, assignment, listsWrites ? home.listHeldWrites() : List.of()));
+    return hasHeldWrites && !listsWrites
+        ? new Message.AnnounceHeld(announcement, home.getHeldTotals())
+        : announcement;
   }
 
   private PatientCopy.@Nullable Role findFinalRole(Assignment old) {

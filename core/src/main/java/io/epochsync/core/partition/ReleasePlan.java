@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 
 /**
  * What the release of whole groups of held writes would do. Reviews show it, and releases carry it
- * out, so it must be the same on every replica.
+ * out.
  *
  * @param records the IDs that the writes name
  * @param current a {@code CREATE} operation for each of {@code records} that is live
@@ -51,7 +51,7 @@ public record ReleasePlan(
   }
 
   /** Plans the groups of those {@code keys} that are held. It can miss. */
-  static ReleasePlan create(PatientImage image, List<String> keys, Hashes hashes) {
+  public static ReleasePlan create(PatientImage image, List<String> keys, Hashes hashes) {
     HeldGroups groups = new HeldGroups(image.getLedger().getHeldMutations());
     return create(image, groups, groups.listGroups(keys), hashes);
   }

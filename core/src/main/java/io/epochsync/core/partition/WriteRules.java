@@ -2,6 +2,7 @@ package io.epochsync.core.partition;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Decision;
+import io.epochsync.core.migration.LegacyWriteRules;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.Basis;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether a pushed mutation is applied, held, rejected or a duplicate. It stores nothing.
  */
-final class WriteRules {
+public final class WriteRules {
   /** The index keeps versions in 32 bits. */
   private static final long MAX_VERSION = Integer.MAX_VALUE;
 
@@ -192,7 +193,8 @@ final class WriteRules {
         hasSeenOwnWrites ? writer.authorHash() : SeenVersions.NO_AUTHOR);
   }
 
-  static Decision applyWithinLimits(WriteView view, Operations operations, MutationCheck check) {
+  public static Decision applyWithinLimits(
+      WriteView view, Operations operations, MutationCheck check) {
     String exceededLimit = findExceededLimit(view, operations);
     return exceededLimit == null
         ? new Decision.Apply(view.getEntryCount(), check.conflicts())
@@ -211,19 +213,19 @@ final class WriteRules {
     return view.getIndex().mayExceedLimit(operations) ? image.findExceededLimit(operations) : null;
   }
 
-  static boolean exceedsHeldLimit(WriteView view, int byteCount) {
+  public static boolean exceedsHeldLimit(WriteView view, int byteCount) {
     return view.getHeldCount() >= Limits.MAX_HELD_WRITES_PER_PATIENT
         || view.getHeldBytes() + byteCount > Limits.MAX_PATIENT_BYTES;
   }
 
-  static Decision describeRepeat(
+  public static Decision describeRepeat(
       WriteView view, KeyOutcome previous, Operations operations, boolean hasSameContent) {
     return hasSameContent
         ? new Decision.Respond(view.getEntryCount(), previous.toResult(operations))
         : refuseMutation(view, Reason.KEY_REUSED, null);
   }
 
-  static Decision refuseMutation(WriteView view, Reason reason, @Nullable String detail) {
+  public static Decision refuseMutation(WriteView view, Reason reason, @Nullable String detail) {
     return new Decision.Respond(view.getEntryCount(), MutationResult.refused(reason, detail));
   }
 }

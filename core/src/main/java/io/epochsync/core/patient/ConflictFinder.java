@@ -77,7 +77,7 @@ public final class ConflictFinder {
   private void checkOperation(Operations operations, OperationScanner scanner, int operationIndex) {
     long recordHash = HashedOperations.hashRecord(hashes, operations, scanner);
     RecordState record = records.apply(scanner.getRecord());
-    RecordHistory history = record.history == null ? new RecordHistory() : record.history;
+    RecordHistory history = record.getHistory();
     RecordContent content = record.content;
     boolean isDelete = scanner.getKind() == Operation.Kind.DELETE;
     if (!isDelete) {

@@ -10,15 +10,19 @@ public record CopySummary(
     long keyHorizonMillis,
     List<HeldWrite> heldWrites,
     List<String> purgedRecords) {
-  /** Returns the summary of {@code home} for a team that takes {@code role}. It can miss. */
-  public static CopySummary of(PatientCopy home, PatientCopy.Role role, Assignment assignment) {
+  /**
+   * Returns the summary of {@code home} for a team that takes {@code role}. Only feature level 2
+   * lists {@code heldWrites}.
+   */
+  public static CopySummary of(
+      PatientCopy home, PatientCopy.Role role, Assignment assignment, List<HeldWrite> heldWrites) {
     boolean isForMirror = role == PatientCopy.Role.MIRROR;
     return new CopySummary(
         role,
         assignment,
         home.getVersion(),
         home.getKeyHorizonMillis(),
-        isForMirror ? List.of() : home.listHeldWrites(),
+        isForMirror ? List.of() : heldWrites,
         isForMirror ? List.of() : List.copyOf(home.getPurgedRecords()));
   }
 }

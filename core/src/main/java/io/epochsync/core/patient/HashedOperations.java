@@ -48,13 +48,13 @@ public final class HashedOperations {
   }
 
   /** Returns the hash of the record of the operation at which {@code scanner} stands. */
-  static long hashRecord(Hashes hashes, Operations operations, OperationScanner scanner) {
+  public static long hashRecord(Hashes hashes, Operations operations, OperationScanner scanner) {
     return hashes.hashRange(
         operations.getBytes(), scanner.getRecordStart(), scanner.getRecordLength());
   }
 
   /** Returns the hash of the field at which {@code scanner} stands. */
-  static long hashField(
+  public static long hashField(
       Hashes hashes, long recordHash, Operations operations, OperationScanner scanner) {
     return hashes.hashPair(
         recordHash,

@@ -7,13 +7,19 @@ import java.util.Collection;
  * them, so they take no memory while nobody reads them.
  *
  * @param count includes the discarded writes, as does {@code byteCount}
+ * @param firstHeldAtMillis the arrival time of the oldest write that is not discarded, or 0
  * @param lastHeldAtMillis the arrival time of the newest write, or 0
  */
 public record HeldTotals(
-    int count, long byteCount, int discardedCount, long discardedBytes, long lastHeldAtMillis) {
-  static final HeldTotals NONE = new HeldTotals(0, 0, 0, 0, 0);
+    int count,
+    long byteCount,
+    int discardedCount,
+    long discardedBytes,
+    long firstHeldAtMillis,
+    long lastHeldAtMillis) {
+  public static final HeldTotals NONE = new HeldTotals(0, 0, 0, 0, 0, 0);
 
-  static HeldTotals of(Collection<HeldWrite> writes) {
+  public static HeldTotals of(Collection<HeldWrite> writes) {
     HeldTotals totals = NONE;
     for (HeldWrite write : writes) {
       totals = totals.addWrite(write);
@@ -25,27 +31,26 @@ public record HeldTotals(
     return count == 0;
   }
 
+  /** Returns the number of writes that await review. */
+  public int getUndecidedCount() {
+    return count - discardedCount;
+  }
+
   /** Returns whether there is a discarded write or, without {@code isDiscarded}, a held one. */
   public boolean hasWrites(boolean isDiscarded) {
-    return isDiscarded ? discardedCount > 0 : count > discardedCount;
+    return (isDiscarded ? discardedCount : getUndecidedCount()) > 0;
   }
 
   HeldTotals addWrite(HeldWrite write) {
-    return countWrite(write, 1);
-  }
-
-  /** Leaves {@link #lastHeldAtMillis} unchanged. */
-  HeldTotals removeWrite(HeldWrite write) {
-    return countWrite(write, -1);
-  }
-
-  private HeldTotals countWrite(HeldWrite write, int sign) {
-    long writeBytes = (long) sign * write.byteCount();
+    boolean isFirst =
+        !write.isDiscarded()
+            && (getUndecidedCount() == 0 || write.heldAtMillis() < firstHeldAtMillis);
     return new HeldTotals(
-        count + sign,
-        byteCount + writeBytes,
-        discardedCount + (write.isDiscarded() ? sign : 0),
-        discardedBytes + (write.isDiscarded() ? writeBytes : 0),
+        count + 1,
+        byteCount + write.byteCount(),
+        discardedCount + (write.isDiscarded() ? 1 : 0),
+        discardedBytes + (write.isDiscarded() ? write.byteCount() : 0),
+        isFirst ? write.heldAtMillis() : firstHeldAtMillis,
         Math.max(lastHeldAtMillis, write.heldAtMillis()));
   }
 }

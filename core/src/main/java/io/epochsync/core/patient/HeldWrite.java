@@ -37,7 +37,7 @@ public record HeldWrite(
     return reason == MutationResult.Reason.DISCARDED;
   }
 
-  HeldWrite markDiscarded() {
+  public HeldWrite markDiscarded() {
     return new HeldWrite(key, author, MutationResult.Reason.DISCARDED, heldAtMillis, byteCount);
   }
 }

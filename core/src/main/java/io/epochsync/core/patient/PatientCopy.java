@@ -272,6 +272,16 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return image.getImage();
   }
 
+  /** Returns the content after the writes that this replica has decided. It can miss. */
+  public PatientImage getDecidedImage() {
+    return view != null && view.hasPendingEntries() ? view.getImage() : getImage();
+  }
+
+  /** Returns the entry count of {@link #getDecidedImage}. */
+  public long getDecidedEntryCount() {
+    return view == null ? getEntryCount() : view.getEntryCount();
+  }
+
   /** Returns whether the decisions that were made at {@code appliedIndex} have been canceled. */
   public boolean hasCanceledDecisions(long appliedIndex) {
     return appliedIndex < cancellationIndex;
@@ -341,9 +351,10 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     }
   }
 
-  /** Drops the held writes that purges have emptied. Call it after the last record of a purge. */
-  public void dropPurgedHeldWrites() {
-    held = HeldTotals.of(listHeldWrites());
+  /** Sets the totals after a review, a purge or a handoff, which only the leader computes. */
+  public void setHeldTotals(HeldTotals totals) {
+    held = totals;
+    markDirty();
   }
 
   /** Appends {@code entry} to the journal, and lists its held write if it has one. */
@@ -402,28 +413,12 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     }
   }
 
-  /** Discards the held {@code write}, which stays readable. */
-  public void discardHeldWrite(HeldWrite write, String actor, long timeMillis) {
-    appendEntry(
-        JournalEntry.ofAction(
-            JournalEntry.Kind.DISCARDED, write.key(), version, actor, timeMillis));
-    held = held.removeWrite(write).addWrite(write.markDiscarded());
-  }
-
   /** Erases the discarded write that {@code purgeId} stands for. That takes no version. */
   public void purgeDiscardedWrite(String purgeId) {
     appendEntry(
         JournalEntry.of(JournalEntry.Kind.RECORD_PURGED, purgeId, version, Operations.EMPTY));
     addPurgedRecord(purgeId);
     markGrown();
-  }
-
-  /** Uncounts {@code write}, which the last entry has removed from the ledger. It can miss. */
-  public void removeHeldWrite(HeldWrite write) {
-    held =
-        write.heldAtMillis() < held.lastHeldAtMillis()
-            ? held.removeWrite(write)
-            : HeldTotals.of(listHeldWrites());
   }
 
   /** Makes the next checkpoint delete the rows of the content. */

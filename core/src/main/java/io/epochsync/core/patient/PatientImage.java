@@ -197,7 +197,7 @@ public final class PatientImage {
     loadRecordPages(() -> recordIds.stream().map(records::findPage));
   }
 
-  RecordState getRecord(String record) {
+  public RecordState getRecord(String record) {
     if (!records.findPage(record).isLoaded()) {
       loadRecords(List.of(record));
     }

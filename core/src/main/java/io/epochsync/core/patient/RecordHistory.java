@@ -5,7 +5,7 @@ import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.Operation;
 
 /** Who last changed one record and each of its fields, and who last deleted it. Not thread-safe. */
-final class RecordHistory {
+public final class RecordHistory {
   /** Beyond this number, every field counts as changed by the record's last writes. */
   static final int MAX_FIELD_STAMPS = 16_384;
 
@@ -69,7 +69,7 @@ final class RecordHistory {
     return fieldStampCount;
   }
 
-  Stamp getDefaultStamp() {
+  public Stamp getDefaultStamp() {
     return defaultStamp;
   }
 
@@ -83,7 +83,7 @@ final class RecordHistory {
   }
 
   /** Returns the stamp of a field, which the record currently has if {@code isSet}. */
-  Stamp getFieldStamp(long fieldHash, boolean isSet) {
+  public Stamp getFieldStamp(long fieldHash, boolean isSet) {
     int index = fieldStamps.findEntry(fieldHash, -1);
     if (fieldStamps.words().get(index) != 0) {
       return readStamp(index);
@@ -92,7 +92,7 @@ final class RecordHistory {
   }
 
   /** Returns the last version in which a writer other than {@code authorHash} wrote the record. */
-  long getRecordVersion(long authorHash) {
+  public long getRecordVersion(long authorHash) {
     long version = recordStamp.getForeignVersion(authorHash);
     if (version == 0) {
       // Feature level 1 stamped only fields.
@@ -104,7 +104,7 @@ final class RecordHistory {
   }
 
   /** Returns the version of the last delete of the live record, or 0 if none is recorded. */
-  long getDeletionVersion() {
+  public long getDeletionVersion() {
     return deletionVersion;
   }
 

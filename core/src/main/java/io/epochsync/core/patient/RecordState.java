@@ -7,7 +7,7 @@ import io.epochsync.protocol.RecordContent;
 import org.jspecify.annotations.Nullable;
 
 /** What a copy knows of one record ID: its status, its fields and its history. Not thread-safe. */
-final class RecordState {
+public final class RecordState {
   private static final RecordStatus[] STATUSES = RecordStatus.values();
   private static final int HAS_HISTORY_FLAG = 4;
   private static final int OVERHEAD_BYTES = 48;
@@ -24,6 +24,15 @@ final class RecordState {
 
   RecordState(String id) {
     this.id = id;
+  }
+
+  public @Nullable RecordContent getContent() {
+    return content;
+  }
+
+  /** Returns the history, or an empty one. */
+  public RecordHistory getHistory() {
+    return history == null ? new RecordHistory() : history;
   }
 
   /** Reads what {@link #writeHistory} wrote. */

@@ -5,7 +5,7 @@ package io.epochsync.core.patient;
  *
  * @param otherVersion the last version in which a device other than the author changed it, or 0
  */
-record Stamp(long authorHash, long version, long otherVersion) {
+public record Stamp(long authorHash, long version, long otherVersion) {
   static final Stamp NONE = new Stamp(0, 0, 0);
 
   static Stamp read(CompactReader reader) {

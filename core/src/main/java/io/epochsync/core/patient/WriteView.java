@@ -60,7 +60,7 @@ public final class WriteView extends Cache.Item {
   }
 
   public int getHeldCount() {
-    return copy.getHeldTotals().count() - copy.getHeldTotals().discardedCount() + pendingHeldCount;
+    return copy.getHeldTotals().getUndecidedCount() + pendingHeldCount;
   }
 
   public long getHeldBytes() {

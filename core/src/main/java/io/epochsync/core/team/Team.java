@@ -49,7 +49,7 @@ public final class Team extends Persistent {
   private final Roster roster;
   private final LongSupplier appliedIndex;
   private long patientCount;
-  private long writePurgeCount;
+  private long readEpoch;
   private long accessEpoch;
   private long membershipEpoch;
 
@@ -274,17 +274,17 @@ public final class Team extends Persistent {
   }
 
   /**
-   * Returns the removal for a purge of discarded or exported writes of {@code patient}. No tablet
-   * reads those, so it is counted and not added to the access log.
+   * Returns a removal that stops the running reviews and export reads of {@code patient}. It
+   * concerns no tablet, so it is counted and not added to the access log.
    */
-  public Removal recordWritePurge(String patient) {
-    writePurgeCount++;
+  public Removal invalidateReads(String patient) {
+    readEpoch++;
     return new Removal(getName(), getAccessEpoch(), patient, "", true, 0, 0);
   }
 
-  /** Returns the number of {@link #recordWritePurge} calls since this team was loaded. */
-  public long getWritePurgeCount() {
-    return writePurgeCount;
+  /** Returns the number of {@link #invalidateReads} calls since this team was loaded. */
+  public long getReadEpoch() {
+    return readEpoch;
   }
 
   /** Appends {@code entry} to the journal of {@code copy}, and its change to the feed. */

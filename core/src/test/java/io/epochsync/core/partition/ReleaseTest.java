@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
+import io.epochsync.core.command.Command.Review.Action;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
@@ -56,7 +57,9 @@ final class ReleaseTest extends PatientFixture {
     holdOperations("a", updateChart("dose", 100));
     writeOperations("b", updateChart("dose", 10));
     Supplier<Command> release =
-        () -> new Command.ReleaseGroups(home.name(), "p1", List.of("a"), null, false, "admin", -7);
+        () ->
+            new Command.Review(
+                home.name(), "p1", Action.RELEASE, List.of("a"), null, "admin", null, -7);
     cluster.commitCommand(home.partition(), release.get());
     writeOperations("c", updateChart("dose", 100));
     applyInterruption();
@@ -153,7 +156,9 @@ final class ReleaseTest extends PatientFixture {
                 MutationResult.refused(Reason.DEPENDS_ON_HELD, "copy or discard it")));
     assertThat(
             commitDecision(
-                team -> new Command.ReleaseGroups(team, "p1", List.of("b"), 2L, true, "admin", -1)))
+                team ->
+                    new Command.Review(
+                        team, "p1", Action.COPY, List.of("b"), 2L, "admin", null, -1)))
         .containsExactly(createReleased(3));
     assertThat(writeAfter("b", 1, List.of(), updateChart("dose", 500)).reason())
         .isEqualTo(Reason.DISCARDED);
@@ -188,7 +193,10 @@ final class ReleaseTest extends PatientFixture {
   void discardedWriteStaysReadableUntilItsKeyOrRecordIsPurged() {
     holdOperations("a", Operation.create("visit"));
     holdOperations("b", Operation.create("order"));
-    commitDecision(team -> new Command.DiscardHeld(team, "p1", List.of("a", "b"), "admin"));
+    commitDecision(
+        team ->
+            new Command.Review(
+                team, "p1", Action.DISCARD, List.of("a", "b"), null, "admin", null, 0));
 
     assertThat(findReview("a").held().operations())
         .isEqualTo(Operations.of(Operation.create("visit")));
@@ -248,7 +256,7 @@ final class ReleaseTest extends PatientFixture {
     for (boolean isRepeat : List.of(false, true)) {
       applyInterruption();
       Command copy =
-          new Command.ReleaseGroups(home.name(), "p1", List.of(key), null, true, "admin", 1);
+          new Command.Review(home.name(), "p1", Action.COPY, List.of(key), null, "admin", null, 1);
       assertThat(TestCluster.getResult(cluster.commitCommand(home.partition(), copy)))
           .isEqualTo(MutationResult.applied(4, isRepeat, List.of()));
     }
@@ -287,7 +295,14 @@ final class ReleaseTest extends PatientFixture {
   private List<WriteOutcome> releaseWrites(Long overwrittenVersion, String... keys) {
     return commitDecision(
         team ->
-            new Command.ReleaseGroups(
-                team, "p1", List.of(keys), overwrittenVersion, false, "admin", ++lastCallId));
+            new Command.Review(
+                team,
+                "p1",
+                Action.RELEASE,
+                List.of(keys),
+                overwrittenVersion,
+                "admin",
+                null,
+                ++lastCallId));
   }
 }

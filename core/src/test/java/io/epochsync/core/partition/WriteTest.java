@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
-import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -109,20 +108,14 @@ final class WriteTest extends PatientFixture {
                 .getLeader(home)
                 .getPartition()
                 .getHeldListing()
-                .streamHomesFrom("")
-                .map(PatientCopy::getPatient))
+                .streamEntriesFrom(home.name(), "")
+                .map(HeldListing.Entry::patient))
         .containsExactly("p1");
     assertThat(resolveHeldWrite("a", false).reason()).isEqualTo(Reason.DISCARDED);
     assertThat(resolveHeldWrite("a", true).reason()).isEqualTo(Reason.DISCARDED);
     assertThat(writeOperations("a", Operation.update("missing")).reason())
         .isEqualTo(Reason.DISCARDED);
-    assertThat(
-            cluster
-                .getLeader(home)
-                .getPartition()
-                .getHeldListing()
-                .streamHomesFrom("")
-                .flatMap(copy -> copy.listHeldWrites().stream()))
+    assertThat(cluster.getTeam(home).findCopy("p1").listHeldWrites())
         .extracting(HeldWrite::reason)
         .containsExactly(Reason.DISCARDED);
   }

@@ -122,8 +122,16 @@ public final class TestCluster {
     commitListener = listener;
   }
 
+  /** Commits {@code command}, with the leader's decision if it is a review or a delivery. */
   public CommandResult commitCommand(int partition, Command command) {
-    return commitEntry(partition, List.of(command)).getFirst();
+    boolean needsDecision =
+        featureLevel == FeatureLevel.LATEST
+            && (command instanceof Command.Review || command instanceof Command.Deliver);
+    return commitEntry(
+            partition,
+            List.of(
+                needsDecision ? getLeader(partition).prepareCommand(command, timeMillis) : command))
+        .getFirst();
   }
 
   public List<CommandResult> commitEntry(int partition, List<Command> commands) {
@@ -295,16 +303,15 @@ public final class TestCluster {
       return new Command.ResolveHeld(home.name(), patient, key, release, "admin");
     }
     PatientCopy copy = getLeader(home).getPartition().findCopy(home.name(), patient);
-    return release
-        ? new Command.ReleaseGroups(
-            home.name(),
-            patient,
-            List.of(key),
-            copy == null ? 0 : copy.getVersion(),
-            false,
-            "admin",
-            ++lastId)
-        : new Command.DiscardHeld(home.name(), patient, List.of(key), "admin");
+    return new Command.Review(
+        home.name(),
+        patient,
+        release ? Command.Review.Action.RELEASE : Command.Review.Action.DISCARD,
+        List.of(key),
+        copy == null ? 0 : copy.getVersion(),
+        "admin",
+        null,
+        ++lastId);
   }
 
   /** Moves the tombstone horizon of {@code team} to the head of its feed. */

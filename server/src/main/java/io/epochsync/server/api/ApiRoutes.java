@@ -1,5 +1,6 @@
 package io.epochsync.server.api;
 
+import io.epochsync.core.model.Lists;
 import io.epochsync.server.http.Route;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
@@ -13,12 +14,17 @@ public final class ApiRoutes {
   public static List<Route> createRoutes(
       Services services, PrometheusMeterRegistry registry, Executor workers) {
     List<Route> accessRoutes = new AccessRoutes(services.admin()).getRoutes();
+    HeldRoutes heldRoutes = new HeldRoutes(services.heldWrites());
     return Stream.of(
             new SyncRoutes(services.sync(), registry, workers).getRoutes(),
             accessRoutes,
-            List.of(Batch.createRoute(accessRoutes, services.admin(), workers)),
+            List.of(
+                Batch.createRoute(
+                    Lists.union(accessRoutes, heldRoutes.getDecisionRoutes()),
+                    services.admin(),
+                    workers)),
             new PatientRoutes(services.admin()).getRoutes(),
-            new HeldRoutes(services.heldWrites()).getRoutes(),
+            heldRoutes.getRoutes(),
             new ErasureRoutes(services).getRoutes(),
             new ExportRoutes(services.export()).getRoutes(),
             new ReportRoutes(services).getRoutes(),

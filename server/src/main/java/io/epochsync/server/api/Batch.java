@@ -59,7 +59,9 @@ final class Batch {
         "POST /v1/admin/batch",
         request -> runBatch(request, router, service, workers),
         Permission.ACCESS,
-        Permission.PURGE);
+        Permission.PURGE,
+        Permission.WRITE,
+        Permission.REVIEW);
   }
 
   private static CompletableFuture<Response> runBatch(
@@ -93,7 +95,7 @@ final class Batch {
                 error.getCode() == ErrorCode.NOT_FOUND
                     ? new ApiException(
                         ErrorCode.NOT_FOUND,
-                        "method and path must name a team, member, device, assignment or purge call, such as PUT /v1/admin/teams/north")
+                        "method and path must name a team, member, device, assignment, purge or review call, such as PUT /v1/admin/teams/north")
                     : error);
       }
     }

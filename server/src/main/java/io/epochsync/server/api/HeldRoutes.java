@@ -9,6 +9,7 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.server.auth.Permission;
 import io.epochsync.server.http.Request;
 import io.epochsync.server.http.Response;
@@ -25,7 +26,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The calls of administrators that review held writes. */
+/** The calls on held writes, of reviewers and of tablets. */
 final class HeldRoutes {
   private final Supplier<HeldWriteService> service;
 
@@ -38,37 +39,61 @@ final class HeldRoutes {
       List<String> keys, Parameters body, Function<List<MutationResult>, byte[]> encoder) {}
 
   List<Route> getRoutes() {
-    List<Route> routes = new ArrayList<>();
+    List<Route> routes = new ArrayList<>(getDecisionRoutes());
     routes.add(
         Route.create(
-            "GET /v1/admin/held?team&patient&status&after&limit",
+            "GET /v1/admin/held?team&patient&status&reason&user&after&limit",
             this::listHeldWrites,
-            Permission.READ));
+            Permission.READ,
+            Permission.REVIEW));
+    routes.add(
+        Route.create(
+            "GET /v1/admin/held/teams", this::countHeldWrites, Permission.READ, Permission.REVIEW));
     routes.add(
         Route.createGated(
-            "GET /v1/admin/patients/{patient}/held/{key}", this::readHeldWrite, Permission.READ));
+            "GET /v1/admin/patients/{patient}/held/{key}",
+            this::readHeldWrite,
+            Permission.READ,
+            Permission.REVIEW));
+    routes.add(
+        Route.create(
+            "GET /v1/patients/{patient}/held", this::listAwaitingWrites, Permission.DEVICE));
+    routes.add(
+        Route.create(
+            "POST /v1/patients/{patient}/held/withdraw", this::withdrawWrites, Permission.DEVICE));
+    return routes;
+  }
+
+  /** Returns the routes that a batch can contain. */
+  List<Route> getDecisionRoutes() {
+    Permission[] permissions = {Permission.WRITE, Permission.REVIEW};
+    List<Route> routes = new ArrayList<>();
     for (boolean hasKey : List.of(true, false)) {
       String prefix = "POST /v1/admin/patients/{patient}/held/" + (hasKey ? "{key}/" : "");
       routes.add(
           Route.create(
-              prefix + "release",
-              request -> releaseWrites(request, hasKey, false),
-              Permission.WRITE));
+              prefix + "release", request -> releaseWrites(request, hasKey, false), permissions));
       routes.add(
           Route.create(
-              prefix + "copy", request -> releaseWrites(request, hasKey, true), Permission.WRITE));
+              prefix + "copy", request -> releaseWrites(request, hasKey, true), permissions));
       routes.add(
-          Route.create(
-              prefix + "discard", request -> discardWrites(request, hasKey), Permission.WRITE));
+          Route.create(prefix + "discard", request -> discardWrites(request, hasKey), permissions));
     }
     return routes;
+  }
+
+  private static @Nullable List<String> findReviewerTeams(Request request, Permission permission) {
+    return Objects.requireNonNull(request.principal()).findReviewerTeams(permission);
   }
 
   private void readHeldWrite(Request request, ResponseChannel channel) {
     service
         .get()
         .readHeldWrite(
-            request.getPathParameter("patient"), request.getPathParameter("key"), channel);
+            request.getPathParameter("patient"),
+            request.getPathParameter("key"),
+            findReviewerTeams(request, Permission.READ),
+            channel);
   }
 
   private CompletableFuture<Response> listHeldWrites(Request request) {
@@ -76,16 +101,66 @@ final class HeldRoutes {
     if (!status.equals("held") && !status.equals("discarded")) {
       throw new ApiException(ErrorCode.INVALID_REQUEST, "status must be held or discarded");
     }
-    return service
-        .get()
-        .listHeldWrites(
-            request.findQueryIdentifier("team"),
+    String team = request.findQueryIdentifier("team");
+    List<String> reviewerTeams = findReviewerTeams(request, Permission.READ);
+    if (reviewerTeams != null && (team == null || !reviewerTeams.contains(team))) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN,
+          "team must be one that the token reviews: " + String.join(", ", reviewerTeams));
+    }
+    var filter =
+        new HeldWriteService.Filter(
+            team,
             request.findQueryIdentifier("patient"),
             status.equals("discarded"),
-            request.findQuery("after"),
-            request.getLimit())
+            parseReason(request.findQuery("reason")),
+            request.findQueryIdentifier("user"));
+    return service
+        .get()
+        .listHeldWrites(filter, request.findQuery("after"), request.getLimit())
         .thenApply(
             listing -> Response.createListing("held", listing, HeldDocuments::describeWrite));
+  }
+
+  private static @Nullable Reason parseReason(@Nullable String name) {
+    if (name == null) {
+      return null;
+    }
+    List<Reason> reasons =
+        Stream.of(Reason.values())
+            .filter(reason -> reason.getStatus() == MutationResult.Status.HELD)
+            .toList();
+    return reasons.stream()
+        .filter(reason -> reason.getWireName().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "reason must be one of "
+                        + String.join(", ", reasons.stream().map(Reason::getWireName).toList())));
+  }
+
+  private CompletableFuture<Response> countHeldWrites(Request request) {
+    return service
+        .get()
+        .countHeldWrites(findReviewerTeams(request, Permission.READ))
+        .thenApply(queues -> Response.createJson(() -> HeldDocuments.encodeQueues(queues)));
+  }
+
+  private CompletableFuture<Response> listAwaitingWrites(Request request) {
+    return service
+        .get()
+        .listAwaitingWrites(request.getCaller(), request.getPathParameter("patient"))
+        .thenApply(list -> Response.createJson(() -> HeldDocuments.encodeAwaitingWrites(list)));
+  }
+
+  private CompletableFuture<Response> withdrawWrites(Request request) {
+    Selection selection = parseSelection(request, false);
+    return service
+        .get()
+        .withdrawWrites(request.getCaller(), request.getPathParameter("patient"), selection.keys)
+        .thenApply(results -> Response.createJson(() -> selection.encoder.apply(results)));
   }
 
   private CompletableFuture<Response> releaseWrites(
@@ -94,7 +169,11 @@ final class HeldRoutes {
     Release release = new Release(selection.keys, findOverwrittenVersion(selection.body), isCopy);
     return service
         .get()
-        .releaseHeldWrites(request.getCall(), request.getPathParameter("patient"), release)
+        .releaseHeldWrites(
+            request.getCall(),
+            request.getPathParameter("patient"),
+            release,
+            findReviewerTeams(request, Permission.WRITE))
         .thenApply(
             result ->
                 switch (result) {
@@ -111,7 +190,11 @@ final class HeldRoutes {
     Selection selection = parseSelection(request, hasKey);
     return service
         .get()
-        .discardHeldWrites(request.getCall(), request.getPathParameter("patient"), selection.keys)
+        .discardHeldWrites(
+            request.getCall(),
+            request.getPathParameter("patient"),
+            selection.keys,
+            findReviewerTeams(request, Permission.WRITE))
         .thenApply(results -> Response.createJson(() -> selection.encoder.apply(results)));
   }
 

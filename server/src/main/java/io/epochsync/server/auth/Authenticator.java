@@ -21,11 +21,13 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies bearer tokens and caches the results. It never blocks. Thread-safe. */
 public final class Authenticator implements AutoCloseable {
   private static final String SCHEME = "Bearer ";
+
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
 
   /**
@@ -130,11 +132,17 @@ public final class Authenticator implements AutoCloseable {
             : requireIdentifier("device", claims.getStringClaim("device"));
     Set<Permission> permissions =
         device.isEmpty() ? EnumSet.noneOf(Permission.class) : EnumSet.of(Permission.DEVICE);
+    Set<String> reviewTeams = new TreeSet<>();
     // An identity provider can copy an administrator's scopes into the token of their tablet.
     for (String scope : device.isEmpty() ? readScopes(claims) : List.<String>of()) {
       EnumSet.allOf(Permission.class).stream()
           .filter(permission -> permission.isGrantedByScope(scope))
           .forEach(permissions::add);
+      if (Permission.REVIEW.isGrantedByScope(scope)) {
+        reviewTeams.add(
+            requireIdentifier(
+                "team in a review scope", scope.substring(Permission.REVIEW_PREFIX.length())));
+      }
     }
     Caller caller =
         new Caller(
@@ -142,7 +150,8 @@ public final class Authenticator implements AutoCloseable {
             device,
             permissions.contains(Permission.WRITE),
             claims.getExpirationTime().toInstant().toEpochMilli());
-    return new Principal(caller, Collections.unmodifiableSet(permissions), keySetVersion);
+    return new Principal(
+        caller, Collections.unmodifiableSet(permissions), List.copyOf(reviewTeams), keySetVersion);
   }
 
   private static List<String> readScopes(JWTClaimsSet claims) throws ParseException {

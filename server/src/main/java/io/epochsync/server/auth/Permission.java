@@ -15,7 +15,11 @@ public enum Permission {
   /** Read the change export, which has every patient. */
   EXPORT("admin:export"),
   /** Operate the cluster. */
-  CLUSTER("admin:cluster");
+  CLUSTER("admin:cluster"),
+  /** Read and decide the held writes of the teams that the token names. */
+  REVIEW("review:TEAM");
+
+  static final String REVIEW_PREFIX = "review:";
 
   private final String requirement;
 
@@ -29,6 +33,8 @@ public enum Permission {
   }
 
   public boolean isGrantedByScope(String scope) {
-    return this != DEVICE && (scope.equals("admin") || scope.equals(requirement));
+    return this == REVIEW
+        ? scope.startsWith(REVIEW_PREFIX)
+        : this != DEVICE && (scope.equals("admin") || scope.equals(requirement));
   }
 }

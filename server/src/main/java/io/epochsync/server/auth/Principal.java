@@ -1,14 +1,23 @@
 package io.epochsync.server.auth;
 
 import io.epochsync.cluster.api.Caller;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The claims of a token whose signature is valid. It may have expired.
  *
+ * @param reviewTeams the teams of its {@link Permission#REVIEW} scopes
  * @param keySetVersion the {@link VerificationKeys#getVersion} under which it was verified
  */
-public record Principal(Caller caller, Set<Permission> permissions, long keySetVersion) {
+public record Principal(
+    Caller caller, Set<Permission> permissions, List<String> reviewTeams, long keySetVersion) {
+  /** Returns the teams to which reviews are limited, or null if {@code permission} covers all. */
+  public @Nullable List<String> findReviewerTeams(Permission permission) {
+    return permissions.contains(permission) ? null : reviewTeams;
+  }
+
   public boolean isExpired() {
     return System.currentTimeMillis() >= caller.expiresAtMillis();
   }

@@ -58,8 +58,9 @@ public record Route(
   }
 
   /** As {@link #create}, for a response with record data. */
-  public static Route createGated(String signature, GatedHandler handler, Permission permission) {
-    return parseSignature(signature, handler, permission);
+  public static Route createGated(
+      String signature, GatedHandler handler, Permission... permissions) {
+    return parseSignature(signature, handler, permissions);
   }
 
   private static Route parseSignature(String signature, Action action, Permission... permissions) {

@@ -3,6 +3,7 @@ package io.epochsync.server.json;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.HeldWriteService.HeldSummary;
 import io.epochsync.cluster.api.HeldWriteService.KeyConflict;
 import io.epochsync.cluster.api.HeldWriteService.ReleaseResult;
@@ -16,6 +17,7 @@ import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -38,6 +40,33 @@ public final class HeldDocuments {
     return summary.admissionTeam() == null
         ? description
         : description.put("admissionTeam", summary.admissionTeam());
+  }
+
+  public static byte[] encodeQueues(List<HeldWriteService.TeamQueue> queues) {
+    ObjectNode document = Documents.createObject();
+    ArrayNode teams = document.putArray("teams");
+    queues.forEach(
+        queue ->
+            teams
+                .addObject()
+                .put("team", queue.team())
+                .put("count", queue.count())
+                .put("oldestHeldAt", Documents.formatTime(queue.oldestHeldAtMillis())));
+    return Documents.encode(document);
+  }
+
+  public static byte[] encodeAwaitingWrites(HeldWriteService.AwaitingList list) {
+    ObjectNode document = Documents.createObject().put("count", list.count());
+    ArrayNode held = document.putArray("held");
+    for (HeldWriteService.AwaitingWrite write : list.writes()) {
+      ObjectNode description = describeWrite(write.summary());
+      if (write.conflicts() != null) {
+        ArrayNode conflicts = description.putArray("conflicts");
+        write.conflicts().forEach(conflict -> putConflict(conflicts.addObject(), conflict));
+      }
+      held.add(description);
+    }
+    return Documents.encode(document);
   }
 
   /** Returns the problem of a release that changed nothing. */

@@ -46,7 +46,8 @@ class AuthorizationTest {
           "administrator",
           "admin:",
           "ADMIN",
-          "admin:*");
+          "admin:*",
+          "review:TEAM");
 
   private final TestNode node;
   private final String purge;
@@ -135,7 +136,7 @@ class AuthorizationTest {
       String token =
           scope.equals("device")
               ? node.createDeviceToken("nurse", "tablet")
-              : node.createAdminToken("openid " + scope);
+              : node.createAdminToken("openid " + scope.replace("TEAM", "north"));
       if (endpoint.getScopes().contains(scope)) {
         assertAccepted(endpoint, token);
       } else {
@@ -243,7 +244,7 @@ class AuthorizationTest {
             endpoint
                     .path()
                     .matches(
-                        ".*/(copy|held/release|held/discard|drain|remove|replace|loss-assessment|declare-lost)")
+                        ".*/(copy|held/release|held/discard|held/withdraw|drain|remove|replace|loss-assessment|declare-lost)")
                 ? List.of(404, 409)
                 : List.of(200));
   }
@@ -264,7 +265,10 @@ class AuthorizationTest {
         .replace("{patient}", "p1")
         .replace("{key}", heldKey)
         .replace("{purge}", purge)
-        .replace("{node}", "0");
+        .replace("{node}", "0")
+        .replace(
+            "/admin/held",
+            endpoint.path().endsWith("/held") ? "/admin/held?team=north" : "/admin/held");
   }
 
   private JsonNode pushMutation(String user, String device, String kind, String record)

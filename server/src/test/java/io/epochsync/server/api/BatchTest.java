@@ -54,7 +54,10 @@ class BatchTest {
         new Request(
             new Router(List.of(batch)).findRoute("POST", "/v1/admin/batch"),
             new Principal(
-                new Caller("admin", "", false, Long.MAX_VALUE), Set.of(Permission.ACCESS), 0),
+                new Caller("admin", "", false, Long.MAX_VALUE),
+                Set.of(Permission.ACCESS),
+                List.of(),
+                0),
             "",
             "",
             null,

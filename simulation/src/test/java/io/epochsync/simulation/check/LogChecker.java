@@ -129,16 +129,16 @@ public final class LogChecker {
       case Command.Push push when push.authority() instanceof Authority.AsImporter ->
           checkImport(push.mutations().getFirst().patient(), outcomes.getFirst());
       case Command.Push push -> checkPush(push, outcomes);
-      case Command.ReleaseGroups release -> {
-        if (!(outcomes.getFirst() instanceof WriteOutcome.Reroute)) {
-          new ReleaseChecker(checkers, release, outcomes).checkOutcomes();
-        }
-      }
-      case Command.DiscardHeld discard -> {
+      case Command.DecidedReview decided -> checkOutcomes(decided.review(), outcomes);
+      case Command.Review _ when outcomes.getFirst() instanceof WriteOutcome.Reroute ->
+          statistics.countEvent("rerouted reviews");
+      case Command.Review discard when discard.action() == Command.Review.Action.DISCARD -> {
         for (int index = 0; index < outcomes.size(); index++) {
           checkDiscard(discard.keys().get(index), outcomes.get(index));
         }
       }
+      case Command.Review release ->
+          new ReleaseChecker(checkers, release, outcomes).checkOutcomes();
       default -> violations.require(false, "the model does not know a write command", command);
     }
   }

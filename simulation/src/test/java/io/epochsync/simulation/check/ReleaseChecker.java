@@ -21,13 +21,13 @@ import java.util.stream.IntStream;
 final class ReleaseChecker {
   private final Checkers checkers;
   private final WriteChecker writes;
-  private final Command.ReleaseGroups release;
+  private final Command.Review release;
   private final ReleaseModel model;
 
   /** In the order in which the writes were held. */
   private final Map<WriteTrace, WriteOutcome> outcomes = new LinkedHashMap<>();
 
-  ReleaseChecker(Checkers checkers, Command.ReleaseGroups release, List<WriteOutcome> keyOutcomes) {
+  ReleaseChecker(Checkers checkers, Command.Review release, List<WriteOutcome> keyOutcomes) {
     this.checkers = checkers;
     this.release = release;
     writes = checkers.writes();
@@ -90,7 +90,7 @@ final class ReleaseChecker {
     }
     List<String> heldKeys = release.keys().stream().filter(writes::isHeld).toList();
     hasCause |=
-        release.isCopy()
+        release.action() == Command.Review.Action.COPY
             ? heldKeys.stream().noneMatch(writes::needsCopy)
             : heldKeys.stream().anyMatch(this::mayNeedCopy);
     // The model does not know which operations a running purge has already erased.
@@ -134,7 +134,9 @@ final class ReleaseChecker {
       writes.recordApplication(write, write.committedOperations, version);
       return;
     }
-    require(release.isCopy(), "I13: a write is released without one that it was built on");
+    require(
+        release.action() == Command.Review.Action.COPY,
+        "I13: a write is released without one that it was built on");
     checkers
         .statistics()
         .countEvent(

@@ -216,7 +216,7 @@ public final class SimulatedCluster {
         key == null
             ? (process, socket) -> process.getAdminService().readPatient(patient, socket)
             : (process, socket) ->
-                process.getHeldWriteService().readHeldWrite(patient, key, socket));
+                process.getHeldWriteService().readHeldWrite(patient, key, null, socket));
   }
 
   public SimulatedSocket startExportRead(

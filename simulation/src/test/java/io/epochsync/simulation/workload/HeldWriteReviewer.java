@@ -89,7 +89,7 @@ final class HeldWriteReviewer {
         (process, call) ->
             process
                 .getHeldWriteService()
-                .discardHeldWrites(call, write.patient(), List.of(write.key())),
+                .discardHeldWrites(call, write.patient(), List.of(write.key()), null),
         results -> writes.checkResponse(write.key(), results.getFirst(), requestTime));
   }
 
@@ -103,7 +103,8 @@ final class HeldWriteReviewer {
     long requestTime = cluster.getScheduler().getTimeMicros();
     return administrator.repeatChange(
         release + " of " + patient,
-        (process, call) -> process.getHeldWriteService().releaseHeldWrites(call, patient, release),
+        (process, call) ->
+            process.getHeldWriteService().releaseHeldWrites(call, patient, release, null),
         answer -> {
           if (answer instanceof ReleaseResult.Released(List<MutationResult> results)) {
             for (int index = 0; index < keys.size(); index++) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
+import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.HeldWriteService.HeldSummary;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
@@ -13,6 +14,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.partition.HeldListing;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.HeldWrite;
@@ -54,12 +56,10 @@ public final class HeldWriteListing {
 
   private final DataContext context;
 
-  /** {@code home} is the expected home of {@code patient}. */
+  /** {@code home} is the expected home of the patient of {@code filter}. */
   record Query(
-      @Nullable String team,
-      @Nullable String patient,
+      HeldWriteService.Filter filter,
       @Nullable String home,
-      boolean isDiscarded,
       String afterPatient,
       long afterMillis,
       String afterKey,
@@ -79,11 +79,7 @@ public final class HeldWriteListing {
   }
 
   CompletableFuture<AdminService.Listing<HeldSummary>> listWrites(
-      @Nullable String team,
-      @Nullable String patient,
-      boolean isDiscarded,
-      @Nullable String after,
-      int limit) {
+      HeldWriteService.Filter filter, @Nullable String after, int limit) {
     MatchResult position =
         MergedListing.parsePosition(POSITION, after == null ? START_POSITION : after);
     // All writes of a patient or a team can be in one partition, so each may fill the page.
@@ -91,16 +87,15 @@ public final class HeldWriteListing {
     Function<@Nullable String, Query> createQuery =
         home ->
             new Query(
-                team,
-                patient,
+                filter,
                 home,
-                isDiscarded,
                 position.group(1),
                 Long.parseLong(position.group(2)),
                 position.group(3),
                 listing.getPartitionLimit());
+    String patient = filter.patient();
     return (patient == null
-            ? context.router.callAllLeaders(LIST, createQuery.apply(null))
+            ? listAtAllHomes(createQuery.apply(null))
             : listAtHome(patient, createQuery))
         .thenApply(
             answers -> {
@@ -119,7 +114,22 @@ public final class HeldWriteListing {
             });
   }
 
-  /** Awaits the end of a handoff, during which no partition lists the patient. */
+  /**
+   * Asks again if a home has left its partition during the call, because its new partition may have
+   * answered before it arrived.
+   */
+  private CompletableFuture<List<Answer>> listAtAllHomes(Query query) {
+    return context
+        .router
+        .callAllLeaders(LIST, query)
+        .thenCompose(
+            answers ->
+                answers.stream().anyMatch(Answer::isMoving)
+                    ? listAtAllHomes(query)
+                    : completedFuture(answers));
+  }
+
+  /** Awaits the end of a handoff. */
   private CompletableFuture<List<Answer>> listAtHome(
       String patient, Function<@Nullable String, Query> createQuery) {
     return context
@@ -147,40 +157,45 @@ public final class HeldWriteListing {
   }
 
   private static Selection selectHomes(Partition state, Query query) {
-    if (query.home != null && query.patient != null) {
-      PatientCopy home = state.findCopy(query.home, query.patient);
+    String onlyPatient = query.filter.patient();
+    if (query.home != null && onlyPatient != null) {
+      PatientCopy home = state.findCopy(query.home, onlyPatient);
       if (home == null || home.getRole() == PatientCopy.Role.MIRROR) {
         return new Selection(List.of(), null, true);
       }
     }
-    List<Home> selected = new ArrayList<>();
     // A patient's ID is at or after the position of each page of its own listing.
     String firstPatient =
-        query.patient == null || query.patient.compareTo(query.afterPatient) < 0
+        onlyPatient == null || onlyPatient.compareTo(query.afterPatient) < 0
             ? query.afterPatient
-            : query.patient;
-    int visitedCount = 0;
-    for (var homes = state.getHeldListing().streamHomesFrom(firstPatient).iterator();
-        homes.hasNext(); ) {
-      PatientCopy copy = homes.next();
-      String patient = copy.getPatient();
-      if (query.patient != null && !query.patient.equals(patient)) {
-        break;
-      }
-      // The home of a patient without a team is in the partition of its directory entry.
-      PatientEntry entry = state.getDirectory().findPatient(patient);
-      TeamRef admissionTeam = entry == null ? null : entry.findAdmissionTeam();
-      if (copy.getHeldTotals().hasWrites(query.isDiscarded)
-          && (query.team == null
-              || copy.getAssignment().includesTeam(query.team)
-              || (admissionTeam != null && admissionTeam.name().equals(query.team)))) {
-        selected.add(new Home(patient, admissionTeam, copy.createSnapshot()));
-      }
-      if (++visitedCount == MAX_VISITED_PATIENTS) {
-        return new Selection(selected, patient, false);
+            : onlyPatient;
+    List<HeldListing.Entry> entries =
+        state
+            .getHeldListing()
+            .streamEntriesFrom(query.filter.team(), firstPatient)
+            .takeWhile(entry -> onlyPatient == null || onlyPatient.equals(entry.patient()))
+            .limit(MAX_VISITED_PATIENTS)
+            .toList();
+    List<Home> selected = new ArrayList<>();
+    for (HeldListing.Entry entry : entries) {
+      if (entry.totals().hasWrites(query.filter.isDiscarded())) {
+        PatientCopy copy = state.getHeldListing().getCopy(entry);
+        // The home of a patient without a team is in the partition of its directory entry.
+        PatientEntry listed =
+            copy.getAssignment().home().isUnassigned()
+                ? state.getDirectory().findPatient(entry.patient())
+                : null;
+        selected.add(
+            new Home(
+                entry.patient(),
+                listed == null ? null : listed.findAdmissionTeam(),
+                copy.createSnapshot()));
       }
     }
-    return new Selection(selected, null, false);
+    return new Selection(
+        selected,
+        entries.size() == MAX_VISITED_PATIENTS ? entries.getLast().patient() : null,
+        false);
   }
 
   /** Runs on a worker, and has one ledger in memory at a time. */
@@ -189,11 +204,11 @@ public final class HeldWriteListing {
     List<HeldSummary> writes = new ArrayList<>();
     for (Home home : selection.homes) {
       List<HeldWrite> ledgerWrites = home.content.readHeldWrites(store);
-      if (ledgerWrites == null && query.patient != null) {
+      if (ledgerWrites == null) {
         return new Answer(List.of(), null, true);
       }
-      for (HeldWrite write : ledgerWrites == null ? List.<HeldWrite>of() : ledgerWrites) {
-        if (write.isDiscarded() == query.isDiscarded
+      for (HeldWrite write : ledgerWrites) {
+        if (matchesFilter(write, query.filter)
             && (!home.patient.equals(query.afterPatient)
                 || HeldWrite.ARRIVAL_ORDER.compare(write, afterWrite) > 0)) {
           if (writes.size() == query.limit) {
@@ -204,6 +219,12 @@ public final class HeldWriteListing {
       }
     }
     return finishAnswer(selection, writes);
+  }
+
+  private static boolean matchesFilter(HeldWrite write, HeldWriteService.Filter filter) {
+    return write.isDiscarded() == filter.isDiscarded()
+        && (filter.reason() == null || filter.reason() == write.reason())
+        && (filter.user() == null || filter.user().equals(write.author().user()));
   }
 
   private static Answer finishAnswer(Selection selection, List<HeldSummary> writes) {

@@ -2,15 +2,20 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.sun.net.httpserver.Filter;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
+import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
+import io.epochsync.core.command.Command.Review.Action;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.directory.AccessOperation;
@@ -18,6 +23,7 @@ import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.HeldReview;
+import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.protocol.ApiException;
@@ -25,16 +31,29 @@ import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Reason;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The administrator's calls on held writes. Owned by the event loop. */
+/** The calls on held writes. Owned by the event loop. */
 public final class HeldWrites implements HeldWriteService {
+  public static final PartitionCall<Target, Access> READ_ACCESS =
+      PartitionCall.createQuery(
+          RpcTypes.READ_REVIEW_ACCESS, Target.class, Access.class, HeldWrites::readAccess);
+
   private final DataContext context;
+
+  /**
+   * The {@code teams} that review a patient at {@code assignmentEpoch}.
+   *
+   * @param admissionTeam the team to which a release admits the patient, or null
+   */
+  record Access(List<String> teams, long assignmentEpoch, @Nullable TeamRef admissionTeam) {}
 
   public HeldWrites(DataContext context) {
     this.context = context;
@@ -42,99 +61,144 @@ public final class HeldWrites implements HeldWriteService {
 
   @Override
   public CompletableFuture<AdminService.Listing<HeldSummary>> listHeldWrites(
-      @Nullable String team,
-      @Nullable String patient,
-      boolean isDiscarded,
-      @Nullable String after,
-      int limit) {
+      Filter filter, @Nullable String after, int limit) {
     return ApiCalls.runOnLoop(
         context.loop,
         () ->
-            Futures.callAll(team == null ? List.<String>of() : List.of(team), context::requireTeam)
-                .thenCompose(
-                    _ ->
-                        new HeldWriteListing(context)
-                            .listWrites(team, patient, isDiscarded, after, limit)));
+            Futures.callAll(Stream.ofNullable(filter.team()).toList(), context::requireTeam)
+                .thenCompose(_ -> new HeldWriteListing(context).listWrites(filter, after, limit)));
   }
 
   @Override
-  public void readHeldWrite(String patient, String key, ResponseChannel channel) {
+  public CompletableFuture<List<TeamQueue>> countHeldWrites(@Nullable List<String> reviewerTeams) {
+    return ApiCalls.runOnLoop(
+        context.loop, () -> new HeldWriteCounts(context).countWrites(reviewerTeams));
+  }
+
+  @Override
+  public void readHeldWrite(
+      String patient, String key, @Nullable List<String> reviewerTeams, ResponseChannel channel) {
     context.loop.execute(
         () ->
             Futures.onComplete(
                 context.loop,
-                readAdmissionTeam(patient),
-                team ->
+                requireAccess(patient, key, reviewerTeams),
+                access ->
                     new PatientRead(
                             context,
                             patient,
                             channel,
-                            (_, image) -> reviewWrite(image, patient, key, team.orElse(null)))
+                            (assignment, image) -> {
+                              if (reviewerTeams != null
+                                  && assignment.epoch() > access.assignmentEpoch
+                                  && Collections.disjoint(
+                                      reviewerTeams, assignment.getTeamNames())) {
+                                throw createNotFound(patient, key);
+                              }
+                              return reviewWrite(image, patient, key, access.admissionTeam);
+                            })
                         .start(),
                 failure -> channel.fail(ApiCalls.toApiException(failure))));
   }
 
   @Override
   public CompletableFuture<ReleaseResult> releaseHeldWrites(
-      AdminCall call, String patient, Release release) {
+      AdminCall call, String patient, Release release, @Nullable List<String> reviewerTeams) {
     return ApiCalls.runOnLoop(
         context.loop,
         () ->
-            readAdmissionTeam(patient)
+            requireAccess(patient, release.keys().getFirst(), reviewerTeams)
                 .thenCompose(
-                    team ->
-                        commitRelease(call, patient, release)
+                    access ->
+                        commitRelease(call, patient, release, reviewerTeams)
                             .thenApply(outcomes -> toReleaseResult(patient, release, outcomes))
                             .thenCompose(
                                 result ->
-                                    result instanceof ReleaseResult.Released && team.isPresent()
-                                        ? awaitAdmission(call, patient, team.get())
+                                    result instanceof ReleaseResult.Released
+                                            && access.admissionTeam != null
+                                        ? awaitAdmission(call, patient, access.admissionTeam)
                                             .thenApply(_ -> result)
                                         : completedFuture(result))));
   }
 
   @Override
   public CompletableFuture<List<MutationResult>> discardHeldWrites(
-      AdminCall call, String patient, List<String> keys) {
+      AdminCall call, String patient, List<String> keys, @Nullable List<String> reviewerTeams) {
     return ApiCalls.runOnLoop(
         context.loop,
         () ->
-            executeAtHome(
-                    call,
-                    patient,
-                    home -> new Command.DiscardHeld(home, patient, keys, call.actor()))
-                .thenApply(
-                    outcomes ->
-                        IntStream.range(0, keys.size())
-                            // A write stays held only if another key fails below.
-                            .filter(
-                                index -> !(outcomes.get(index) instanceof WriteOutcome.Conflicting))
-                            .mapToObj(
-                                index ->
-                                    requireResult(
-                                        outcomes.get(index),
-                                        Reason.DISCARDED,
-                                        patient,
-                                        keys.get(index),
-                                        "discarded"))
-                            .toList()));
+            requireAccess(patient, keys.getFirst(), reviewerTeams)
+                .thenCompose(
+                    _ -> commitDiscard(call, patient, Action.DISCARD, keys, reviewerTeams)));
+  }
+
+  @Override
+  public CompletableFuture<AwaitingList> listAwaitingWrites(Caller caller, String patient) {
+    return ApiCalls.runOnLoop(
+        context.loop,
+        () ->
+            requireSharedTeams(caller, patient)
+                .thenCompose(_ -> AwaitingWrites.listWrites(context, patient, caller.user())));
+  }
+
+  @Override
+  public CompletableFuture<List<MutationResult>> withdrawWrites(
+      Caller caller, String patient, List<String> keys) {
+    return ApiCalls.runOnLoop(
+        context.loop,
+        () ->
+            requireSharedTeams(caller, patient)
+                .thenCompose(
+                    teams ->
+                        commitDiscard(
+                            AdminCall.of(caller.user()), patient, Action.WITHDRAW, keys, teams)));
+  }
+
+  private CompletableFuture<List<MutationResult>> commitDiscard(
+      AdminCall call,
+      String patient,
+      Action action,
+      List<String> keys,
+      @Nullable List<String> reviewerTeams) {
+    return executeAtHome(
+            call,
+            patient,
+            home ->
+                new Command.Review(
+                    home, patient, action, keys, null, call.actor(), reviewerTeams, 0))
+        .thenApply(
+            outcomes ->
+                IntStream.range(0, keys.size())
+                    // A write stays held only if another key fails below.
+                    .filter(index -> !(outcomes.get(index) instanceof WriteOutcome.Conflicting))
+                    .mapToObj(
+                        index ->
+                            requireResult(
+                                outcomes.get(index),
+                                Reason.DISCARDED,
+                                patient,
+                                keys.get(index),
+                                "discarded"))
+                    .toList());
   }
 
   private CompletableFuture<List<WriteOutcome>> commitRelease(
-      AdminCall call, String patient, Release release) {
+      AdminCall call, String patient, Release release, @Nullable List<String> reviewerTeams) {
     long callId =
         context.hashes.hashPair(call.createId(context.hashes, context.loop), call.fingerprint());
+    Action action = release.isCopy() ? Action.COPY : Action.RELEASE;
     return executeAtHome(
         call,
         patient,
         home ->
-            new Command.ReleaseGroups(
+            new Command.Review(
                 home,
                 patient,
+                action,
                 release.keys(),
                 release.overwrittenVersion(),
-                release.isCopy(),
                 call.actor(),
+                reviewerTeams,
                 callId));
   }
 
@@ -160,13 +224,57 @@ public final class HeldWrites implements HeldWriteService {
         call, Target.ofPatient(patient), AccessOperation.CreatePatient.createEmpty(team));
   }
 
-  private CompletableFuture<Optional<TeamRef>> readAdmissionTeam(String patient) {
+  /** The refusal does not say whether a patient of another team exists. */
+  private CompletableFuture<Access> requireAccess(
+      String patient, String key, @Nullable List<String> reviewerTeams) {
+    return context
+        .router
+        .callLeader(
+            context.directories.getPartition(patient), READ_ACCESS, Target.ofPatient(patient))
+        .thenApply(
+            access -> {
+              if (reviewerTeams != null && Collections.disjoint(reviewerTeams, access.teams)) {
+                throw createNotFound(patient, key);
+              }
+              return access;
+            });
+  }
+
+  /** Returns the teams through which the tablet of {@code caller} has {@code patient}. */
+  private CompletableFuture<List<String>> requireSharedTeams(Caller caller, String patient) {
     return context
         .directories
         .readPatients(List.of(patient))
-        .thenApply(
-            entries ->
-                Optional.ofNullable(entries.get(patient)).map(PatientEntry::findAdmissionTeam));
+        .thenCombine(
+            context.directories.readUser(caller.user()),
+            (entries, user) -> {
+              PatientEntry entry = entries.get(patient);
+              List<String> teams =
+                  entry == null
+                          || entry.isPurged()
+                          || user.revokedDevices().contains(caller.device())
+                      ? List.of()
+                      : user.teams().stream()
+                          .map(TeamRef::name)
+                          .filter(entry.assignment()::includesTeam)
+                          .toList();
+              if (teams.isEmpty()) {
+                throw new ApiException(
+                    ErrorCode.FORBIDDEN,
+                    "patient " + patient + " is in no team that this user and device may use");
+              }
+              return teams;
+            });
+  }
+
+  private static Access readAccess(Partition state, Target patient) {
+    PatientEntry entry = state.getDirectory().findPatient(patient.id());
+    return entry == null || entry.isPurged()
+        ? new Access(List.of(), 0, null)
+        : new Access(
+            state.getHeldListing().listReviewTeams(patient.id(), entry.assignment()),
+            entry.assignment().epoch(),
+            entry.findAdmissionTeam());
   }
 
   private GatedResponse reviewWrite(

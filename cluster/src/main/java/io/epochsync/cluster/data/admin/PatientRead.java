@@ -96,7 +96,7 @@ final class PatientRead implements GatedTransmission.Sender {
                 return completedFuture(Optional.empty());
               }
               PageScope scope = PageScope.ofPatient(team, patient);
-              long writePurgeCount = team.getWritePurgeCount();
+              long readEpoch = team.getReadEpoch();
               Assignment assignment = copy.getAssignment();
               ContentSnapshot snapshot = copy.createSnapshot();
               return reserveMemory(copy)
@@ -114,7 +114,7 @@ final class PatientRead implements GatedTransmission.Sender {
                                       extracted.filter(
                                           response ->
                                               replica.isServing(state)
-                                                  && team.getWritePurgeCount() == writePurgeCount
+                                                  && team.getReadEpoch() == readEpoch
                                                   && replica.gate.trySend(
                                                       response, scope, memory, channel, this)))
                               .whenComplete(

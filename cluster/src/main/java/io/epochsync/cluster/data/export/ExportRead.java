@@ -50,7 +50,7 @@ final class ExportRead implements GatedTransmission.Sender {
   /** An encoded page, and the patients whose purge must stop it. */
   private record Result(GatedResponse response, Set<String> patients) {}
 
-  /** A plan, and the {@link Team#getWritePurgeCount} of {@code gateTeam} when it was made. */
+  /** A plan, and the {@link Team#getReadEpoch} of {@code gateTeam} when it was made. */
   private record Planned(ExportPlanner.Plan plan, Team gateTeam, long purgeCount) {}
 
   ExportRead(DataContext context, ExportService.PageEncoder encoder, ResponseChannel channel) {
@@ -164,7 +164,7 @@ final class ExportRead implements GatedTransmission.Sender {
                     current -> {
                       Team team = requireGateTeam(current);
                       return Optional.ofNullable(planner.apply(current))
-                          .map(plan -> new Planned(plan, team, team.getWritePurgeCount()));
+                          .map(plan -> new Planned(plan, team, team.getReadEpoch()));
                     }))
         .thenCompose(
             planned ->
@@ -190,7 +190,7 @@ final class ExportRead implements GatedTransmission.Sender {
                         result -> {
                           if (result.isEmpty()
                               || !replica.isServing(state)
-                              || team.getWritePurgeCount() != planned.purgeCount) {
+                              || team.getReadEpoch() != planned.purgeCount) {
                             return false;
                           }
                           check.accept(state);

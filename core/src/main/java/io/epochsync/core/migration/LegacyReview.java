@@ -1,13 +1,15 @@
-package io.epochsync.core.partition;
+package io.epochsync.core.migration;
 
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.Command.ReleaseHeld.OnConflict;
+import io.epochsync.core.command.ReviewStep;
 import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.partition.ReviewApplier;
+import io.epochsync.core.partition.ReviewDecider;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldWrite;
-import io.epochsync.core.patient.LegacyConflicts;
-import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.protocol.MutationResult;
@@ -26,10 +28,22 @@ import java.util.Objects;
 import java.util.Set;
 
 /** Replays a release or a discard that was logged before feature level 3. It must not change. */
-record LegacyHeldDecision(
-    HeldDecision decision, PatientCopy copy, PatientImage image, Hashes hashes) {
+public final class LegacyReview {
+  private final ReviewApplier applier;
+  private final PatientImage image;
+  private final Hashes hashes;
+  private final ReviewDecider decider;
+
+  public LegacyReview(ReviewApplier applier, List<String> keys, Hashes hashes) {
+    this.applier = applier;
+    this.hashes = hashes;
+    applier.copy().cancelDecisions();
+    image = applier.copy().getImage();
+    decider = new ReviewDecider(image, applier.copy().getKeyHorizonMillis(), keys);
+  }
+
   /** Loads the pages of {@code image} that a decision on {@code keys} reads. */
-  static void loadPages(PatientImage image, List<String> keys) {
+  public static void loadPages(PatientImage image, List<String> keys) {
     Set<String> records = new LinkedHashSet<>();
     for (String key : keys) {
       HeldMutation held = image.getLedger().findHeldMutation(key);
@@ -38,76 +52,75 @@ record LegacyHeldDecision(
       }
     }
     image.loadRecords(records);
-    HeldDecision.loadKeys(image, keys);
+    ReviewDecider.loadKeys(image, keys);
   }
 
-  WriteOutcome resolveWrite(Command.ResolveHeld command) {
+  public List<WriteOutcome> resolveWrite(Command.ResolveHeld command) {
+    List<String> keys = List.of(command.key());
     if (command.release()) {
       return releaseWrites(
-              new Command.ReleaseHeld(
-                  command.team(),
-                  command.patient(),
-                  List.of(command.key()),
-                  OnConflict.OVERWRITE,
-                  null,
-                  false,
-                  command.actor(),
-                  null))
-          .getFirst();
+          new Command.ReleaseHeld(
+              command.team(),
+              command.patient(),
+              keys,
+              OnConflict.OVERWRITE,
+              null,
+              false,
+              command.actor(),
+              null));
     }
-    HeldMutation held = image.getLedger().findHeldMutation(command.key());
-    if (held != null) {
-      decision.dropWrite(held.write(), false);
-    }
-    return decision.findEarlierDecision(command.key(), false);
+    decider.discardWrites(keys);
+    return applyDecision(keys, false);
   }
 
-  List<WriteOutcome> releaseWrites(Command.ReleaseHeld command) {
-    Map<String, WriteOutcome> outcomes = new HashMap<>();
+  public List<WriteOutcome> releaseWrites(Command.ReleaseHeld command) {
     List<HeldMutation> releasable = new ArrayList<>();
     boolean isRefused =
-        command.reviewedVersion() != null && command.reviewedVersion() > copy.getVersion();
+        command.reviewedVersion() != null && command.reviewedVersion() > image.getVersion();
     for (String key : new LinkedHashSet<>(command.keys())) {
       HeldMutation held = image.getLedger().findHeldMutation(key);
       if (held == null) {
-        WriteOutcome earlier = decision.findEarlierDecision(key, command.isCopy());
-        outcomes.put(key, earlier);
-        isRefused |=
-            !(earlier instanceof WriteOutcome.Decided decided && decided.result().reason() == null);
+        isRefused |= !decider.hasOutcome(key, command.isCopy(), null);
       } else if ((held.write().reason() == Reason.KEY_EXPIRED) != command.isCopy()) {
-        outcomes.put(key, new WriteOutcome.Decided(MutationResult.refused(held.write().reason())));
+        decider.setOutcome(
+            key, new WriteOutcome.Decided(MutationResult.refused(held.write().reason())));
         isRefused = true;
       } else {
         List<Conflict> conflicts = findUnreviewedConflicts(held, command);
-        outcomes.put(key, new WriteOutcome.Conflicting(copy.getVersion(), conflicts));
+        decider.setOutcome(key, new WriteOutcome.Conflicting(image.getVersion(), conflicts));
         isRefused |= !conflicts.isEmpty();
         releasable.add(held);
       }
     }
     Long callId = command.callId();
-    if (callId == null ? !isRefused : decision.admitCall(callId, releasable, isRefused)) {
-      decision.applyReleases(
-          planReleases(releasable, command.onConflict(), command.isCopy()), outcomes);
+    if (callId == null ? !isRefused : decider.admitCall(callId, releasable, isRefused)) {
+      decider.addReleases(planReleases(releasable, command.onConflict(), command.isCopy()));
     }
-    return command.keys().stream().map(key -> Objects.requireNonNull(outcomes.get(key))).toList();
+    return applyDecision(command.keys(), command.isCopy());
+  }
+
+  private List<WriteOutcome> applyDecision(List<String> keys, boolean isCopy) {
+    List<WriteOutcome> outcomes = decider.listOutcomes(keys, isCopy);
+    applier.applySteps(decider.getSteps(), decider.countRemainingWrites(false));
+    return outcomes;
   }
 
   private List<Conflict> findUnreviewedConflicts(HeldMutation held, Command.ReleaseHeld command) {
     Long seenVersion =
         command.onConflict() == OnConflict.REFUSE
             ? null
-            : Objects.requireNonNullElse(command.reviewedVersion(), copy.getVersion());
+            : Objects.requireNonNullElse(command.reviewedVersion(), image.getVersion());
     return LegacyConflicts.findConflicts(image, held, seenVersion, hashes);
   }
 
   /**
    * Orders the writes, drops what must be kept, and turns updates of absent records into creates.
    */
-  private List<HeldDecision.Release> planReleases(
+  private List<ReviewStep.Release> planReleases(
       List<HeldMutation> writes, OnConflict onConflict, boolean isCopy) {
     writes.sort(Comparator.comparing(HeldMutation::write, HeldWrite.ARRIVAL_ORDER));
     Map<String, Boolean> isLive = new HashMap<>();
-    List<HeldDecision.Release> releases = new ArrayList<>();
+    List<ReviewStep.Release> releases = new ArrayList<>();
     for (HeldMutation held : writes) {
       Set<Conflict> kept =
           new HashSet<>(
@@ -134,7 +147,10 @@ record LegacyHeldDecision(
           isLive.put(record, operation.kind() != Operation.Kind.DELETE);
         }
       }
-      releases.add(new HeldDecision.Release(held.write(), Operations.encode(operations), isCopy));
+      Author author = isCopy ? new Author(applier.actor(), "") : held.write().author();
+      releases.add(
+          new ReviewStep.Release(
+              held.write().key(), author, Operations.encode(operations), isCopy));
     }
     return releases;
   }

@@ -1,6 +1,14 @@
-package io.epochsync.core.patient;
+package io.epochsync.core.migration;
 
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.patient.ConflictBits;
+import io.epochsync.core.patient.HashedOperations;
+import io.epochsync.core.patient.HeldMutation;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.patient.RecordHistory;
+import io.epochsync.core.patient.RecordState;
+import io.epochsync.core.patient.SeenVersions;
+import io.epochsync.core.patient.Stamp;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
@@ -12,13 +20,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the conflicts of a release that was logged at feature level 2. It must not change. */
-public final class LegacyConflicts {
+final class LegacyConflicts {
   private LegacyConflicts() {}
 
   /**
    * Returns the conflicts of {@code held} with changes after both its base and {@code seenVersion}.
    */
-  public static List<MutationResult.Conflict> findConflicts(
+  static List<MutationResult.Conflict> findConflicts(
       PatientImage image, HeldMutation held, @Nullable Long seenVersion, Hashes hashes) {
     boolean isAdmission = held.baseVersion() == Mutation.UNSEEN_PATIENT;
     long baseVersion =
@@ -32,8 +40,8 @@ public final class LegacyConflicts {
     for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); operationIndex++) {
       long recordHash = HashedOperations.hashRecord(hashes, operations, scanner);
       RecordState record = image.getRecord(scanner.getRecord());
-      RecordHistory history = record.history == null ? new RecordHistory() : record.history;
-      RecordContent content = record.content;
+      RecordHistory history = record.getHistory();
+      RecordContent content = record.getContent();
       boolean isLive = content != null;
       boolean changesExistence = (scanner.getKind() == Operation.Kind.DELETE) == isLive;
       boolean isUnseenImport = !hasSeenImport && isLive && history.getDefaultStamp().version() == 0;

@@ -1,8 +1,11 @@
-package io.epochsync.core.partition;
+package io.epochsync.core.migration;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Decision;
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.partition.HomeWriter;
+import io.epochsync.core.partition.MutationCheck;
+import io.epochsync.core.partition.WriteRules;
 import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.HashedEntry;
 import io.epochsync.core.patient.IdempotencyKeys;
@@ -16,16 +19,16 @@ import io.epochsync.protocol.Operations;
 import java.util.List;
 
 /** Decides a mutation that was logged at feature level 1. Level 2 logged the leader's decisions. */
-final class LegacyWriteRules {
+public final class LegacyWriteRules {
   private LegacyWriteRules() {}
 
-  static Decision decideMutation(
+  public static Decision decideMutation(
       HomeWriter writer,
       Authority authority,
       WriteView view,
       Mutation mutation,
       HashedEntry hashed) {
-    Hashes hashes = writer.partition().config.hashes();
+    Hashes hashes = writer.partition().getHashes();
     Operations operations = mutation.operations();
     MutationCheck check = checkMutation(writer, view, mutation, hashed, hashes);
     if (check.refusal() == Reason.PURGED) {

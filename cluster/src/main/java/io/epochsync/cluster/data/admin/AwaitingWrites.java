@@ -1,0 +1,127 @@
+package io.epochsync.cluster.data.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.HeldWriteService.AwaitingList;
+import io.epochsync.cluster.api.HeldWriteService.AwaitingWrite;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.partition.ReleasePlan;
+import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.ContentSnapshot;
+import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.protocol.MutationResult.Conflict;
+import io.epochsync.protocol.OperationScanner;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists one patient's held writes for a tablet. The result has no value, and no name but those that
+ * the user wrote, so it need not pass the send gate.
+ */
+public final class AwaitingWrites {
+  public static final PartitionCall<Query, Answer> LIST =
+      PartitionCall.create(
+          RpcTypes.LIST_AWAITING_WRITES, Query.class, Answer.class, AwaitingWrites::listAtHome);
+
+  private static final int MAX_LISTED_WRITES = 1000;
+  private static final Answer MOVING = new Answer(null);
+
+  record Query(String home, String patient, String user) {}
+
+  /** {@code list} is null if the home is moving. */
+  record Answer(@Nullable AwaitingList list) {}
+
+  private AwaitingWrites() {}
+
+  static CompletableFuture<AwaitingList> listWrites(
+      DataContext context, String patient, String user) {
+    return context
+        .directories
+        .callHomeLeader(
+            patient, LIST, home -> new Query(home, patient, user), answer -> answer.list != null)
+        .thenApply(answer -> Objects.requireNonNull(answer.list));
+  }
+
+  private static CompletableFuture<Answer> listAtHome(PartitionReplica replica, Query query) {
+    return replica
+        .getGroup()
+        .confirmLeadership()
+        .thenCompose(_ -> replica.loader.findCopy(query.home, query.patient))
+        .thenCompose(
+            found -> {
+              PatientCopy copy = found.orElse(null);
+              if (copy == null || copy.getRole() == PatientCopy.Role.MIRROR) {
+                return completedFuture(MOVING);
+              }
+              if (!copy.getHeldTotals().hasWrites(false)) {
+                return completedFuture(new Answer(new AwaitingList(List.of(), 0)));
+              }
+              ContentSnapshot snapshot = copy.createSnapshot();
+              Hashes hashes = replica.getState().getHashes();
+              return replica.store.runJob(
+                  EventLoop.Priority.READ,
+                  store ->
+                      new Answer(
+                          snapshot.readImage(
+                              store,
+                              PatientImage.Scope.RECORDS_AND_LEDGER,
+                              image -> describeWrites(image, query, hashes))));
+            });
+  }
+
+  private static AwaitingList describeWrites(PatientImage image, Query query, Hashes hashes) {
+    List<HeldWrite> held =
+        image.getLedger().listHeldWrites().stream().filter(write -> !write.isDiscarded()).toList();
+    List<HeldWrite> listed = held.subList(0, Math.min(held.size(), MAX_LISTED_WRITES));
+    List<String> ownKeys =
+        listed.stream()
+            .filter(write -> write.author().user().equals(query.user))
+            .map(HeldWrite::key)
+            .toList();
+    Map<String, List<Conflict>> conflictsByKey = new HashMap<>();
+    for (ReleasePlan.Step step : ReleasePlan.create(image, ownKeys, hashes).steps()) {
+      if (step.held().write().author().user().equals(query.user)) {
+        conflictsByKey.put(step.getKey(), listOwnConflicts(step));
+      }
+    }
+    return new AwaitingList(
+        listed.stream()
+            .map(
+                write ->
+                    new AwaitingWrite(
+                        HeldWriteListing.summarizeWrite(query.patient, write, null),
+                        conflictsByKey.get(write.key())))
+            .toList(),
+        held.size());
+  }
+
+  /** A conflict in a field that the write does not name becomes one of its record. */
+  private static List<Conflict> listOwnConflicts(ReleasePlan.Step step) {
+    Set<Conflict> namedFields = new HashSet<>();
+    for (OperationScanner scanner = step.held().operations().scan(); scanner.nextOperation(); ) {
+      while (scanner.nextField()) {
+        namedFields.add(new Conflict(scanner.getRecord(), scanner.getFieldName()));
+      }
+    }
+    return step.conflicts().stream()
+        .map(ConflictFinder.Finding::conflict)
+        .map(
+            conflict ->
+                namedFields.contains(conflict) ? conflict : new Conflict(conflict.record(), null))
+        .distinct()
+        .toList();
+  }
+}

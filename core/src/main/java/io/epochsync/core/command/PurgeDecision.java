@@ -1,0 +1,10 @@
+package io.epochsync.core.command;
+
+import io.epochsync.core.directory.PurgeFindings;
+import io.epochsync.core.patient.HeldTotals;
+
+/**
+ * What a purge of records finds in the home of {@code patient}, and the held writes that it leaves.
+ */
+public record PurgeDecision(
+    String patient, Precondition precondition, PurgeFindings findings, HeldTotals held) {}

@@ -1,0 +1,22 @@
+package io.epochsync.core.command;
+
+import io.epochsync.core.model.Author;
+import io.epochsync.protocol.Operations;
+
+/** What a review does to one held write. */
+public sealed interface ReviewStep {
+  String key();
+
+  /**
+   * Applies {@code operations} as a write of {@code author}. A copy gets a new key, and drops the
+   * held write.
+   */
+  record Release(String key, Author author, Operations operations, boolean isCopy)
+      implements ReviewStep {}
+
+  /** The write stays readable. */
+  record Discard(String key) implements ReviewStep {}
+
+  /** Remembers that the call {@code callId} was refused. */
+  record Refuse(String key, long callId) implements ReviewStep {}
+}

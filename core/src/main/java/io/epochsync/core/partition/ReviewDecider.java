@@ -1,0 +1,272 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.ReviewStep;
+import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.HeldMutation;
+import io.epochsync.core.patient.HeldTotals;
+import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.patient.KeyOutcome;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.MutationResult.Conflict;
+import io.epochsync.protocol.MutationResult.Reason;
+import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides one review of a patient's held writes. It stores nothing, and every method can miss. */
+public final class ReviewDecider {
+  /** Precedes the key of a held write in the key of its copy. No pushed key contains it. */
+  private static final String COPY_PREFIX = "~";
+
+  /** Stands for the device of a released write, whose own device has not seen it in the chart. */
+  private static final String RELEASE_DEVICE = "~";
+
+  private final PatientImage image;
+  private final long keyHorizonMillis;
+  private final List<ReviewStep> steps = new ArrayList<>();
+  private final Map<String, WriteOutcome> outcomes = new HashMap<>();
+
+  public ReviewDecider(PatientImage image, long keyHorizonMillis, List<String> keys) {
+    this.image = image;
+    this.keyHorizonMillis = keyHorizonMillis;
+    loadKeys(image, keys);
+  }
+
+  /** Loads the pages of {@code keys} and of their copies. */
+  public static void loadKeys(PatientImage image, List<String> keys) {
+    image.loadKeys(keys.stream().flatMap(key -> Stream.of(key, createCopyKey(key))).toList());
+  }
+
+  /** Returns what a leader proposes for {@code review}. */
+  static Command decideReview(Partition partition, Command.Review review) {
+    PatientCopy home = partition.findCopy(review.team(), review.patient());
+    if (home == null || home.getRole() != PatientCopy.Role.HOME) {
+      return review;
+    }
+    ReviewDecider decider =
+        new ReviewDecider(home.getDecidedImage(), home.getKeyHorizonMillis(), review.keys());
+    List<String> reviewerTeams = review.reviewerTeams();
+    if (reviewerTeams != null
+        && Collections.disjoint(
+            reviewerTeams,
+            partition.getHeldListing().listReviewTeams(review.patient(), home.getAssignment()))) {
+      review.keys().forEach(key -> decider.setOutcome(key, new WriteOutcome.NotHeld()));
+    } else {
+      switch (review.action()) {
+        case RELEASE, COPY -> decider.releaseGroups(review, partition.config.hashes());
+        case DISCARD -> decider.discardWrites(review.keys());
+        case WITHDRAW -> decider.withdrawWrites(review.keys(), review.actor());
+      }
+    }
+    return new Command.DecidedReview(
+        review,
+        partition.createPrecondition(home),
+        home.getAssignment().epoch(),
+        decider.steps,
+        decider.countRemainingWrites(true),
+        decider.listOutcomes(review.keys(), review.action() == Command.Review.Action.COPY));
+  }
+
+  static String createCopyKey(String key) {
+    return COPY_PREFIX + key;
+  }
+
+  public List<ReviewStep> getSteps() {
+    return steps;
+  }
+
+  public void setOutcome(String key, WriteOutcome outcome) {
+    outcomes.put(key, outcome);
+  }
+
+  public List<WriteOutcome> listOutcomes(List<String> keys, boolean isCopy) {
+    return keys.stream()
+        .map(key -> outcomes.computeIfAbsent(key, _ -> describeWrite(key, isCopy)))
+        .toList();
+  }
+
+  /** Returns the totals after the steps. Before feature level 3, a discard kept nothing. */
+  public HeldTotals countRemainingWrites(boolean keepsDiscarded) {
+    Map<String, HeldWrite> writes = new HashMap<>();
+    image
+        .getLedger()
+        .getHeldMutations()
+        .forEach(held -> writes.put(held.write().key(), held.write()));
+    for (ReviewStep step : steps) {
+      if (step instanceof ReviewStep.Discard && keepsDiscarded) {
+        writes.computeIfPresent(step.key(), (_, write) -> write.markDiscarded());
+      } else if (!(step instanceof ReviewStep.Refuse)) {
+        writes.remove(step.key());
+      }
+    }
+    return HeldTotals.of(writes.values());
+  }
+
+  /** Discards all of {@code keys}, or none if one is neither held nor discarded. */
+  public void discardWrites(List<String> keys) {
+    if (keys.stream()
+        .allMatch(key -> isUndecided(key) || hasOutcome(key, false, Reason.DISCARDED))) {
+      for (String key : new LinkedHashSet<>(keys)) {
+        if (isUndecided(key)) {
+          steps.add(new ReviewStep.Discard(key));
+          setOutcome(key, new WriteOutcome.Decided(MutationResult.refused(Reason.DISCARDED)));
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether the call may release {@code writes}, and otherwise records its refusal in them.
+   * A conflict can disappear before a delayed attempt of a refused call arrives.
+   */
+  public boolean admitCall(long callId, List<HeldMutation> writes, boolean isRefused) {
+    if (!isRefused && writes.stream().noneMatch(held -> held.refusedCallIds().contains(callId))) {
+      return true;
+    }
+    for (HeldMutation held : writes) {
+      if (!held.refusedCallIds().contains(callId)) {
+        steps.add(new ReviewStep.Refuse(held.write().key(), callId));
+      }
+    }
+    return false;
+  }
+
+  /** Adds all of {@code releases} to the steps, or none if they exceed a size limit. */
+  public void addReleases(List<ReviewStep.Release> releases) {
+    String exceededLimit =
+        image.findExceededLimit(
+            Operations.encode(
+                releases.stream()
+                    .flatMap(release -> release.operations().decode().stream())
+                    .toList()));
+    long version = image.getVersion();
+    for (ReviewStep.Release release : releases) {
+      setOutcome(
+          release.key(),
+          new WriteOutcome.Decided(
+              exceededLimit == null
+                  ? MutationResult.applied(++version, false, List.of())
+                  : MutationResult.refused(Reason.TOO_LARGE, exceededLimit)));
+    }
+    if (exceededLimit == null) {
+      steps.addAll(releases);
+    }
+  }
+
+  /**
+   * Returns whether an earlier review has decided {@code key} with {@code reason}, which is null
+   * for a release.
+   */
+  public boolean hasOutcome(String key, boolean isCopy, @Nullable Reason reason) {
+    return findEarlierDecision(key, isCopy) instanceof WriteOutcome.Decided decided
+        && decided.result().reason() == reason;
+  }
+
+  private void withdrawWrites(List<String> keys, String user) {
+    for (String key : keys) {
+      HeldMutation held = image.getLedger().findHeldMutation(key);
+      if (held != null && !held.write().author().user().equals(user)) {
+        setOutcome(key, new WriteOutcome.NotHeld());
+      }
+    }
+    if (outcomes.isEmpty()) {
+      discardWrites(keys);
+    }
+  }
+
+  private void releaseGroups(Command.Review review, Hashes hashes) {
+    boolean isCopy = review.action() == Command.Review.Action.COPY;
+    HeldGroups groups = new HeldGroups(image.getLedger().getHeldMutations());
+    List<HeldMutation> writes = groups.listGroups(review.keys());
+    List<ReleasePlan.Step> plan = ReleasePlan.create(image, groups, writes, hashes).steps();
+    Set<String> keys = new HashSet<>(review.keys());
+    List<String> missingKeys =
+        plan.stream().map(ReleasePlan.Step::getKey).filter(key -> !keys.contains(key)).toList();
+    Long overwrittenVersion = review.overwrittenVersion();
+    if (missingKeys.isEmpty()) {
+      addRefusals(plan, isCopy, overwrittenVersion);
+    } else {
+      setOutcome(review.keys().getFirst(), new WriteOutcome.Incomplete(missingKeys));
+    }
+    boolean isRefused =
+        !outcomes.isEmpty()
+            || (overwrittenVersion != null && overwrittenVersion > image.getVersion())
+            || !keys.stream().allMatch(key -> isUndecided(key) || hasOutcome(key, isCopy, null));
+    if (admitCall(review.callId(), writes, isRefused) && !plan.isEmpty()) {
+      addReleases(plan.stream().map(step -> createRelease(step, review.actor())).toList());
+    }
+  }
+
+  private static ReviewStep.Release createRelease(ReleasePlan.Step step, String actor) {
+    Author author =
+        step.isCopy()
+            ? new Author(actor, "")
+            : new Author(step.held().write().author().user(), RELEASE_DEVICE);
+    return new ReviewStep.Release(step.getKey(), author, step.operations(), step.isCopy());
+  }
+
+  /** Sets the outcomes of the keys that prevent the release. */
+  private void addRefusals(
+      List<ReleasePlan.Step> plan, boolean isCopy, @Nullable Long overwrittenVersion) {
+    boolean needsCopy = plan.stream().anyMatch(ReleasePlan.Step::isCopy);
+    for (ReleasePlan.Step step : plan) {
+      List<Conflict> conflicts =
+          step.conflicts().stream()
+              .filter(finding -> !isOverwritten(finding, overwrittenVersion))
+              .map(ConflictFinder.Finding::conflict)
+              .toList();
+      if (needsCopy != isCopy && step.isCopy() == needsCopy) {
+        setOutcome(
+            step.getKey(),
+            new WriteOutcome.Decided(
+                MutationResult.refused(
+                    step.held().write().reason(),
+                    needsCopy ? "copy or discard it" : "release or discard it")));
+      } else if (!conflicts.isEmpty()) {
+        setOutcome(step.getKey(), new WriteOutcome.Conflicting(image.getVersion(), conflicts));
+      }
+    }
+  }
+
+  /** A version above the patient's is that of an earlier write of the same release. */
+  private boolean isOverwritten(ConflictFinder.Finding finding, @Nullable Long overwrittenVersion) {
+    return overwrittenVersion != null
+        && (finding.version() <= overwrittenVersion || finding.version() > image.getVersion());
+  }
+
+  private boolean isUndecided(String key) {
+    HeldMutation held = image.getLedger().findHeldMutation(key);
+    return held != null && held.discard() == null;
+  }
+
+  private WriteOutcome describeWrite(String key, boolean isCopy) {
+    return isUndecided(key)
+        ? new WriteOutcome.Conflicting(image.getVersion(), List.of())
+        : findEarlierDecision(key, isCopy);
+  }
+
+  private WriteOutcome findEarlierDecision(String key, boolean isCopy) {
+    KeyOutcome outcome = image.findOutcome(key, keyHorizonMillis);
+    if (outcome == null || !outcome.wasHeld()) {
+      return new WriteOutcome.NotHeld();
+    }
+    KeyOutcome ofCopy = isCopy ? image.findOutcome(createCopyKey(key), 0) : null;
+    return new WriteOutcome.Decided(
+        Objects.requireNonNullElse(ofCopy, outcome).toResult(Operations.EMPTY));
+  }
+}

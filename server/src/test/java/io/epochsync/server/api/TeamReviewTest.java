@@ -1,0 +1,166 @@
+package io.epochsync.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reviews inside one team, by its reviewers and by the authors, on a real node. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class TeamReviewTest {
+  private static final String SET_NOTE = "{'op':'update','record':'chart','set':{'note':'%s'}}";
+
+  private final TestNode node;
+
+  TeamReviewTest(@TempDir Path directory) throws Exception {
+    node = new TestNode(directory);
+  }
+
+  @AfterAll
+  void stopNode() {
+    node.close();
+  }
+
+  @Test
+  void reviewerSeesAndDecidesNothingOfAnotherTeam() throws Exception {
+    TestPatient own = createConflict();
+    TestPatient other = createConflict();
+    String token = node.createAdminToken("review:" + own.id);
+
+    assertThat(
+            node.callSuccessfully("GET /v1/admin/held/teams", "", token).findValuesAsText("team"))
+        .containsExactly(own.id);
+    assertThat(listKeys("team=" + own.id, token)).containsExactly("k");
+    assertThat(listKeys("team=" + own.id + "&patient=" + other.id, token)).isEmpty();
+    for (String query : List.of("", "?team=" + other.id, "?patient=" + other.id)) {
+      assertThat(node.sendRequest("GET /v1/admin/held" + query, "", token).statusCode())
+          .isEqualTo(403);
+    }
+    for (String call :
+        List.of(
+            "GET %s/held/k",
+            "POST %s/held/k/release", "POST %s/held/k/copy", "POST %s/held/k/discard")) {
+      var refusal = node.sendRequest(call.formatted("/v1/admin/patients/" + other.id), "", token);
+      var ofUnknown = node.sendRequest(call.formatted("/v1/admin/patients/unknown"), "", token);
+      assertThat(refusal.statusCode()).isEqualTo(404);
+      assertThat(refusal.body().replace(other.id, "unknown")).isEqualTo(ofUnknown.body());
+    }
+  }
+
+  @Test
+  void reviewFollowsThePatientAndStaysAfterADischarge() throws Exception {
+    TestPatient patient = createConflict();
+    TestPatient next = new TestPatient(node);
+    String formerToken = node.createAdminToken("review:" + patient.id);
+    String token = node.createAdminToken("review:" + next.id);
+    String path = "/v1/admin/patients/" + patient.id + "/held/k";
+
+    patient.callAsAdmin("PUT", "/teams", "{'teams':['" + next.id + "']}");
+    patient.callAsAdmin("PUT", "/teams", "{'teams':[]}");
+
+    assertThat(node.sendRequest("GET " + path, "", formerToken).statusCode()).isEqualTo(404);
+    assertThat(listKeys("team=" + patient.id, formerToken)).isEmpty();
+    assertThat(listKeys("team=" + next.id, token)).containsExactly("k");
+    node.callSuccessfully("GET " + path, "", token);
+    node.callSuccessfully(
+        "POST " + path + "/release", "{'onConflict':'overwrite','version':1}", token);
+    assertThat(patient.readNotes()).containsExactly("offline");
+  }
+
+  @Test
+  void queueHasCountsAndFilters() throws Exception {
+    TestPatient patient = createConflict();
+    patient.push("colleague", "missing", "", "{'op':'update','record':'missing'}");
+    String token = node.createAdminToken("review:" + patient.id);
+    String team = "team=" + patient.id;
+
+    JsonNode queue = node.callSuccessfully("GET /v1/admin/held/teams", "", token).at("/teams/0");
+    assertThat(queue.get("count").asInt()).isEqualTo(2);
+    assertThat(queue.get("oldestHeldAt"))
+        .isEqualTo(patient.callAsAdmin("GET", "/held/k", "").get("heldAt"));
+    assertThat(listKeys(team + "&reason=conflict", token)).containsExactly("k");
+    assertThat(listKeys(team + "&user=" + patient.id + "-colleague", token))
+        .containsExactly("missing");
+    assertThat(node.sendRequest("GET /v1/admin/held?reason=purged&" + team, "", token).body())
+        .contains("reason must be one of");
+  }
+
+  @Test
+  void batchDecidesForSeveralPatients() throws Exception {
+    List<TestPatient> patients = List.of(createConflict(), createConflict(), createConflict());
+    String token =
+        node.createAdminToken("review:" + patients.get(0).id + " review:" + patients.get(1).id);
+    List<String> calls =
+        patients.stream()
+            .map(
+                patient ->
+                    "{'method':'POST','path':'/v1/admin/patients/%s/held/release','body':{'keys':['k'],'onConflict':'overwrite','version':1}}"
+                        .formatted(patient.id))
+            .toList();
+
+    assertThat(
+            node.callSuccessfully("POST /v1/admin/batch", "{'requests':" + calls + "}", token)
+                .get("responses"))
+        .extracting(response -> response.get("status").asInt())
+        .containsExactly(200, 200, 404);
+  }
+
+  @Test
+  void onlyTheAuthorSeesTheConflictAndWithdraws() throws Exception {
+    TestPatient patient = createConflict();
+    String path = "/v1/patients/" + patient.id + "/held";
+    String author = node.createDeviceToken(patient.id + "-nurse", "tablet");
+    String teammate = node.createDeviceToken(patient.id + "-colleague", "tablet");
+
+    assertThat(
+            node.callSuccessfully("GET " + path, "", author)
+                .at("/held/0/conflicts/0/field")
+                .asText())
+        .isEqualTo("note");
+    assertThat(node.callSuccessfully("GET " + path, "", teammate).toString())
+        .contains(patient.id + "-nurse")
+        .doesNotContain("offline", "note", "chart");
+    assertThat(
+            node.sendRequest("POST " + path + "/withdraw", "{'keys':['k']}", teammate).statusCode())
+        .isEqualTo(404);
+
+    node.callSuccessfully("POST " + path + "/withdraw", "{'keys':['k']}", author);
+    assertThat(node.callSuccessfully("GET " + path, "", teammate).get("count").asInt()).isZero();
+    assertThat(patient.callAsAdmin("GET", "/held/k", "").get("discardedBy").asText())
+        .isEqualTo(patient.id + "-nurse");
+  }
+
+  @Test
+  void tabletWithoutThePatientIsRefused() throws Exception {
+    TestPatient patient = createConflict();
+    patient.revokeMembership("nurse");
+    node.callAsAdmin("DELETE /v1/admin/users/" + patient.id + "-colleague/devices/tablet", "");
+
+    for (String role : List.of("nurse", "colleague", "stranger")) {
+      String token = node.createDeviceToken(patient.id + "-" + role, "tablet");
+      String path = "/v1/patients/" + patient.id + "/held";
+      assertThat(node.sendRequest("GET " + path, "", token).statusCode()).isEqualTo(403);
+      assertThat(
+              node.sendRequest("POST " + path + "/withdraw", "{'keys':['k']}", token).statusCode())
+          .isEqualTo(403);
+    }
+  }
+
+  /** Returns a patient at version 1, whose nurse's write {@code k} is held as a conflict. */
+  private TestPatient createConflict() throws Exception {
+    TestPatient patient = new TestPatient(node);
+    patient.importChart();
+    patient.push("colleague", "newer", "", SET_NOTE.formatted("newer"));
+    patient.push("nurse", "k", "'baseVersion':0,", SET_NOTE.formatted("offline"));
+    return patient;
+  }
+
+  private List<String> listKeys(String query, String token) throws Exception {
+    return node.callSuccessfully("GET /v1/admin/held?" + query, "", token).findValuesAsText("key");
+  }
+}
