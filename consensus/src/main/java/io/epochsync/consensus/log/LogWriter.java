@@ -58,8 +58,11 @@ final class LogWriter {
   /** By shard, the entries that its groups keep. */
   private final long[] entryCounts;
 
+  /** One for the batch that is being written, and one for the open batch. */
+  private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
+
   private @Nullable Batch openBatch;
-  private @Nullable ByteBuf spareBuffer;
+
   private int currentSegment;
   private int endOffset;
   private int headBytes;
@@ -281,8 +284,7 @@ final class LogWriter {
   }
 
   private void openBatch(WriteAheadLog caller) {
-    ByteBuf buffer = spareBuffer == null ? Encoding.allocate(1_024) : spareBuffer.clear();
-    spareBuffer = null;
+    ByteBuf buffer = spareBuffers.isEmpty() ? Encoding.allocate(1_024) : spareBuffers.pop().clear();
     openBatch =
         new Batch(
             getEndLocation(),
@@ -347,8 +349,8 @@ final class LogWriter {
       batch = unsyncedBatches.remove();
       syncedLocation = batch.location() + batch.buffer().writerIndex();
       syncCount++;
-      if (batch.buffer().capacity() <= 2 * BATCH_BYTES) {
-        spareBuffer = batch.buffer();
+      if (batch.buffer().capacity() <= 2 * BATCH_BYTES && spareBuffers.size() < 2) {
+        spareBuffers.push(batch.buffer());
       }
       isWriting = false;
       scheduleWrite(caller);
