@@ -288,6 +288,8 @@ public final class Directory {
 
   private void finishHead(DirectoryEntry entry, AccessOutcome outcome, long timeMillis) {
     AccessRequest request = entry.queue.getFirst();
+    // The retained result then shares the teams too.
+    internAssignment(entry);
     AccessResult result;
     if (request.operation() instanceof AccessOperation.PurgePatient purge
         && purge.purge().equals(outcome.purge())) {
@@ -303,7 +305,6 @@ public final class Directory {
     entry.queue = List.copyOf(entry.queue.subList(1, entry.queue.size()));
     entry.progress = null;
     entry.findings = null;
-    internAssignment(entry);
     listener.onRequestFinished(request.id(), result.outcome());
   }
 

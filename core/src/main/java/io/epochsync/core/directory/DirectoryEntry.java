@@ -87,7 +87,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
         + target.id().length()
         + 24L * recentRequestIds.size()
         + 100L * teamCount
-        + 200L * operations.size();
+        + 120L * operations.size();
   }
 
   static Table getTable(Target.Kind kind) {

@@ -3,7 +3,9 @@ package io.epochsync.core.team;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientStorage;
+import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.PagedMap;
+import io.epochsync.core.store.PagedValue;
 import io.epochsync.core.store.RowValue;
 import io.epochsync.core.store.Table;
 import io.epochsync.protocol.Mutation;
@@ -20,13 +22,35 @@ final class Roster {
       RecordCodec.of(AdmissionRow.class);
 
   final PagedMap<PatientCopy.Row, PatientCopy> copies;
-  final PagedMap<AdmissionRow, RowValue<AdmissionRow>> admissions;
+  final PagedMap<AdmissionRow, AdmissionValue> admissions;
   private final PatientStorage storage;
   private final CopyTable loadedCopies;
 
-  record AdmissionRow(long epoch, String patient) {
-    RowValue<AdmissionRow> toValue() {
-      return new RowValue<>(PagedMap.formatKey(epoch), this);
+  record AdmissionRow(long epoch, String patient) {}
+
+  /** A {@link RowValue} would take four objects for each patient instead of one. */
+  static final class AdmissionValue extends PagedValue<AdmissionRow> {
+    private final long epoch;
+    private final String patient;
+
+    AdmissionValue(AdmissionRow row) {
+      epoch = row.epoch;
+      patient = row.patient;
+    }
+
+    @Override
+    public String getKey() {
+      return PagedMap.formatKey(epoch);
+    }
+
+    @Override
+    protected AdmissionRow captureRow(Checkpoint checkpoint) {
+      return new AdmissionRow(epoch, patient);
+    }
+
+    @Override
+    protected long estimateBytes() {
+      return 64 + patient.length();
     }
   }
 
@@ -43,7 +67,7 @@ final class Roster {
             this::unloadCopy);
     admissions =
         new PagedMap<>(
-            storage.store, Table.ADMISSION, team, ADMISSION_CODEC, AdmissionRow::toValue, _ -> {});
+            storage.store, Table.ADMISSION, team, ADMISSION_CODEC, AdmissionValue::new, _ -> {});
   }
 
   @Nullable PatientCopy findCopy(String patient) {
@@ -71,20 +95,21 @@ final class Roster {
   Stream<PatientCopy> streamAdmittedAfter(long epoch) {
     return admissions
         .streamValuesAfter(PagedMap.formatKey(epoch))
-        .map(value -> Objects.requireNonNull(findCopy(value.getRow().patient)));
+        .map(value -> Objects.requireNonNull(findCopy(value.patient)));
   }
 
   Stream<PatientCopy> streamLoadedAdmissions() {
     return admissions
         .streamLoadedSuffix()
-        .map(value -> loadedCopies.find(value.getRow().patient))
+        .map(value -> loadedCopies.find(value.patient))
         .filter(Objects::nonNull);
   }
 
   void addCopy(PatientCopy copy) {
     copies.add(copy);
     loadedCopies.add(copy);
-    admissions.add(new AdmissionRow(copy.getAdmission().epoch(), copy.getPatient()).toValue());
+    admissions.add(
+        new AdmissionValue(new AdmissionRow(copy.getAdmission().epoch(), copy.getPatient())));
   }
 
   void removeCopy(PatientCopy copy) {
