@@ -141,7 +141,7 @@ public final class Node implements AutoCloseable {
 
   private void startPeriodicChecks(ResourceMonitor monitor, MemoryPool memory) {
     addResource(checkExecutor::shutdownNow);
-    HeapReserve.scheduleChecks(checkExecutor);
+
     schedulePeriodically(
         () ->
             monitor.recordSample(

@@ -47,7 +47,9 @@ final class ResourceMonitor {
       return new Sample(
           dataDirectory.toFile().getUsableSpace(),
           memory.getSpareBytes(),
-          HeapReserve.findOldGeneration()
+          ManagementFactory.getMemoryPoolMXBeans().stream()
+              .filter(pool -> pool.getName().equals("G1 Old Gen"))
+              .findFirst()
               .map(pool -> 100 * pool.getUsage().getUsed() / Runtime.getRuntime().maxMemory())
               .orElse(0L),
           ManagementFactory.getGarbageCollectorMXBeans().stream()
