@@ -29,6 +29,8 @@ public final class RpcTypes {
   public static final int COUNT_HELD_WRITES = 150;
   public static final int READ_REVIEW_ACCESS = 151;
   public static final int LIST_AWAITING_WRITES = 152;
+  public static final int CHECK_LATE_NOTES = 153;
+  public static final int READ_LATE_NOTE_SETTING = 154;
   public static final int TRUNCATE_FEEDS = 40;
   public static final int READ_PURGE = 41;
   public static final int OFFER_READERS = 43;

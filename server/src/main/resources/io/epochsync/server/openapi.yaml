@@ -124,6 +124,35 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/teams/{team}/late-notes:
+    parameters:
+      - $ref: "#/components/parameters/team"
+    get:
+      operationId: readLateNotes
+      summary: Read whether a team accepts late notes
+      security: [{token: ["admin:access"]}, {token: ["admin:read"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {type: object, required: [isEnabled], properties: {isEnabled: {type: boolean}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: enableLateNotes
+      summary: Accept late notes without review
+      security: [{token: ["admin:access"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: disableLateNotes
+      summary: Hold late notes for review
+      security: [{token: ["admin:access"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/teams/{team}/members:
     parameters:
       - $ref: "#/components/parameters/team"
@@ -1054,7 +1083,7 @@ components:
       examples:
         - {teams: [north]}
     UnchangedReason:
-      enum: [already_exists, already_member, not_a_member, already_revoked, already_assigned, outdated_source_version, already_purged,
+      enum: [already_exists, already_set, already_member, not_a_member, already_revoked, already_assigned, outdated_source_version, already_purged,
         no_pending_purges, no_line_imported, no_older_changes, already_in_mode, already_lost,
         already_committed, already_declared, already_open, rotation_in_progress]
     CallResult:
@@ -1319,7 +1348,8 @@ components:
         at: {$ref: "#/components/schemas/Time"}
         actor: {$ref: "#/components/schemas/Id"}
         action: {enum: [patient_created, patient_assigned, patient_purged, records_purged, membership_granted,
-          membership_revoked, device_revoked, held_write_released, held_write_discarded, admission_requested,
+          membership_revoked, device_revoked, late_notes_enabled, late_notes_disabled, late_note_accepted,
+          held_write_released, held_write_discarded, admission_requested,
           discarded_write_purged]}
         patient: {type: [string, "null"]}
         user: {type: [string, "null"]}

@@ -1,8 +1,10 @@
 package io.epochsync.cli.admin;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code admin team} commands. */
@@ -31,6 +33,29 @@ final class TeamCommands extends AdminSubcommand {
       @Mixin SourceVersionOption sourceVersion)
       throws IOException {
     return setMembership("DELETE", team, user, sourceVersion);
+  }
+
+  @Command(
+      name = "late-notes",
+      description = "Show or set whether a team accepts late notes without review.")
+  void setLateNotes(
+      @Parameters(paramLabel = "TEAM") String team,
+      @Option(
+              names = "--accept",
+              arity = "1",
+              paramLabel = "true|false",
+              description = "The new setting.")
+          @Nullable Boolean isEnabled)
+      throws IOException {
+    String path = buildPath("/teams/{}/late-notes", team);
+    if (isEnabled == null) {
+      getOutput().printDocument(getClient().send("GET", path));
+    } else {
+      getOutput()
+          .printResult(
+              getClient().send(isEnabled ? "PUT" : "DELETE", path),
+              "Team " + team + (isEnabled ? " accepts" : " holds") + " late notes.");
+    }
   }
 
   @Command(name = "list", description = "List teams.")

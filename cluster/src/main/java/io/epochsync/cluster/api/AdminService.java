@@ -65,6 +65,11 @@ public interface AdminService {
   /** Returns whether the team is new. */
   CompletableFuture<Boolean> createTeam(AdminCall call, String team);
 
+  /** Sets whether {@code team} accepts late notes, and returns whether that is a change. */
+  CompletableFuture<Boolean> setLateNotes(AdminCall call, String team, boolean isEnabled);
+
+  CompletableFuture<Boolean> readLateNotes(String team);
+
   CompletableFuture<AccessResult> setMembership(
       AdminCall call, String team, String user, boolean isMember, @Nullable Long sourceVersion);
 

@@ -38,6 +38,7 @@ import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PushRouter;
+import io.epochsync.cluster.data.sync.LateNoteCheck;
 import io.epochsync.cluster.data.sync.RestoreQueries;
 import io.epochsync.cluster.data.sync.ShardSyncService;
 import io.epochsync.cluster.data.sync.StatusJob;
@@ -69,6 +70,8 @@ final class ShardDataPlane implements DataPlane {
           HeldWriteCounts.COUNT,
           HeldWrites.READ_ACCESS,
           AwaitingWrites.LIST,
+          LateNoteCheck.CHECK,
+          LateNoteCheck.READ_SETTING,
           Purges.FIND_DISCARDED_WRITE,
           StatusJob.READ,
           Retention.TRUNCATE,

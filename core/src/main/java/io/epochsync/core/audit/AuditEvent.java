@@ -3,6 +3,7 @@ package io.epochsync.core.audit;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.protocol.WireName;
@@ -32,7 +33,10 @@ public record AuditEvent(
     HELD_WRITE_RELEASED,
     HELD_WRITE_DISCARDED,
     ADMISSION_REQUESTED,
-    DISCARDED_WRITE_PURGED
+    DISCARDED_WRITE_PURGED,
+    LATE_NOTES_ENABLED,
+    LATE_NOTES_DISABLED,
+    LATE_NOTE_ACCEPTED
   }
 
   /** Returns the event of a request that has finished and has changed {@code target}. */
@@ -79,6 +83,41 @@ public record AuditEvent(
     List<String> teamNames = teams.stream().map(TeamRef::name).toList();
     return new AuditEvent(
         timeMillis, request.actor(), action, target, teamNames, records, device, key, purge);
+  }
+
+  public static AuditEvent ofLateNoteSetting(
+      String actor, String team, boolean isEnabled, long timeMillis) {
+    Action action = isEnabled ? Action.LATE_NOTES_ENABLED : Action.LATE_NOTES_DISABLED;
+    return new AuditEvent(
+        timeMillis,
+        actor,
+        action,
+        Target.ofUser(actor),
+        List.of(team),
+        List.of(),
+        null,
+        null,
+        null);
+  }
+
+  /** Returns the event of a write that the setting of {@code team} has spared a review. */
+  public static AuditEvent ofLateNote(
+      Author author,
+      String team,
+      String patient,
+      String key,
+      List<String> records,
+      long timeMillis) {
+    return new AuditEvent(
+        timeMillis,
+        author.user(),
+        Action.LATE_NOTE_ACCEPTED,
+        Target.ofPatient(patient),
+        List.of(team),
+        records,
+        author.device(),
+        key,
+        null);
   }
 
   /** Returns the event of a command that has released or discarded a held write. */

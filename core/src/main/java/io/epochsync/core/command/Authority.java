@@ -1,6 +1,7 @@
 package io.epochsync.core.command;
 
 import io.epochsync.protocol.MutationResult;
+import java.util.List;
 
 /** Why the author of a push may, or may not, write. */
 public sealed interface Authority {
@@ -20,4 +21,11 @@ public sealed interface Authority {
 
   /** The author has no access under {@code assignmentEpoch}, so new mutations are held. */
   record Denied(MutationResult.Reason reason, long assignmentEpoch) implements Authority {}
+
+  /**
+   * As {@link Denied}, but the mutations {@code keys} were written before the author's tablet
+   * learned that {@code team} had lost the patient, and are applied if they only create new
+   * records.
+   */
+  record LateNotes(String team, long assignmentEpoch, List<String> keys) implements Authority {}
 }

@@ -165,6 +165,9 @@ public sealed interface Command {
   /** Finishes an access operation whose fences have been awaited. */
   record CompleteFence(Directory.PendingFence fence) implements Command {}
 
+  /** Sets whether {@code team} grants {@link Authority.LateNotes}. */
+  record SetLateNotes(String team, boolean isEnabled, String actor) implements Command {}
+
   /** Moves the tombstone horizon of {@code team} forward to {@code offset}. */
   record Truncate(String team, long offset) implements Command {}
 

@@ -7,6 +7,7 @@ import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationCodec;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.ScratchArray;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
@@ -100,9 +101,7 @@ public final class RecordCodec<T> {
 
   @SuppressWarnings("unchecked") // Each branch builds the codec of the given type.
   private static RecordCodec<Object> createCodec(Class<?> type) {
-    RecordCodec<?> basic =
-        BASIC_CODECS.get(
-            type == Long.class ? long.class : type == Integer.class ? int.class : type);
+    RecordCodec<?> basic = BASIC_CODECS.get(MethodType.methodType(type).unwrap().returnType());
     if (basic != null) {
       return (RecordCodec<Object>) basic;
     }

@@ -85,6 +85,7 @@ record CommandPrefetcher(
           Command.RecordCall _,
           Command.AdvancePurges _,
           Command.SetExport _,
+          Command.SetLateNotes _,
           Command.TruncateExport _,
           Command.Truncate _ -> {}
     }

@@ -4,6 +4,7 @@ import io.epochsync.core.model.Author;
 import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.patient.HomeLedger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,38 +20,40 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** The dependencies among the held writes of one patient. Immutable. */
+/** The dependencies among the held writes of one patient, until its ledger changes. */
 final class HeldGroups {
   private static final Comparator<HeldMutation> ARRIVAL_ORDER =
       Comparator.comparing(HeldMutation::write, HeldWrite.ARRIVAL_ORDER);
 
-  private final Map<String, HeldMutation> undecided;
+  private final HomeLedger ledger;
   private final Map<String, Basis> derivedBases = new HashMap<>();
   private final Map<String, List<String>> dependents = new HashMap<>();
 
   private record Scope(Author author, String record) {}
 
-  HeldGroups(Collection<HeldMutation> writes) {
+  HeldGroups(HomeLedger ledger) {
+    this.ledger = ledger;
+    Collection<HeldMutation> writes = ledger.getHeldMutations();
     Map<Scope, String> lastKeys = new HashMap<>();
     writes.stream()
         .filter(held -> held.basis() == null)
         .sorted(ARRIVAL_ORDER)
         .forEach(held -> derivedBases.put(held.write().key(), deriveBasis(held, lastKeys)));
-    undecided = HashMap.newHashMap(writes.size());
+
     for (HeldMutation held : writes) {
       if (held.discard() == null) {
         String key = held.write().key();
-        undecided.put(key, held);
-        for (String dependency : listUnapplied(getBasis(key))) {
+
+        for (String dependency : listUnapplied(getBasis(held))) {
           dependents.computeIfAbsent(dependency, _ -> new ArrayList<>()).add(key);
         }
       }
     }
   }
 
-  Basis getBasis(String key) {
-    Basis basis = Objects.requireNonNull(undecided.get(key)).basis();
-    return Objects.requireNonNull(basis == null ? derivedBases.get(key) : basis);
+  Basis getBasis(HeldMutation held) {
+    Basis basis = held.basis();
+    return Objects.requireNonNull(basis == null ? derivedBases.get(held.write().key()) : basis);
   }
 
   /**
@@ -63,14 +66,14 @@ final class HeldGroups {
     Queue<HeldMutation> ready = new PriorityQueue<>(ARRIVAL_ORDER);
     while (!unvisited.isEmpty()) {
       String key = unvisited.remove();
-      if (undecided.containsKey(key) && !blockerCounts.containsKey(key)) {
+      if (isUndecided(key) && !blockerCounts.containsKey(key)) {
         List<String> blockers =
-            listUnapplied(getBasis(key)).stream().filter(undecided::containsKey).toList();
+            listUnapplied(getBasis(getWrite(key))).stream().filter(this::isUndecided).toList();
         blockerCounts.put(key, blockers.size());
         unvisited.addAll(blockers);
         unvisited.addAll(dependents.getOrDefault(key, List.of()));
         if (blockers.isEmpty()) {
-          ready.add(undecided.get(key));
+          ready.add(getWrite(key));
         }
       }
     }
@@ -81,12 +84,21 @@ final class HeldGroups {
       blockerCounts.remove(key);
       for (String dependent : dependents.getOrDefault(key, List.of())) {
         if (blockerCounts.merge(dependent, -1, Integer::sum) == 0) {
-          ready.add(undecided.get(dependent));
+          ready.add(getWrite(dependent));
         }
       }
     }
-    blockerCounts.keySet().stream().map(undecided::get).sorted(ARRIVAL_ORDER).forEach(ordered::add);
+    blockerCounts.keySet().stream().map(this::getWrite).sorted(ARRIVAL_ORDER).forEach(ordered::add);
     return ordered;
+  }
+
+  private boolean isUndecided(String key) {
+    HeldMutation held = ledger.findHeldMutation(key);
+    return held != null && held.discard() == null;
+  }
+
+  private HeldMutation getWrite(String key) {
+    return Objects.requireNonNull(ledger.findHeldMutation(key));
   }
 
   private static List<String> listUnapplied(Basis basis) {

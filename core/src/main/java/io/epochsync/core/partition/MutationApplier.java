@@ -1,5 +1,6 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
@@ -13,9 +14,11 @@ import io.epochsync.core.migration.LegacyReview;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.EncodedChange;
+import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -67,8 +70,17 @@ final class MutationApplier {
       } else if (write.getForm() == DecidedWrites.Form.CHANGE) {
         write.selectChange(change, copy.getVersion() + 1);
         outcomes.add(new WriteOutcome.Decided(writer.commitChange(copy, change, timeMillis)));
+        if (push.authority() instanceof Authority.LateNotes late) {
+          JournalEntry entry = change.decodeEntry();
+          auditLateNote(writer, late, copy, entry.key(), entry.operations());
+        }
       } else {
         DecidedWrites.Write decoded = write.decodeWrite();
+        if (push.authority() instanceof Authority.LateNotes late
+            && decoded.decision() instanceof Decision.Apply) {
+          auditLateNote(
+              writer, late, copy, decoded.mutation().key(), decoded.mutation().operations());
+        }
         outcomes.add(
             new WriteOutcome.Decided(
                 writer.storeDecision(copy, decoded.mutation(), decoded.decision(), timeMillis)));
@@ -190,6 +202,24 @@ final class MutationApplier {
             && WriteAccess.isPermitted(team, author, authority)
         ? new WriteOutcome.Forward(team.getName(), copy.getAssignment().home())
         : REROUTE;
+  }
+
+  private void auditLateNote(
+      HomeWriter writer,
+      Authority.LateNotes late,
+      PatientCopy copy,
+      String key,
+      Operations operations) {
+    partition
+        .getAuditLog()
+        .append(
+            AuditEvent.ofLateNote(
+                writer.author(),
+                late.team(),
+                copy.getPatient(),
+                key,
+                operations.listRecords(),
+                writer.timeMillis()));
   }
 
   private CommandResult finishPush(

@@ -1,5 +1,6 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
@@ -498,6 +499,11 @@ public final class Partition {
         changes.markDirty(getOrCreateTeam(TeamRef.getUnassigned(config.partition()).name()));
       }
       case Command.TruncateExport truncate -> exportLog.truncate(truncate.offset());
+      case Command.SetLateNotes(String team, boolean isEnabled, String actor) -> {
+        if (getOrCreateTeam(team).setAcceptsLateNotes(isEnabled)) {
+          auditLog.append(AuditEvent.ofLateNoteSetting(actor, team, isEnabled, timeMillis));
+        }
+      }
       case Command.Truncate truncate ->
           getOrCreateTeam(truncate.team()).getFeed().truncate(truncate.offset());
     }

@@ -52,7 +52,7 @@ public record ReleasePlan(
 
   /** Plans the groups of those {@code keys} that are held. It can miss. */
   public static ReleasePlan create(PatientImage image, List<String> keys, Hashes hashes) {
-    HeldGroups groups = new HeldGroups(image.getLedger().getHeldMutations());
+    HeldGroups groups = new HeldGroups(image.getLedger());
     return create(image, groups, groups.listGroups(keys), hashes);
   }
 
@@ -63,13 +63,13 @@ public record ReleasePlan(
     Set<String> sourceKeys = new TreeSet<>();
     for (HeldMutation held : writes) {
       records.addAll(held.operations().listRecords());
-      groups.getBasis(held.write().key()).sources().forEach(source -> sourceKeys.add(source.key()));
+      groups.getBasis(held).sources().forEach(source -> sourceKeys.add(source.key()));
     }
     image.loadKeys(sourceKeys);
     Planner planner = new Planner(image, new RecordDraft(image, records, hashes), hashes);
     Operations current = planner.draft.encodeRecords();
     List<Step> steps = new ArrayList<>();
-    writes.forEach(held -> steps.add(planner.planStep(held, groups.getBasis(held.write().key()))));
+    writes.forEach(held -> steps.add(planner.planStep(held, groups.getBasis(held))));
     return new ReleasePlan(steps, records, current, planner.draft.encodeRecords());
   }
 

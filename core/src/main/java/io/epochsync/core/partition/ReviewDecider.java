@@ -102,19 +102,18 @@ public final class ReviewDecider {
 
   /** Returns the totals after the steps. Before feature level 3, a discard kept nothing. */
   public HeldTotals countRemainingWrites(boolean keepsDiscarded) {
-    Map<String, HeldWrite> writes = new HashMap<>();
-    image
-        .getLedger()
-        .getHeldMutations()
-        .forEach(held -> writes.put(held.write().key(), held.write()));
-    for (ReviewStep step : steps) {
-      if (step instanceof ReviewStep.Discard && keepsDiscarded) {
-        writes.computeIfPresent(step.key(), (_, write) -> write.markDiscarded());
-      } else if (!(step instanceof ReviewStep.Refuse)) {
-        writes.remove(step.key());
+    Map<String, ReviewStep> stepsByKey = new HashMap<>();
+    steps.forEach(step -> stepsByKey.put(step.key(), step));
+    List<HeldWrite> writes = new ArrayList<>();
+    for (HeldMutation held : image.getLedger().getHeldMutations()) {
+      ReviewStep step = stepsByKey.get(held.write().key());
+      if (step == null || step instanceof ReviewStep.Refuse) {
+        writes.add(held.write());
+      } else if (step instanceof ReviewStep.Discard && keepsDiscarded) {
+        writes.add(held.write().markDiscarded());
       }
     }
-    return HeldTotals.of(writes.values());
+    return HeldTotals.of(writes);
   }
 
   /** Discards all of {@code keys}, or none if one is neither held nor discarded. */
@@ -191,7 +190,7 @@ public final class ReviewDecider {
 
   private void releaseGroups(Command.Review review, Hashes hashes) {
     boolean isCopy = review.action() == Command.Review.Action.COPY;
-    HeldGroups groups = new HeldGroups(image.getLedger().getHeldMutations());
+    HeldGroups groups = new HeldGroups(image.getLedger());
     List<HeldMutation> writes = groups.listGroups(review.keys());
     List<ReleasePlan.Step> plan = ReleasePlan.create(image, groups, writes, hashes).steps();
     Set<String> keys = new HashSet<>(review.keys());

@@ -36,6 +36,7 @@ final class WriteAccess {
           case Authority.AsMember _, Authority.AsAdministrator _, Authority.AsImporter _ -> true;
           case Authority.ViaMirror mirror -> copy.getAssignment().includesTeam(mirror.team());
           case Authority.Denied denied -> copy.getAssignment().epoch() == denied.assignmentEpoch();
+          case Authority.LateNotes late -> copy.getAssignment().epoch() == late.assignmentEpoch();
         };
   }
 }

@@ -12,6 +12,7 @@ import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.KeyOutcome;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.core.patient.SeenVersions;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.protocol.Dependency;
@@ -19,6 +20,8 @@ import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Reason;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +90,8 @@ public final class WriteRules {
       reason = Reason.KEY_EXPIRED;
     } else if (authority instanceof Authority.Denied denied) {
       reason = denied.reason();
+    } else if (authority instanceof Authority.LateNotes late && !isLateNote(late, view, mutation)) {
+      reason = Reason.ACCESS_REVOKED;
     } else if (!purgedRecords.isEmpty()) {
       reason = Reason.RECORD_PURGED;
     } else if (basis.isLost()) {
@@ -166,6 +171,25 @@ public final class WriteRules {
             && view.mayHaveExpired(keyMillis, writer.authorHash())
         ? dependency.version()
         : LOST_VERSION;
+  }
+
+  private static boolean isLateNote(Authority.LateNotes late, WriteView view, Mutation mutation) {
+    if (!late.keys().contains(mutation.key()) || !hasOnlyCreations(mutation)) {
+      return false;
+    }
+    PatientImage image = view.getImage();
+    List<String> records = mutation.operations().listRecords();
+    image.loadRecords(records);
+    return records.stream().allMatch(record -> image.getStatus(record) == RecordStatus.MISSING);
+  }
+
+  public static boolean hasOnlyCreations(Mutation mutation) {
+    for (OperationScanner scanner = mutation.operations().scan(); scanner.nextOperation(); ) {
+      if (scanner.getKind() != Operation.Kind.CREATE) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean hasLostBase(WriteView view, Mutation mutation) {

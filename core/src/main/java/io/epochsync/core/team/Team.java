@@ -49,6 +49,7 @@ public final class Team extends Persistent {
   private final Roster roster;
   private final LongSupplier appliedIndex;
   private long patientCount;
+  private boolean acceptsLateNotes;
   private long readEpoch;
   private long accessEpoch;
   private long membershipEpoch;
@@ -60,7 +61,11 @@ public final class Team extends Persistent {
   private long recentScanOffset = -1;
 
   private record Row(
-      String name, long accessEpoch, long membershipEpoch, @Nullable Long patientCount) {}
+      String name,
+      long accessEpoch,
+      long membershipEpoch,
+      @Nullable Long patientCount,
+      @Nullable Boolean acceptsLateNotes) {}
 
   public Team(String name, PatientStorage storage, BuildCache cache) {
     roster = new Roster(name, storage);
@@ -83,6 +88,7 @@ public final class Team extends Persistent {
           team.accessEpoch = row.accessEpoch;
           team.membershipEpoch = row.membershipEpoch;
           team.patientCount = Objects.requireNonNullElse(row.patientCount, 0L);
+          team.acceptsLateNotes = Objects.requireNonNullElse(row.acceptsLateNotes, false);
         });
     Table.MEMBER.loadRows(
         store, MEMBER_CODEC, member -> teams.apply(member.team()).indexMember(member));
@@ -121,6 +127,18 @@ public final class Team extends Persistent {
   /** Returns the epoch of the last grant. */
   public long getMembershipEpoch() {
     return membershipEpoch;
+  }
+
+  public boolean acceptsLateNotes() {
+    return acceptsLateNotes;
+  }
+
+  /** Returns whether that is a change. */
+  public boolean setAcceptsLateNotes(boolean isEnabled) {
+    boolean isChange = acceptsLateNotes != isEnabled;
+    acceptsLateNotes = isEnabled;
+    changes.markDirty(this);
+    return isChange;
   }
 
   public @Nullable Member findMember(String user) {
@@ -317,7 +335,7 @@ public final class Team extends Persistent {
     checkpoint.putRow(
         Table.TEAM.createKey(name),
         ROW_CODEC,
-        new Row(name, accessEpoch, membershipEpoch, patientCount));
+        new Row(name, accessEpoch, membershipEpoch, patientCount, acceptsLateNotes));
   }
 
   /** Appends a new removal, or one that is migrated from store format 1. */

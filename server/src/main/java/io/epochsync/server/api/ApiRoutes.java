@@ -25,6 +25,7 @@ public final class ApiRoutes {
                     workers)),
             new PatientRoutes(services.admin()).getRoutes(),
             heldRoutes.getRoutes(),
+            new LateNoteRoutes(services.admin()).getRoutes(),
             new ErasureRoutes(services).getRoutes(),
             new ExportRoutes(services.export()).getRoutes(),
             new ReportRoutes(services).getRoutes(),

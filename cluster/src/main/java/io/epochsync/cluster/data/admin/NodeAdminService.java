@@ -9,12 +9,15 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.maintenance.Retention;
+import io.epochsync.cluster.data.sync.LateNoteCheck;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
@@ -43,6 +46,32 @@ public final class NodeAdminService implements AdminService {
   @Override
   public CompletableFuture<Boolean> createTeam(AdminCall call, String team) {
     return runOnLoop(() -> keys.decideOnce(call, () -> createUnknownTeam(call, team)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> setLateNotes(AdminCall call, String team, boolean isEnabled) {
+    Command command = new Command.SetLateNotes(team, isEnabled, call.actor());
+    return runOnLoop(
+        () ->
+            context
+                .requireTeam(team)
+                .thenCompose(
+                    found ->
+                        keys.decideOnce(
+                            call,
+                            () ->
+                                readLateNoteSetting(found)
+                                    .thenCompose(
+                                        wasEnabled ->
+                                            context
+                                                .adminRouter
+                                                .executeCommand(call, found.partition(), command)
+                                                .thenApply(_ -> wasEnabled != isEnabled)))));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> readLateNotes(String team) {
+    return runOnLoop(() -> context.requireTeam(team).thenCompose(this::readLateNoteSetting));
   }
 
   @Override
@@ -162,6 +191,13 @@ public final class NodeAdminService implements AdminService {
               call.requireRemainingMillis(context.loop.getWallMillis());
               return context.view.createTeam(team).thenApply(_ -> true);
             });
+  }
+
+  private CompletableFuture<Boolean> readLateNoteSetting(TeamRef team) {
+    return context
+        .router
+        .callLeader(team.partition(), LateNoteCheck.READ_SETTING, team)
+        .thenApply(LateNoteCheck.Setting::isEnabled);
   }
 
   private CompletableFuture<Boolean> truncatePartitions(AdminCall call, long beforeMillis) {

@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -381,8 +382,7 @@ final class PushJob {
             ? listAdmissionTeams(queue)
             : Map.of();
     if (teams.isEmpty()) {
-      followRoute(queue, route);
-      return true;
+      return followCheckedRoute(queue, route, user);
     }
     List<PatientQueue> queues = List.of(queue);
     continueWith(
@@ -439,6 +439,31 @@ final class PushJob {
       }
     }
     return teams;
+  }
+
+  /** Returns false if the queue continues by itself, after asking a team about late notes. */
+  private boolean followCheckedRoute(PatientQueue queue, WriteRoute route, UserEntry user) {
+    CompletableFuture<WriteRoute> check =
+        LateNoteCheck.checkRoute(context, author, user, route, () -> listMutations(queue));
+    if (check == null) {
+      followRoute(queue, route);
+      return true;
+    }
+    List<PatientQueue> queues = List.of(queue);
+    continueWith(
+        queues,
+        check,
+        checked -> {
+          followRoute(queue, checked);
+          dispatch(queues);
+        });
+    return false;
+  }
+
+  private List<Mutation> listMutations(PatientQueue queue) {
+    return IntStream.iterate(queue.headIndex, index -> index >= 0, index -> nextIndexes[index])
+        .mapToObj(mutations::get)
+        .toList();
   }
 
   private void followRoute(PatientQueue queue, WriteRoute route) {
