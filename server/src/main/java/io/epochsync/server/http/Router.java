@@ -1,5 +1,6 @@
 package io.epochsync.server.http;
 
+import java.util.HashMap;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.server.json.Parameters;
@@ -13,6 +14,11 @@ import java.util.stream.Collectors;
 public final class Router {
   private final List<Route> routes;
 
+  /** The matches of the URIs without a parameter or a query. */
+  private final Map<Target, Match> constantMatches = new HashMap<>();
+
+  private record Target(String method, String uri) {}
+
   /** A route with the decoded path segments and query of one request. */
   public record Match(Route route, List<String> segments, Map<String, List<String>> query) {
     String getPathParameter(String name) {
@@ -23,11 +29,22 @@ public final class Router {
   /** The first matching element of {@code routes} wins. */
   public Router(List<Route> routes) {
     this.routes = List.copyOf(routes);
+    for (Route route : routes) {
+      String uri = String.join("/", route.segments());
+      if (!uri.contains("{")) {
+        constantMatches.put(new Target(route.method(), uri), searchRoutes(route.method(), uri));
+      }
+    }
   }
 
   /** Returns the match, or throws {@link ApiException}. HEAD matches the routes of GET. */
   public Match findRoute(String requestMethod, String uri) {
     String method = requestMethod.equals("HEAD") ? "GET" : requestMethod;
+    Match match = constantMatches.get(new Target(method, uri));
+    return match == null ? searchRoutes(method, uri) : match;
+  }
+
+  private Match searchRoutes(String method, String uri) {
     QueryStringDecoder decoder = new QueryStringDecoder(uri);
     String[] path = decoder.rawPath().split("/", -1);
     for (Route route : routes) {

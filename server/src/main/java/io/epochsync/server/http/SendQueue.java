@@ -1,5 +1,7 @@
 package io.epochsync.server.http;
 
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
@@ -29,6 +31,9 @@ final class SendQueue {
   private static final int SND_WND_OFFSET = 228;
   private static final int TCP_CA_RECOVERY = 3;
 
+  /** Each thread reuses one, because an arena and its accessors cost more than the system call. */
+  private static final ThreadLocal<CallBuffer> BUFFER = ThreadLocal.withInitial(CallBuffer::new);
+
   @SuppressWarnings("restricted")
   private static final MethodHandle IOCTL =
       Linker.nativeLinker()
@@ -38,7 +43,7 @@ final class SendQueue {
                   ValueLayout.JAVA_INT,
                   ValueLayout.JAVA_INT,
                   ValueLayout.JAVA_LONG,
-                  ValueLayout.ADDRESS),
+                  ValueLayout.JAVA_LONG),
               Linker.Option.firstVariadicArg(2));
 
   @SuppressWarnings("restricted")
@@ -51,8 +56,8 @@ final class SendQueue {
                   ValueLayout.JAVA_INT,
                   ValueLayout.JAVA_INT,
                   ValueLayout.JAVA_INT,
-                  ValueLayout.ADDRESS,
-                  ValueLayout.ADDRESS));
+                  ValueLayout.JAVA_LONG,
+                  ValueLayout.JAVA_LONG));
 
   /**
    * Fields of Linux's {@code tcp_info}.
@@ -74,6 +79,13 @@ final class SendQueue {
     }
   }
 
+  /** Native memory for a {@code tcp_info} and then an {@code int}. */
+  private static final class CallBuffer {
+    final ByteBuffer bytes =
+        ByteBuffer.allocateDirect(TCP_INFO_BYTES + Integer.BYTES).order(ByteOrder.nativeOrder());
+    final long address = MemorySegment.ofBuffer(bytes).address();
+  }
+
   private SendQueue() {}
 
   /** Returns the state of the socket's transmission, or null if it cannot be inspected. */
@@ -82,21 +94,23 @@ final class SendQueue {
   }
 
   static @Nullable Flight findFlight(FileDescriptor socket) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment info = arena.allocate(TCP_INFO_BYTES, Long.BYTES);
-      MemorySegment length = arena.allocateFrom(ValueLayout.JAVA_INT, TCP_INFO_BYTES);
-      return (int) GETSOCKOPT.invokeExact(socket.intValue(), IPPROTO_TCP, TCP_INFO, info, length)
+    CallBuffer buffer = BUFFER.get();
+    ByteBuffer info = buffer.bytes;
+    // An old kernel leaves the last field as it is.
+    info.putInt(SND_WND_OFFSET, 0).putInt(TCP_INFO_BYTES, TCP_INFO_BYTES);
+    try {
+      return (int) GETSOCKOPT.invokeExact(socket.intValue(), IPPROTO_TCP, TCP_INFO, buffer.address, buffer.address + TCP_INFO_BYTES)
               != 0
           ? null
           : new Flight(
-              info.get(ValueLayout.JAVA_INT, UNACKED_OFFSET),
-              info.get(ValueLayout.JAVA_LONG, BYTES_ACKED_OFFSET),
-              info.get(ValueLayout.JAVA_INT, NOTSENT_BYTES_OFFSET),
-              info.get(ValueLayout.JAVA_INT, MIN_RTT_OFFSET),
-              info.get(ValueLayout.JAVA_INT, SND_WND_OFFSET),
-              info.get(ValueLayout.JAVA_INT, SND_CWND_OFFSET),
-              info.get(ValueLayout.JAVA_INT, SND_MSS_OFFSET),
-              info.get(ValueLayout.JAVA_BYTE, CA_STATE_OFFSET) >= TCP_CA_RECOVERY);
+              info.getInt(UNACKED_OFFSET),
+              info.getLong(BYTES_ACKED_OFFSET),
+              info.getInt(NOTSENT_BYTES_OFFSET),
+              info.getInt(MIN_RTT_OFFSET),
+              info.getInt(SND_WND_OFFSET),
+              info.getInt(SND_CWND_OFFSET),
+              info.getInt(SND_MSS_OFFSET),
+              info.get(CA_STATE_OFFSET) >= TCP_CA_RECOVERY);
     } catch (Throwable error) {
       throw new IllegalStateException("cannot call getsockopt(TCP_INFO)", error);
     }
@@ -108,10 +122,10 @@ final class SendQueue {
 
   /** Returns the number of bytes that the kernel has accepted and the peer has not acknowledged. */
   static int getUnacknowledgedBytes(FileDescriptor socket) throws IOException {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment byteCount = arena.allocate(ValueLayout.JAVA_INT);
-      if ((int) IOCTL.invokeExact(socket.intValue(), SIOCOUTQ, byteCount) == 0) {
-        return byteCount.get(ValueLayout.JAVA_INT, 0);
+    CallBuffer buffer = BUFFER.get();
+    try {
+      if ((int) IOCTL.invokeExact(socket.intValue(), SIOCOUTQ, buffer.address) == 0) {
+        return buffer.bytes.getInt(0);
       }
     } catch (Throwable error) {
       throw new IOException("cannot call ioctl(SIOCOUTQ)", error);
