@@ -12,6 +12,7 @@ import io.epochsync.consensus.netty.NettyEventLoop;
 import io.epochsync.consensus.netty.NettyNetwork;
 import io.epochsync.consensus.netty.PeerProbe;
 import io.epochsync.consensus.netty.PeerTls;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.FileDisk;
 import io.epochsync.server.api.ApiRoutes;
 import io.epochsync.server.api.Services;
@@ -130,7 +131,7 @@ public final class Node implements AutoCloseable {
       clusterNode.declareRestore(config.cluster().restoreName());
     }
     addResource(new ClusterMetrics(registry, clusterNode));
-    startHttpServer(clusterNode, authenticator, tls, memory);
+    startHttpServer(clusterNode, authenticator, tls, memory, runtime.getMainLoop());
     addResource(() -> clusterNode.stop().get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     LOGGER.info(
         "node {} serves clients at {} and peers at {}",
@@ -214,11 +215,12 @@ public final class Node implements AutoCloseable {
       ClusterNode clusterNode,
       Authenticator authenticator,
       @Nullable TlsContexts tls,
-      MemoryPool memory)
+      MemoryPool memory,
+      EventLoop loop)
       throws IOException {
     ExecutorService workers =
         Executors.newFixedThreadPool(
-            config.threads().getHttpCount(),
+            config.threads().getWorkerCount(),
             new DefaultThreadFactory("http-worker", true, Thread.MIN_PRIORITY));
     addResource(workers::shutdownNow);
     Services services =
@@ -237,6 +239,7 @@ public final class Node implements AutoCloseable {
             registry,
             workers,
             memory,
+            () -> 2 * loop.getBatchingMillis(),
             clusterNode::getClientUrls,
             clusterNode::findOpenHistoryId);
     addResource(

@@ -69,7 +69,7 @@ public interface EventLoop {
 
   /**
    * Returns how long a message or a log record may wait to share a system call with later ones. It
-   * is 0 unless the node is busy. Call it on the loop.
+   * is 0 unless the node is busy. Any thread may call it.
    */
   default long getBatchingMillis() {
     return 0;

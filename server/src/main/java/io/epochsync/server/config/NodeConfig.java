@@ -338,8 +338,8 @@ public record NodeConfig(
     }
 
     public int getHttpCount() {
-      // The state thread needs a core of its own.
-      return resolveCount(http, Runtime.getRuntime().availableProcessors() - 1);
+      // More threads get smaller batches, which cost more for each request.
+      return resolveCount(http, Runtime.getRuntime().availableProcessors() / 2);
     }
 
     /**

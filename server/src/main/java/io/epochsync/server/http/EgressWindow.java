@@ -55,6 +55,10 @@ final class EgressWindow {
     }
   }
 
+  boolean hasWaitingWrites() {
+    return !waitingWrites.isEmpty();
+  }
+
   long getFreeBytes() {
     return WINDOW_BYTES - queuedBytes;
   }

@@ -1,7 +1,5 @@
 package io.epochsync.server.http;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.MemoryPool;
 import io.epochsync.server.auth.Authenticator;
@@ -16,23 +14,23 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +52,6 @@ public final class HttpServer implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("pause-detector", true));
 
   private final long connectionLimit;
-  private final Map<EventExecutor, IoThread> threads = new HashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
 
   /**
@@ -62,6 +59,7 @@ public final class HttpServer implements AutoCloseable {
    *
    * @param tlsContext read for each new connection; null for plain HTTP
    * @param workers runs the parsing and encoding that would stall an I/O thread
+   * @param maxPollIntervalMillis how long an I/O thread may wait to batch its events
    * @param nodeUrls the base URLs of the cluster's nodes; read on the I/O threads
    * @param historyId the ID of the cluster's history, or null while it is closed; read on the I/O
    *     threads
@@ -72,6 +70,7 @@ public final class HttpServer implements AutoCloseable {
       MeterRegistry registry,
       Executor workers,
       MemoryPool memory,
+      LongSupplier maxPollIntervalMillis,
       Supplier<List<String>> nodeUrls,
       Supplier<@Nullable String> historyId) {}
 
@@ -106,13 +105,21 @@ public final class HttpServer implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory("http", IO_THREAD_PRIORITY),
-            EpollIoHandler.newFactory());
-    for (EventExecutor loop : eventLoops) {
-      IoThread thread =
-          new IoThread(loop, memory.getGrantedBytes(MemoryGrant.RESPONSES) / threadCount);
-      threads.put(loop, thread);
-      memory.trackUsage(MemoryGrant.RESPONSES, thread::getResponseBytes);
-    }
+            EpollIoHandler.newFactory()) {
+          @Override
+          protected IoEventLoop newChild(
+              Executor executor, IoHandlerFactory handlers, Object... arguments) {
+            PacedEventLoop loop =
+                new PacedEventLoop(
+                    this,
+                    executor,
+                    handlers,
+                    memory.getGrantedBytes(MemoryGrant.RESPONSES) / threadCount,
+                    dependencies.maxPollIntervalMillis());
+            memory.trackUsage(MemoryGrant.RESPONSES, loop.thread::getResponseBytes);
+            return loop;
+          }
+        };
     Gauge.builder("epochsync.http.connections", connectionCount::get).register(registry);
     Gauge.builder("epochsync.http.request.memory.bytes", admission::getReservedBytes)
         .register(registry);
@@ -157,7 +164,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void initializeConnection(Channel channel) {
-    IoThread thread = requireNonNull(threads.get(channel.eventLoop()));
+    IoThread thread = ((PacedEventLoop) channel.eventLoop()).thread;
     SocketWriter socket = new SocketWriter();
     HttpConnection connection = new HttpConnection(channel, socket, thread, context);
     channel.pipeline().addLast(socket);

@@ -71,6 +71,10 @@ final class IoThread {
         : Math.max(MIN_SLICE_BYTES, (int) (DEFAULT_SLICE_BYTES * 2 * freeFraction));
   }
 
+  boolean hasBulkWork() {
+    return isBulkRunScheduled || egress.hasWaitingWrites();
+  }
+
   void addSliceBytes(int difference) {
     sliceBytes += difference;
   }

@@ -1,17 +1,16 @@
 package io.epochsync.server.http;
 
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects the kernel's send queue of a TCP socket. */
@@ -99,7 +98,13 @@ final class SendQueue {
     // An old kernel leaves the last field as it is.
     info.putInt(SND_WND_OFFSET, 0).putInt(TCP_INFO_BYTES, TCP_INFO_BYTES);
     try {
-      return (int) GETSOCKOPT.invokeExact(socket.intValue(), IPPROTO_TCP, TCP_INFO, buffer.address, buffer.address + TCP_INFO_BYTES)
+      return (int)
+                  GETSOCKOPT.invokeExact(
+                      socket.intValue(),
+                      IPPROTO_TCP,
+                      TCP_INFO,
+                      buffer.address,
+                      buffer.address + TCP_INFO_BYTES)
               != 0
           ? null
           : new Flight(

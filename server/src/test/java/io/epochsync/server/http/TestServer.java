@@ -83,6 +83,7 @@ final class TestServer implements AutoCloseable {
                 registry,
                 workers,
                 config.limits().createMemoryPool(1L << 30, 16L << 30),
+                () -> 1,
                 () -> List.of("https://Node-1.example:443"),
                 () -> "0"));
     address = server.listen(config.client().listen());
