@@ -411,6 +411,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/teamFilter"
         - $ref: "#/components/parameters/patientFilter"
+        - $ref: "#/components/parameters/heldSearch"
         - $ref: "#/components/parameters/heldStatus"
         - $ref: "#/components/parameters/heldReason"
         - $ref: "#/components/parameters/userFilter"
@@ -822,6 +823,7 @@ components:
     teamFilter: {name: team, in: query, schema: {$ref: "#/components/schemas/Id"}}
     patientFilter: {name: patient, in: query, schema: {$ref: "#/components/schemas/Id"}}
     heldStatus: {name: status, in: query, schema: {enum: [held, discarded], default: held}}
+    heldSearch: {name: search, in: query, description: A part of the patient ID in any letter case., schema: {type: string}}
     heldReason: {name: reason, in: query, schema: {type: string}}
     userFilter: {name: user, in: query, schema: {$ref: "#/components/schemas/Id"}}
     since: {name: since, in: query, schema: {$ref: "#/components/schemas/Time"}}
@@ -1151,8 +1153,9 @@ components:
         held: {type: array, items: {$ref: "#/components/schemas/HeldWrite"}}
     TeamQueues:
       type: object
-      required: [teams]
+      required: [teams, total]
       properties:
+        total: {type: integer, format: int64}
         teams: {type: array, items: {$ref: "#/components/schemas/TeamQueue"}}
     TeamQueue:
       type: object
@@ -1307,8 +1310,9 @@ components:
         status: {enum: [fenced]}
     PurgeList:
       type: object
-      required: [purges, next]
+      required: [purges, next, total]
       properties:
+        total: {type: integer, format: int64}
         purges: {type: array, items: {$ref: "#/components/schemas/Purge"}}
         next: {type: [string, "null"]}
     Purge:

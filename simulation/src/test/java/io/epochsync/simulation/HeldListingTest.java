@@ -43,7 +43,10 @@ final class HeldListingTest {
                 process
                     .getHeldWriteService()
                     .listHeldWrites(
-                        new HeldWriteService.Filter(null, "p1", false, null, null), null, 10))
+                        new HeldWriteService.Filter(null, "p1", null, false, null, null),
+                        null,
+                        null,
+                        10))
         .thenApply(page -> page.items().stream().map(HeldWriteService.HeldSummary::key).toList());
   }
 }

@@ -174,7 +174,10 @@ final class Simulator {
                   process
                       .getHeldWriteService()
                       .listHeldWrites(
-                          new HeldWriteService.Filter(null, null, false, null, null), after, 100));
+                          new HeldWriteService.Filter(null, null, null, false, null, null),
+                          null,
+                          after,
+                          100));
       writes.addAll(page.items());
       next = page.next();
     } while (next != null);

@@ -49,8 +49,19 @@ public interface AdminService {
   /** A purge, the nodes that have not erased it, and the devices that have not confirmed it. */
   record PurgeStatus(Purge purge, List<Integer> pendingReplicas, List<DeviceSync> pendingDevices) {}
 
-  /** Part of a list. {@code next} is the {@code after} of the next part, or null at the end. */
-  record Listing<T>(List<T> items, @Nullable String next) {
+  /**
+   * Part of a list. {@code next} is the {@code after} of the next part, or null at the end. {@code
+   * total} is the size of the whole list, if it is known.
+   */
+  record Listing<T>(List<T> items, @Nullable String next, @Nullable Long total) {
+    public Listing(List<T> items, @Nullable String next) {
+      this(items, next, null);
+    }
+
+    public Listing<T> withTotal(long count) {
+      return new Listing<>(items, next, count);
+    }
+
     /** Returns the first {@code limit} of {@code sorted}, which has more if the list goes on. */
     public static <T> Listing<T> cut(List<T> sorted, int limit, Function<T, String> position) {
       return sorted.size() <= limit

@@ -48,16 +48,27 @@ public interface HeldWriteService {
     record Incomplete(List<String> missingKeys) implements ReleaseResult {}
   }
 
-  /** Selects the held or the discarded writes that match each component that is not null. */
+  /**
+   * Selects the held or the discarded writes that match each component that is not null.
+   *
+   * @param search a part of the patient ID, in any letter case
+   */
   record Filter(
       @Nullable String team,
       @Nullable String patient,
+      @Nullable String search,
       boolean isDiscarded,
       MutationResult.@Nullable Reason reason,
       @Nullable String user) {}
 
   /** The number of held writes that {@code team} reviews, and when the oldest arrived. */
   record TeamQueue(String team, long count, long oldestHeldAtMillis) {}
+
+  /**
+   * The queues that are not empty, in order of team, and the {@code total} number of writes, each
+   * counted once.
+   */
+  record QueueSummary(List<TeamQueue> queues, long total) {}
 
   /**
    * What a tablet may know of a held write.
@@ -69,12 +80,14 @@ public interface HeldWriteService {
   /** The oldest held writes of a patient, of which there are {@code count} in all. */
   record AwaitingList(List<AwaitingWrite> writes, int count) {}
 
-  /** Lists writes by patient, and then in order of arrival. */
+  /**
+   * Lists writes by patient, and then in order of arrival. With {@code reviewerTeams}, {@code
+   * filter} needs one of them or a patient.
+   */
   CompletableFuture<Listing<HeldSummary>> listHeldWrites(
-      Filter filter, @Nullable String after, int limit);
+      Filter filter, @Nullable List<String> reviewerTeams, @Nullable String after, int limit);
 
-  /** Returns the queues that are not empty, in order of team. */
-  CompletableFuture<List<TeamQueue>> countHeldWrites(@Nullable List<String> reviewerTeams);
+  CompletableFuture<QueueSummary> countHeldWrites(@Nullable List<String> reviewerTeams);
 
   /** Sends a {@link GatedResponse.HeldWrite} to {@code channel}, or fails it. */
   void readHeldWrite(

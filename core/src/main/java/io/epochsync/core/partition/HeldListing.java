@@ -31,22 +31,30 @@ public final class HeldListing {
   private final PagedMap<TeamRow, RowValue<TeamRow>> teamRows;
 
   /**
-   * A listed patient.
+   * A patient whose held writes {@code teams} review.
    *
    * @param handoffId the handoff that has evicted the copy from the team {@code home}, or null
    */
-  public record Entry(String patient, String home, @Nullable Long handoffId, HeldTotals totals) {}
+  public record Entry(
+      String patient,
+      String home,
+      List<String> teams,
+      @Nullable Long handoffId,
+      HeldTotals totals) {}
 
   /** An entry in the queue of {@code team}. */
-  public record TeamRow(String team, Entry entry) {
+  private record TeamRow(String team, Entry entry) {
     RowValue<TeamRow> toValue() {
       return new RowValue<>(createTeamKey(team, entry.patient), this);
     }
   }
 
-  /** Release 0.2.0 stored neither {@code teams} nor {@code entry}. */
-  private record Row(
-      String patient, String home, @Nullable List<String> teams, @Nullable Entry entry) {
+  /** Release 0.2.0 stored no {@code entry}. */
+  private record Row(String patient, String home, @Nullable Entry entry) {
+    List<String> listTeams() {
+      return entry == null ? List.of() : entry.teams;
+    }
+
     RowValue<Row> toValue() {
       return new RowValue<>(patient, this);
     }
@@ -65,14 +73,9 @@ public final class HeldListing {
     if (team == null) {
       return streamFrom(rows, firstPatient).map(row -> Objects.requireNonNull(row.entry));
     }
-    return streamTeamRowsFrom(team, firstPatient)
+    return streamFrom(teamRows, createTeamKey(team, firstPatient))
         .takeWhile(row -> row.team.equals(team))
         .map(TeamRow::entry);
-  }
-
-  /** Returns the rows by team and then by patient. */
-  public Stream<TeamRow> streamTeamRowsFrom(String firstTeam, String firstPatient) {
-    return streamFrom(teamRows, createTeamKey(firstTeam, firstPatient));
   }
 
   public PatientCopy getCopy(Entry entry) {
@@ -106,7 +109,7 @@ public final class HeldListing {
 
   void prefetchRows(String patient, Prefetch prefetch) {
     Row row = partition.store.attempt(prefetch, () -> findRow(patient));
-    prefetchTeamRows(patient, row == null ? null : row.teams, prefetch);
+    prefetchTeamRows(patient, row == null ? null : row.listTeams(), prefetch);
   }
 
   void load(Store store) {
@@ -141,9 +144,7 @@ public final class HeldListing {
     } else {
       putCopy(
           home,
-          assignment.home().isUnassigned()
-              ? Objects.requireNonNull(row.teams)
-              : assignment.getTeamNames(),
+          assignment.home().isUnassigned() ? row.listTeams() : assignment.getTeamNames(),
           isEvicted ? plan.id() : null);
     }
   }
@@ -164,17 +165,18 @@ public final class HeldListing {
 
   private void putCopy(PatientCopy copy, List<String> teams, @Nullable Long handoffId) {
     Entry entry =
-        new Entry(copy.getPatient(), copy.getAdmission().team(), handoffId, copy.getHeldTotals());
+        new Entry(
+            copy.getPatient(), copy.getAdmission().team(), teams, handoffId, copy.getHeldTotals());
     Row previous = findRow(entry.patient);
-    if (previous != null && previous.teams != null) {
-      removeTeamRows(entry.patient, Lists.subtract(previous.teams, teams));
+    if (previous != null) {
+      removeTeamRows(entry.patient, Lists.subtract(previous.listTeams(), teams));
     }
-    rows.put(new Row(entry.patient, entry.home, teams, entry).toValue());
+    rows.put(new Row(entry.patient, entry.home, entry).toValue());
     teams.forEach(team -> teamRows.put(new TeamRow(team, entry).toValue()));
   }
 
   private void removeRow(Row row) {
-    removeTeamRows(row.patient, Objects.requireNonNull(row.teams));
+    removeTeamRows(row.patient, row.listTeams());
     rows.remove(row.patient);
   }
 

@@ -42,7 +42,7 @@ final class HeldRoutes {
     List<Route> routes = new ArrayList<>(getDecisionRoutes());
     routes.add(
         Route.create(
-            "GET /v1/admin/held?team&patient&status&reason&user&after&limit",
+            "GET /v1/admin/held?team&patient&search&status&reason&user&after&limit",
             this::listHeldWrites,
             Permission.READ,
             Permission.REVIEW));
@@ -101,23 +101,21 @@ final class HeldRoutes {
     if (!status.equals("held") && !status.equals("discarded")) {
       throw new ApiException(ErrorCode.INVALID_REQUEST, "status must be held or discarded");
     }
-    String team = request.findQueryIdentifier("team");
-    List<String> reviewerTeams = findReviewerTeams(request, Permission.READ);
-    if (reviewerTeams != null && (team == null || !reviewerTeams.contains(team))) {
-      throw new ApiException(
-          ErrorCode.FORBIDDEN,
-          "team must be one that the token reviews: " + String.join(", ", reviewerTeams));
-    }
     var filter =
         new HeldWriteService.Filter(
-            team,
+            request.findQueryIdentifier("team"),
             request.findQueryIdentifier("patient"),
+            request.findQuery("search"),
             status.equals("discarded"),
             parseReason(request.findQuery("reason")),
             request.findQueryIdentifier("user"));
     return service
         .get()
-        .listHeldWrites(filter, request.findQuery("after"), request.getLimit())
+        .listHeldWrites(
+            filter,
+            findReviewerTeams(request, Permission.READ),
+            request.findQuery("after"),
+            request.getLimit())
         .thenApply(
             listing -> Response.createListing("held", listing, HeldDocuments::describeWrite));
   }

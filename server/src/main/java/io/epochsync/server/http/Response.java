@@ -1,5 +1,6 @@
 package io.epochsync.server.http;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.protocol.ApiException;
@@ -31,11 +32,14 @@ public record Response(int status, String contentType, String headers, Supplier<
   public static <T> Response createListing(
       String name, AdminService.Listing<T> listing, Function<T, ?> describeItem) {
     return createJson(
-        () ->
-            Documents.encode(
-                Documents.createObject()
-                    .putPOJO(name, listing.items().stream().map(describeItem).toList())
-                    .put("next", listing.next())));
+        () -> {
+          ObjectNode document =
+              Documents.createObject()
+                  .putPOJO(name, listing.items().stream().map(describeItem).toList())
+                  .put("next", listing.next());
+          return Documents.encode(
+              listing.total() == null ? document : document.put("total", listing.total()));
+        });
   }
 
   Response withHeader(String name, String value) {

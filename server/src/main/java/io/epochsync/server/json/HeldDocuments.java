@@ -17,7 +17,6 @@ import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -42,16 +41,18 @@ public final class HeldDocuments {
         : description.put("admissionTeam", summary.admissionTeam());
   }
 
-  public static byte[] encodeQueues(List<HeldWriteService.TeamQueue> queues) {
-    ObjectNode document = Documents.createObject();
+  public static byte[] encodeQueues(HeldWriteService.QueueSummary summary) {
+    ObjectNode document = Documents.createObject().put("total", summary.total());
     ArrayNode teams = document.putArray("teams");
-    queues.forEach(
-        queue ->
-            teams
-                .addObject()
-                .put("team", queue.team())
-                .put("count", queue.count())
-                .put("oldestHeldAt", Documents.formatTime(queue.oldestHeldAtMillis())));
+    summary
+        .queues()
+        .forEach(
+            queue ->
+                teams
+                    .addObject()
+                    .put("team", queue.team())
+                    .put("count", queue.count())
+                    .put("oldestHeldAt", Documents.formatTime(queue.oldestHeldAtMillis())));
     return Documents.encode(document);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -37,7 +38,9 @@ class TeamReviewTest {
         .containsExactly(own.id);
     assertThat(listKeys("team=" + own.id, token)).containsExactly("k");
     assertThat(listKeys("team=" + own.id + "&patient=" + other.id, token)).isEmpty();
-    for (String query : List.of("", "?team=" + other.id, "?patient=" + other.id)) {
+    assertThat(listKeys("patient=" + own.id, token)).containsExactly("k");
+    assertThat(listKeys("patient=" + other.id, token)).isEmpty();
+    for (String query : List.of("", "?team=" + other.id, "?search=" + other.id)) {
       assertThat(node.sendRequest("GET /v1/admin/held" + query, "", token).statusCode())
           .isEqualTo(403);
     }
@@ -83,11 +86,30 @@ class TeamReviewTest {
     assertThat(queue.get("count").asInt()).isEqualTo(2);
     assertThat(queue.get("oldestHeldAt"))
         .isEqualTo(patient.callAsAdmin("GET", "/held/k", "").get("heldAt"));
+    assertThat(
+            listKeys(team + "&search=" + patient.id.substring(3).toUpperCase(Locale.ROOT), token))
+        .containsExactly("k", "missing");
+    assertThat(listKeys(team + "&search=x", token)).isEmpty();
     assertThat(listKeys(team + "&reason=conflict", token)).containsExactly("k");
     assertThat(listKeys(team + "&user=" + patient.id + "-colleague", token))
         .containsExactly("missing");
     assertThat(node.sendRequest("GET /v1/admin/held?reason=purged&" + team, "", token).body())
         .contains("reason must be one of");
+  }
+
+  @Test
+  void sharedPatientCountsInEachTeamAndOnceInTheTotal() throws Exception {
+    TestPatient patient = createConflict();
+    TestPatient other = createConflict();
+    patient.callAsAdmin("PUT", "/teams", "{'teams':['%s','%s']}".formatted(patient.id, other.id));
+
+    JsonNode summary =
+        node.callSuccessfully(
+            "GET /v1/admin/held/teams",
+            "",
+            node.createAdminToken("review:" + patient.id + " review:" + other.id));
+    assertThat(summary.findValuesAsText("count")).containsExactlyInAnyOrder("1", "2");
+    assertThat(summary.get("total").asInt()).isEqualTo(2);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.HeldWriteService.QueueSummary;
 import io.epochsync.cluster.api.HeldWriteService.TeamQueue;
 import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.routing.PartitionCall;
@@ -10,6 +11,7 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.partition.HeldListing;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.HeldTotals;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,36 +25,36 @@ public final class HeldWriteCounts {
       PartitionCall.createQuery(
           RpcTypes.COUNT_HELD_WRITES, Query.class, Answer.class, HeldWriteCounts::countInPartition);
 
-  /** Bounds one step of the state thread. */
-  private static final int MAX_VISITED_ROWS = 4096;
-
   private final DataContext context;
   private final Map<String, TeamQueue> queuesByTeam = new TreeMap<>();
 
-  /**
-   * Starts at {@code firstPatient} of {@code firstTeam}, and ends with that team if {@code
-   * isOneTeam}.
-   */
-  record Query(String firstTeam, String firstPatient, boolean isOneTeam) {}
+  private long total;
 
-  record Answer(List<TeamQueue> queues, @Nullable Query next) {}
+  /**
+   * Counts the patients of {@code team}, or all if that is null, from {@code firstPatient} on.
+   *
+   * @param reviewerTeams a patient is counted only under the first of these that it has
+   */
+  record Query(@Nullable String team, @Nullable List<String> reviewerTeams, String firstPatient) {}
+
+  record Answer(QueueSummary summary, @Nullable String nextPatient) {}
 
   HeldWriteCounts(DataContext context) {
     this.context = context;
   }
 
-  /** Returns the queues of {@code teams}, or of all teams if that is null. */
-  CompletableFuture<List<TeamQueue>> countWrites(@Nullable List<String> teams) {
+  /** Returns the queues of {@code reviewerTeams}, or of all teams if that is null. */
+  CompletableFuture<QueueSummary> countWrites(@Nullable List<String> reviewerTeams) {
     List<Query> queries =
-        teams == null
-            ? List.of(new Query("", "", false))
-            : teams.stream().map(team -> new Query(team, "", true)).toList();
+        reviewerTeams == null
+            ? List.of(new Query(null, null, ""))
+            : reviewerTeams.stream().map(team -> new Query(team, reviewerTeams, "")).toList();
     List<Integer> partitions =
         IntStream.range(0, context.view.getPartitionCount()).boxed().toList();
     return Futures.callAll(
             queries,
             query -> Futures.callAll(partitions, partition -> addPartition(partition, query)))
-        .thenApply(_ -> List.copyOf(queuesByTeam.values()));
+        .thenApply(_ -> new QueueSummary(List.copyOf(queuesByTeam.values()), total));
   }
 
   private CompletableFuture<Answer> addPartition(int partition, Query query) {
@@ -61,35 +63,41 @@ public final class HeldWriteCounts {
         .callLeader(partition, COUNT, query)
         .thenCompose(
             answer -> {
-              answer.queues.forEach(queue -> addQueue(queuesByTeam, queue));
-              return answer.next == null
+              answer.summary.queues().forEach(queue -> addQueue(queuesByTeam, queue));
+              total += answer.summary.total();
+              return answer.nextPatient == null
                   ? completedFuture(answer)
-                  : addPartition(partition, answer.next);
+                  : addPartition(
+                      partition, new Query(query.team, query.reviewerTeams, answer.nextPatient));
             });
   }
 
   private static Answer countInPartition(Partition state, Query query) {
-    List<HeldListing.TeamRow> rows =
-        state
-            .getHeldListing()
-            .streamTeamRowsFrom(query.firstTeam, query.firstPatient)
-            .takeWhile(row -> !query.isOneTeam || row.team().equals(query.firstTeam))
-            .limit(MAX_VISITED_ROWS + 1)
-            .toList();
+    Iterator<HeldListing.Entry> entries =
+        state.getHeldListing().streamEntriesFrom(query.team, query.firstPatient).iterator();
     Map<String, TeamQueue> queues = new TreeMap<>();
-    for (HeldListing.TeamRow row : rows.subList(0, Math.min(rows.size(), MAX_VISITED_ROWS))) {
-      HeldTotals totals = row.entry().totals();
-      if (totals.hasWrites(false)) {
-        addQueue(
-            queues,
-            new TeamQueue(row.team(), totals.getUndecidedCount(), totals.firstHeldAtMillis()));
+    long total = 0;
+    for (int count = 0;
+        count < HeldWriteListing.MAX_VISITED_ENTRIES && entries.hasNext();
+        count++) {
+      HeldListing.Entry entry = entries.next();
+      HeldTotals totals = entry.totals();
+      List<String> teams =
+          query.reviewerTeams == null
+              ? entry.teams()
+              : query.reviewerTeams.stream().filter(entry.teams()::contains).toList();
+      if (totals.hasWrites(false) && (query.team == null || query.team.equals(teams.getFirst()))) {
+        total += totals.getUndecidedCount();
+        teams.forEach(
+            team ->
+                addQueue(
+                    queues,
+                    new TeamQueue(team, totals.getUndecidedCount(), totals.firstHeldAtMillis())));
       }
     }
     return new Answer(
-        List.copyOf(queues.values()),
-        rows.size() > MAX_VISITED_ROWS
-            ? new Query(rows.getLast().team(), rows.getLast().entry().patient(), query.isOneTeam)
-            : null);
+        new QueueSummary(List.copyOf(queues.values()), total),
+        entries.hasNext() ? entries.next().patient() : null);
   }
 
   private static void addQueue(Map<String, TeamQueue> queues, TeamQueue queue) {

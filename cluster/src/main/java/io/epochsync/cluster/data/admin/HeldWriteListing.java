@@ -24,7 +24,10 @@ import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.MutationResult.Reason;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +50,10 @@ public final class HeldWriteListing {
   private static final long MAX_POSITION_MILLIS = 999_999_999_999_999_999L;
 
   /** Bounds the roster pages and the ledgers that a query loads. */
-  private static final int MAX_VISITED_PATIENTS = 128;
+  private static final int MAX_SELECTED_PATIENTS = 128;
+
+  /** Bounds one step of the state thread. */
+  static final int MAX_VISITED_ENTRIES = 4096;
 
   private static final Comparator<HeldSummary> LISTING_ORDER =
       Comparator.comparing(HeldSummary::patient)
@@ -169,33 +175,38 @@ public final class HeldWriteListing {
         onlyPatient == null || onlyPatient.compareTo(query.afterPatient) < 0
             ? query.afterPatient
             : onlyPatient;
-    List<HeldListing.Entry> entries =
+    Iterator<HeldListing.Entry> entries =
         state
             .getHeldListing()
             .streamEntriesFrom(query.filter.team(), firstPatient)
             .takeWhile(entry -> onlyPatient == null || onlyPatient.equals(entry.patient()))
-            .limit(MAX_VISITED_PATIENTS)
-            .toList();
-    List<Home> selected = new ArrayList<>();
-    for (HeldListing.Entry entry : entries) {
-      if (entry.totals().hasWrites(query.filter.isDiscarded())) {
-        PatientCopy copy = state.getHeldListing().getCopy(entry);
-        // The home of a patient without a team is in the partition of its directory entry.
-        PatientEntry listed =
-            copy.getAssignment().home().isUnassigned()
-                ? state.getDirectory().findPatient(entry.patient())
-                : null;
-        selected.add(
-            new Home(
-                entry.patient(),
-                listed == null ? null : listed.findAdmissionTeam(),
-                copy.createSnapshot()));
+            .iterator();
+    String search = Objects.requireNonNullElse(query.filter.search(), "").toLowerCase(Locale.ROOT);
+    List<HeldListing.Entry> selected = new ArrayList<>();
+    String endPatient = null;
+    for (int visitedCount = 1; endPatient == null && entries.hasNext(); visitedCount++) {
+      HeldListing.Entry entry = entries.next();
+      if (entry.totals().hasWrites(query.filter.isDiscarded())
+          && entry.patient().toLowerCase(Locale.ROOT).contains(search)) {
+        selected.add(entry);
+      }
+      if (visitedCount == MAX_VISITED_ENTRIES || selected.size() == MAX_SELECTED_PATIENTS) {
+        endPatient = entry.patient();
       }
     }
     return new Selection(
-        selected,
-        entries.size() == MAX_VISITED_PATIENTS ? entries.getLast().patient() : null,
-        false);
+        selected.stream().map(entry -> findHome(state, entry)).toList(), endPatient, false);
+  }
+
+  private static Home findHome(Partition state, HeldListing.Entry entry) {
+    PatientCopy copy = state.getHeldListing().getCopy(entry);
+    // The home of a patient without a team is in the partition of its directory entry.
+    PatientEntry listed =
+        copy.getAssignment().home().isUnassigned()
+            ? state.getDirectory().findPatient(entry.patient())
+            : null;
+    return new Home(
+        entry.patient(), listed == null ? null : listed.findAdmissionTeam(), copy.createSnapshot());
   }
 
   /** Runs on a worker, and has one ledger in memory at a time. */

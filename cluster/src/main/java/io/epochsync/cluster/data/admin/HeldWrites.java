@@ -37,7 +37,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls on held writes. Owned by the event loop. */
@@ -61,16 +60,21 @@ public final class HeldWrites implements HeldWriteService {
 
   @Override
   public CompletableFuture<AdminService.Listing<HeldSummary>> listHeldWrites(
-      Filter filter, @Nullable String after, int limit) {
+      Filter filter, @Nullable List<String> reviewerTeams, @Nullable String after, int limit) {
     return ApiCalls.runOnLoop(
         context.loop,
         () ->
-            Futures.callAll(Stream.ofNullable(filter.team()).toList(), context::requireTeam)
-                .thenCompose(_ -> new HeldWriteListing(context).listWrites(filter, after, limit)));
+            checkFilter(filter, reviewerTeams)
+                .thenCompose(
+                    isVisible ->
+                        isVisible
+                            ? new HeldWriteListing(context).listWrites(filter, after, limit)
+                            : completedFuture(
+                                new AdminService.Listing<HeldSummary>(List.of(), null))));
   }
 
   @Override
-  public CompletableFuture<List<TeamQueue>> countHeldWrites(@Nullable List<String> reviewerTeams) {
+  public CompletableFuture<QueueSummary> countHeldWrites(@Nullable List<String> reviewerTeams) {
     return ApiCalls.runOnLoop(
         context.loop, () -> new HeldWriteCounts(context).countWrites(reviewerTeams));
   }
@@ -224,13 +228,36 @@ public final class HeldWrites implements HeldWriteService {
         call, Target.ofPatient(patient), AccessOperation.CreatePatient.createEmpty(team));
   }
 
+  /** Returns false if {@code filter} names a patient whom the caller does not review. */
+  private CompletableFuture<Boolean> checkFilter(
+      Filter filter, @Nullable List<String> reviewerTeams) {
+    String team = filter.team();
+    String patient = filter.patient();
+    if (team != null && (reviewerTeams == null || reviewerTeams.contains(team))) {
+      return context.requireTeam(team).thenApply(_ -> true);
+    }
+    if (reviewerTeams == null) {
+      return completedFuture(true);
+    }
+    if (team == null && patient != null) {
+      return fetchAccess(patient)
+          .thenApply(access -> !Collections.disjoint(reviewerTeams, access.teams));
+    }
+    return CompletableFuture.failedFuture(
+        new ApiException(
+            ErrorCode.FORBIDDEN,
+            "team must be one that the token reviews: " + String.join(", ", reviewerTeams)));
+  }
+
+  private CompletableFuture<Access> fetchAccess(String patient) {
+    return context.router.callLeader(
+        context.directories.getPartition(patient), READ_ACCESS, Target.ofPatient(patient));
+  }
+
   /** The refusal does not say whether a patient of another team exists. */
   private CompletableFuture<Access> requireAccess(
       String patient, String key, @Nullable List<String> reviewerTeams) {
-    return context
-        .router
-        .callLeader(
-            context.directories.getPartition(patient), READ_ACCESS, Target.ofPatient(patient))
+    return fetchAccess(patient)
         .thenApply(
             access -> {
               if (reviewerTeams != null && Collections.disjoint(reviewerTeams, access.teams)) {

@@ -35,7 +35,7 @@ public final class PurgeListing {
 
   record Query(Position after, int limit) {}
 
-  record Answer(List<Purge> purges, boolean hasMore) {}
+  record Answer(List<Purge> purges, boolean hasMore, long total) {}
 
   private PurgeListing() {}
 
@@ -48,13 +48,17 @@ public final class PurgeListing {
         .callAllLeaders(LIST, new Query(position, listing.getPartitionLimit()))
         .thenApply(
             answers ->
-                listing.mergeParts(
-                    answers.stream()
-                        .map(answer -> MergedListing.Part.ofPrefix(answer.purges, answer.hasMore))
-                        .toList(),
-                    PURGE_ORDER,
-                    PurgeListing::countRecords,
-                    last -> last.fencedAtMillis() + "-" + last.id()));
+                listing
+                    .mergeParts(
+                        answers.stream()
+                            .map(
+                                answer ->
+                                    MergedListing.Part.ofPrefix(answer.purges, answer.hasMore))
+                            .toList(),
+                        PURGE_ORDER,
+                        PurgeListing::countRecords,
+                        last -> last.fencedAtMillis() + "-" + last.id())
+                    .withTotal(answers.stream().mapToLong(Answer::total).sum()));
   }
 
   private static CompletableFuture<Answer> listInPartition(PartitionReplica replica, Query query) {
@@ -72,6 +76,7 @@ public final class PurgeListing {
             .streamIdsAfter(query.after.fencedAtMillis, query.after.purge)
             .limit(query.limit + 1L)
             .toList();
+    long total = ledger.getPurgeCount();
     return ledger
         .createReader(ids)
         .andThen(Stream::iterator)
@@ -79,7 +84,8 @@ public final class PurgeListing {
             purges ->
                 new Answer(
                     MergedListing.takeItems(purges, query.limit, PurgeListing::countRecords),
-                    purges.hasNext()));
+                    purges.hasNext(),
+                    total));
   }
 
   private static int countRecords(Purge purge) {
