@@ -22,6 +22,7 @@
     <module>server</module>
     <module>client</module>
     <module>bench</module>
+    <module>backup</module>
     <module>cli</module>
     <module>simulation</module>
   </modules>
@@ -236,6 +237,15 @@
                       <bannedImport>io.epochsync.**</bannedImport>
                       <allowedImports>
                         <allowedImport>io.epochsync.storage.**</allowedImport>
+                        <allowedImport>io.epochsync.protocol.**</allowedImport>
+                        <allowedImport>io.epochsync.core.**</allowedImport>
+                      </allowedImports>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.backup.**</basePackage>
+                      <bannedImport>io.epochsync.**</bannedImport>
+                      <allowedImports>
+                        <allowedImport>io.epochsync.backup.**</allowedImport>
                         <allowedImport>io.epochsync.protocol.**</allowedImport>
                         <allowedImport>io.epochsync.core.**</allowedImport>
                       </allowedImports>

@@ -58,6 +58,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A purge is not erased after an hour. Its pendingReplicas names the nodes that it waits for.
+      - alert: EpochsyncBackupLagging
+        expr: max(epochsync_backup_lag_seconds) > 60
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: The newest backup lacks the writes of more than a minute. Check that 'epochsync backup run' is running.
       - alert: EpochsyncHistoryChanged
         expr: sum(increase(epochsync_resyncs_total{reason="history_changed"}[15m])) > 0
         labels: {severity: critical}

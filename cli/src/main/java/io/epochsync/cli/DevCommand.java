@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -61,6 +62,13 @@ public final class DevCommand implements Callable<Integer> {
       description = "Option for each node's JVM, as in --jvm-option=-Xmx1g. Repeatable.")
   private String[] jvmOptions = {};
 
+  @Option(
+      names = "--restore-data-id",
+      paramLabel = "ID",
+      description =
+          "Create a cluster that waits for 'epochsync restore' of a backup with this data ID.")
+  private @Nullable String restoreDataId;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalClusterOptions options =
@@ -71,7 +79,12 @@ public final class DevCommand implements Callable<Integer> {
                 basePort == 0 ? LocalClusterOptions.findFreeBasePort(nodeCount) : basePort)
             .withTls(tls)
             .withJvmOptions(List.of(jvmOptions))
-            .withConfigOverrides(Map.of("cors", Map.of("allowedOrigins", corsOrigins)));
+            .withConfigOverrides(
+                Map.of(
+                    "cors",
+                    Map.of("allowedOrigins", corsOrigins),
+                    "cluster",
+                    restoreDataId == null ? Map.of() : Map.of("restoreDataId", restoreDataId)));
     PrintWriter output = spec.commandLine().getOut();
     output
         .printf(

@@ -1,6 +1,9 @@
 package io.epochsync.cli;
 
 import io.epochsync.cli.admin.AdminCommand;
+import io.epochsync.cli.admin.BackupCommand;
+import io.epochsync.cli.admin.ExportCommand;
+import io.epochsync.cli.admin.RestoreCommand;
 import io.epochsync.cli.bench.BenchCommand;
 import io.epochsync.cli.bench.ExtremeCommand;
 import io.epochsync.cli.bench.HistoryCommand;
@@ -35,6 +38,9 @@ public final class Main {
           ServerCommand.class,
           TokenCommand.class,
           AdminCommand.class,
+          ExportCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           BenchCommand.class,
           HistoryCommand.class,
           ExtremeCommand.class,

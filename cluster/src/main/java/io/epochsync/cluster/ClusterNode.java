@@ -1,5 +1,6 @@
 package io.epochsync.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.AdminCall;
@@ -14,6 +15,7 @@ import io.epochsync.cluster.control.ReadinessMonitor;
 import io.epochsync.cluster.control.discovery.ClusterFormation;
 import io.epochsync.cluster.control.discovery.Discovery;
 import io.epochsync.cluster.control.state.HistoryRecord;
+import io.epochsync.cluster.control.state.OriginRecord;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -116,15 +118,15 @@ public final class ClusterNode {
     if (undeclaredRestore != null) {
       throw HistoryRecord.createClosedError();
     }
-    return getJoinedNode().getDataPlane().getSyncService();
+    return getRestoredDataPlane().getSyncService();
   }
 
   public AdminService getAdminService() {
-    return getJoinedNode().getDataPlane().getAdminService();
+    return getRestoredDataPlane().getAdminService();
   }
 
   public ReportService getReportService() {
-    return getJoinedNode().getDataPlane().getReportService();
+    return getRestoredDataPlane().getReportService();
   }
 
   public ExportService getExportService() {
@@ -132,7 +134,7 @@ public final class ClusterNode {
   }
 
   public HeldWriteService getHeldWriteService() {
-    return getJoinedNode().getDataPlane().getHeldWriteService();
+    return getRestoredDataPlane().getHeldWriteService();
   }
 
   public ClusterService getClusterService() {
@@ -166,6 +168,15 @@ public final class ClusterNode {
           attempt.whenComplete(
               (_, _) -> loop.schedule(DECLARATION_RETRY_MILLIS, () -> attemptDeclaration(name)));
     }
+  }
+
+  /** A restore writes partitions one by one, so nothing else may use them before its end. */
+  private DataPlane getRestoredDataPlane() {
+    DataPlane dataPlane = getJoinedNode().getDataPlane();
+    if (requireNonNull(stateCache).getState().isAwaitingRestore()) {
+      throw OriginRecord.createUnfinishedError();
+    }
+    return dataPlane;
   }
 
   private JoinedNode getJoinedNode() {

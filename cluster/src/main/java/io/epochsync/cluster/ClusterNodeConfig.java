@@ -16,6 +16,7 @@ import java.util.List;
  *     of exactly these nodes.
  * @param partitionCount used only when the cluster is created
  * @param replicationFactor used only when the cluster is created
+ * @param restoreDataId unless it is 0, a new cluster awaits the restore of a backup with this ID
  */
 public record ClusterNodeConfig(
     int nodeId,
@@ -26,6 +27,7 @@ public record ClusterNodeConfig(
     List<String> seeds,
     int partitionCount,
     int replicationFactor,
+    long restoreDataId,
     ControlConfig control,
     ConsensusConfig consensus) {
 

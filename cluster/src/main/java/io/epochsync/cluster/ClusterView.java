@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 public interface ClusterView {
   int getLocalNode();
 
-  /** Returns the random ID that the cluster received when it was created. */
-  long getClusterId();
+  /** Returns the seed of hashes and cursors: the cluster's ID, or that of the restored cluster. */
+  long getDataId();
+
+  /** Returns whether the cluster was created for a restore that has not finished. */
+  boolean isAwaitingRestore();
 
   int getPartitionCount();
 

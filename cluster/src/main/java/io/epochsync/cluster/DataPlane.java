@@ -79,6 +79,11 @@ public interface DataPlane {
     return 0;
   }
 
+  /** Returns how far the newest backup is behind, or 0 if this node knows of none. */
+  default long getBackupLagMillis() {
+    return 0;
+  }
+
   default List<QueueStatistics> collectQueueStatistics() {
     return List.of();
   }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
  *     peer's
  * @param oldestUnerasedPurgeAgeMillis among the purges in the node's directories; 0 if all are
  *     erased
+ * @param backupLagMillis see {@link DataPlane#getBackupLagMillis}
  * @param movedReaderCount the pulls that the node has passed to a follower since it started
  */
 public record NodeStatistics(
@@ -21,10 +22,11 @@ public record NodeStatistics(
     int stoppedReplicaCount,
     int digestMismatchCount,
     long oldestUnerasedPurgeAgeMillis,
+    long backupLagMillis,
     long movedReaderCount,
     List<QueueStatistics> queues) {
   /** The statistics of a node that has not joined a cluster. */
-  public static final NodeStatistics EMPTY = new NodeStatistics(0, 0, 0, 0, 0, 0, List.of());
+  public static final NodeStatistics EMPTY = new NodeStatistics(0, 0, 0, 0, 0, 0, 0, List.of());
 
   /** Returns the statistics of two shards together. Both have the same queues. */
   public NodeStatistics combineWith(NodeStatistics other) {
@@ -34,6 +36,7 @@ public record NodeStatistics(
         stoppedReplicaCount + other.stoppedReplicaCount,
         digestMismatchCount + other.digestMismatchCount,
         Math.max(oldestUnerasedPurgeAgeMillis, other.oldestUnerasedPurgeAgeMillis),
+        Math.max(backupLagMillis, other.backupLagMillis),
         movedReaderCount + other.movedReaderCount,
         IntStream.range(0, queues.size())
             .mapToObj(index -> queues.get(index).combineWith(other.queues.get(index)))

@@ -54,6 +54,8 @@ final class ClusterMetrics implements AutoCloseable {
             "epochsync.unerased.purge.age.seconds",
             () -> statistics.oldestUnerasedPurgeAgeMillis() / 1e3)
         .register(registry);
+    Gauge.builder("epochsync.backup.lag.seconds", () -> statistics.backupLagMillis() / 1e3)
+        .register(registry);
     Gauge.builder("epochsync.state.thread.delay.seconds", () -> delayNanos.getAsLong() / 1e9)
         .register(registry);
     FunctionCounter.builder(

@@ -612,6 +612,62 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/ExportPage"}}
             application/vnd.epochsync.export.v1: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/export/backups:
+    put:
+      operationId: reportBackups
+      summary: Replace what the cluster knows of the backups in one target
+      security: [{token: ["admin:export"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BackupReport"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {type: object}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/manifest:
+    get:
+      operationId: readManifest
+      summary: Read the teams, keys and histories for epochsync backup, in the format of this release
+      security: [{token: ["admin:export"]}, {token: ["admin:cluster"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/restore-steps:
+    post:
+      operationId: advanceRestore
+      summary: Start, advance or finish epochsync restore, in the format of this release
+      security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/cluster/restore-items:
+    post:
+      operationId: writeRestoreItems
+      summary: Write a part of a backup for epochsync restore, in the format of this release
+      security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {type: object}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/cluster:
     get:
       operationId: getCluster
@@ -1330,6 +1386,7 @@ components:
         reference: {type: [string, "null"]}
         fencedAt: {$ref: "#/components/schemas/Time"}
         erasedAt: {anyOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
+        backupsExpireAt: {type: [string, "null"], format: date-time, description: When the last backup that can have the data expires.}
         pendingReplicas: {type: array, items: {type: integer}}
         pendingDevices: {type: array, items: {$ref: "#/components/schemas/Device"}}
     SweepResult:
@@ -1402,6 +1459,22 @@ components:
         removalCount: {type: integer, format: int64}
         gainedPatientCount: {type: integer, format: int64}
         changeCount: {type: integer, format: int64}
+    BackupReport:
+      type: object
+      required: [target, archivedThrough, backups]
+      properties:
+        target: {type: string, maxLength: 2048}
+        archivedThrough: {type: string, format: date-time}
+        backups:
+          type: array
+          description: An empty list removes the target.
+          items:
+            type: object
+            required: [startedAt, expiresAt]
+            properties:
+              startedAt: {type: string, format: date-time}
+              expiresAt: {type: string, format: date-time}
+      examples: [{target: /backups, archivedThrough: "2027-03-02T06:41:09Z", backups: []}]
     ExportStart:
       type: object
       required: [streams]
@@ -1425,7 +1498,7 @@ components:
       examples: [{cursor: AQEx, waitSeconds: 10}]
     ExportPage:
       type: object
-      required: [events, cursor, isSnapshot, heartbeat]
+      required: [events, cursor, replicas, isSnapshot, heartbeat]
       properties:
         events:
           type: array
@@ -1436,6 +1509,7 @@ components:
             properties:
               type: {enum: [state, created, change, held, discarded, release_refused, record_purged, write_purged, redacted, patient_access, user_access, purge, audit]}
         cursor: {type: [string, "null"]}
+        replicas: {type: array, items: {type: string}}
         isSnapshot: {type: boolean}
         heartbeat: {type: [string, "null"], format: date-time}
     Truncation:

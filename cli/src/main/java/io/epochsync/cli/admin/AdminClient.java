@@ -9,6 +9,7 @@ import io.epochsync.client.routing.Route;
 import io.epochsync.client.runtime.BaseUrls;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.core.model.Lists;
 import io.epochsync.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -38,7 +39,7 @@ final class AdminClient {
 
   private final HttpClient httpClient;
   private final List<String> baseUrls;
-  private final String token;
+  private final TokenSource tokenSource;
   private final Duration timeout;
   private final Output output;
   private final PeerWatcher peerWatcher = new PeerWatcher(this::sendWatch);
@@ -46,15 +47,38 @@ final class AdminClient {
   /** The index in {@link #baseUrls} of the node that answered last. */
   private volatile int preferredIndex;
 
+  private volatile String token;
+
   /** How far the last node that refused a request as expired is ahead of this machine. */
   private volatile long clockOffsetMillis;
 
+  /** Returns the current token, so that a command can run for longer than one token is valid. */
+  interface TokenSource {
+    String readToken() throws IOException;
+  }
+
+  /** A request that was refused, or that has failed until the timeout. */
+  static final class RequestException extends IOException {
+    final transient Problem problem;
+
+    RequestException(String message, Problem problem) {
+      super(message);
+      this.problem = problem;
+    }
+  }
+
   AdminClient(
-      HttpClient httpClient, List<String> baseUrls, String token, Duration timeout, Output output) {
+      HttpClient httpClient,
+      List<String> baseUrls,
+      TokenSource tokenSource,
+      Duration timeout,
+      Output output)
+      throws IOException {
     this.output = output;
     this.httpClient = httpClient;
     this.baseUrls = baseUrls.stream().map(BaseUrls::requireSecure).toList();
-    this.token = token;
+    this.tokenSource = tokenSource;
+    token = tokenSource.readToken();
     this.timeout = timeout;
   }
 
@@ -68,16 +92,33 @@ final class AdminClient {
   }
 
   JsonNode send(String method, String path, String contentType, byte[] body) throws IOException {
+    return Json.MAPPER.readTree(
+        sendBytes(method, path, contentType, "application/json", body, List.of()));
+  }
+
+  /** Returns the response's body. It tries {@code preferredUrls} before the configured nodes. */
+  byte[] sendBytes(
+      String method,
+      String path,
+      String contentType,
+      String accept,
+      byte[] body,
+      List<String> preferredUrls)
+      throws IOException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
-            .header("Authorization", "Bearer " + token)
+            .header("Accept", accept)
             .header("Content-Type", contentType)
             .header("Idempotency-Key", UUID.randomUUID().toString())
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     List<String> nodes = new ArrayList<>(baseUrls);
     Collections.rotate(nodes, -preferredIndex);
-    Route route = new Route(nodes, new Backoff(new Backoff.Policy(100, 2000), Math::random));
+    Route route =
+        new Route(
+            Lists.union(preferredUrls, nodes),
+            new Backoff(new Backoff.Policy(100, 2000), Math::random));
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    boolean isTokenRenewed = false;
     while (true) {
       String baseUrl = route.getBaseUrl();
       URI uri = URI.create(BaseUrls.requireSecure(baseUrl) + PATH_PREFIX + path);
@@ -88,6 +129,8 @@ final class AdminClient {
       request.setHeader(
           "Request-Expires",
           Instant.now().plusMillis(clockOffsetMillis).plusNanos(attemptNanos).toString());
+      String sentToken = token;
+      request.setHeader("Authorization", "Bearer " + sentToken);
       Problem problem;
       try {
         CompletableFuture<HttpResponse<byte[]>> attempt =
@@ -98,7 +141,7 @@ final class AdminClient {
         HttpResponse<byte[]> response = attempt.join();
         if (response.statusCode() == 200) {
           preferredIndex = Math.max(0, baseUrls.indexOf(baseUrl));
-          return Json.MAPPER.readTree(response.body());
+          return response.body();
         }
         problem =
             ResponseDecoder.decodeProblem(
@@ -111,10 +154,17 @@ final class AdminClient {
       } catch (CompletionException e) {
         problem = describeFailure(baseUrl, requireNonNull(e.getCause()));
       }
+      if (problem.hasCode(ErrorCode.UNAUTHENTICATED) && !isTokenRenewed) {
+        isTokenRenewed = true;
+        token = tokenSource.readToken();
+        if (!token.equals(sentToken)) {
+          continue;
+        }
+      }
       long delayMillis = route.recordFailure(baseUrl, problem);
       if (!problem.isTransient()
           || deadlineNanos - System.nanoTime() < TimeUnit.MILLISECONDS.toNanos(delayMillis)) {
-        throw new IOException(
+        throw new RequestException(
             method
                 + " "
                 + uri
@@ -122,7 +172,8 @@ final class AdminClient {
                 + problem
                 + (problem.isTransient() && !method.equals("GET")
                     ? "; the outcome is unknown, and repeating the command is safe"
-                    : ""));
+                    : ""),
+            problem);
       }
       if (delayMillis > 0) {
         output.printProgress("Retrying after a failure at " + baseUrl + ": " + problem);

@@ -25,7 +25,7 @@ abstract class AdminSubcommand {
 
   final AdminClient getClient() throws IOException {
     if (client == null) {
-      client = admin.createClient(getOutput());
+      client = admin.cluster.createClient(getOutput());
     }
     return client;
   }

@@ -46,8 +46,16 @@ public interface AdminService {
   /** Whether the device was not revoked before, and whether it has ever pulled a team. */
   record DeviceRevocation(boolean isChanged, boolean wasSeen) {}
 
-  /** A purge, the nodes that have not erased it, and the devices that have not confirmed it. */
-  record PurgeStatus(Purge purge, List<Integer> pendingReplicas, List<DeviceSync> pendingDevices) {}
+  /**
+   * A purge, the nodes that have not erased it, and the devices that have not confirmed it.
+   *
+   * @param backupExpiryMillis when the last backup that can have its data expires, or null
+   */
+  record PurgeStatus(
+      Purge purge,
+      List<Integer> pendingReplicas,
+      List<DeviceSync> pendingDevices,
+      @Nullable Long backupExpiryMillis) {}
 
   /**
    * Part of a list. {@code next} is the {@code after} of the next part, or null at the end. {@code

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.api;
 
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.protocol.ApiException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,14 @@ public interface ClusterService {
 
   /** Returns up to {@code limit} teams whose IDs follow {@code after}, in ID order. */
   CompletableFuture<AdminService.Listing<TeamRef>> listTeams(@Nullable String after, int limit);
+
+  /**
+   * Returns everything that a backup needs of what the controller has committed before the call.
+   */
+  CompletableFuture<ClusterManifest> readManifest();
+
+  /** Commits {@code step}, and returns the manifest after it. */
+  CompletableFuture<ClusterManifest> advanceRestore(ClusterManifest.Step step);
 
   /**
    * Makes {@code node} take its share of replicas. A new node joins by itself when it starts, so

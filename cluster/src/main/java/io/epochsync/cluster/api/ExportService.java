@@ -1,13 +1,18 @@
 package io.epochsync.cluster.api;
 
+import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.core.recovery.ExportPage;
+import io.epochsync.core.recovery.RestoreBatch;
 import io.epochsync.protocol.ApiException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The change export. Any thread may call these methods; futures fail with {@link ApiException}. */
+/**
+ * The change export, backups and restores. Any thread may call these methods; futures fail with
+ * {@link ApiException}.
+ */
 public interface ExportService {
   PageEncoder BINARY_ENCODER =
       (page, _) -> new GatedResponse.Document(ExportPage.MEDIA_TYPE, ExportPage.CODEC.encode(page));
@@ -33,6 +38,11 @@ public interface ExportService {
       long waitMillis,
       PageEncoder encoder,
       ResponseChannel channel);
+
+  CompletableFuture<Void> reportBackups(AdminCall call, BackupCatalog.Report report);
+
+  /** Commits {@code batch}. Only a cluster that awaits a restore accepts it. */
+  CompletableFuture<Void> writeRestoreBatch(RestoreBatch batch);
 
   /** Sends a page with the state of {@code patient}. */
   void readPatient(String patient, PageEncoder encoder, ResponseChannel channel);

@@ -73,8 +73,13 @@ final class CachedClusterView implements ClusterView {
   }
 
   @Override
-  public long getClusterId() {
-    return state.getSettings().clusterId();
+  public long getDataId() {
+    return state.getDataId();
+  }
+
+  @Override
+  public boolean isAwaitingRestore() {
+    return state.isAwaitingRestore();
   }
 
   @Override

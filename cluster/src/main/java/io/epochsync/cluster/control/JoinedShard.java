@@ -90,6 +90,7 @@ final class JoinedShard {
         replicas.countStoppedReplicas(),
         replicas.countDigestMismatches(),
         dataPlane.getOldestUnerasedPurgeAgeMillis(),
+        dataPlane.getBackupLagMillis(),
         dataPlane.getMovedReaderCount(),
         dataPlane.collectQueueStatistics());
   }

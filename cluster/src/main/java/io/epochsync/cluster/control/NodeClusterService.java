@@ -17,6 +17,7 @@ import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.Collections;
@@ -139,6 +140,20 @@ record NodeClusterService(
                         new CacheBroadcast(host, cache, controller)
                             .synchronizeNodes()
                             .thenApply(_ -> result.isChanged())));
+  }
+
+  @Override
+  public CompletableFuture<ClusterManifest> readManifest() {
+    return ApiCalls.runOnLoop(
+        loop,
+        () -> controller.synchronizeCache().thenApply(_ -> cache.getState().createManifest()));
+  }
+
+  @Override
+  public CompletableFuture<ClusterManifest> advanceRestore(ClusterManifest.Step step) {
+    return ApiCalls.runOnLoop(
+        loop,
+        () -> controller.advanceRestore(step).thenApply(_ -> cache.getState().createManifest()));
   }
 
   @Override

@@ -113,8 +113,8 @@ public final class DataContext {
     rpc = host.getRpc();
     this.view = view;
     this.config = config;
-    hashes = new Hashes(view.getClusterId());
-    cursors = new CursorCodec(view.getClusterId(), view::getCursorKeys);
+    hashes = new Hashes(view.getDataId());
+    cursors = new CursorCodec(view.getDataId(), view::getCursorKeys);
     router = new PartitionRouter(loop, rpc, view, config, replicas);
     adminRouter = new AdminRouter(loop, router, config.requestTimeoutMillis());
     directories =

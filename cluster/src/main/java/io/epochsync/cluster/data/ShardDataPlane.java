@@ -44,6 +44,7 @@ import io.epochsync.cluster.data.sync.ShardSyncService;
 import io.epochsync.cluster.data.sync.StatusJob;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.store.Store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,7 @@ final class ShardDataPlane implements DataPlane {
           Retention.TRUNCATE,
           NodeExportService.START_SNAPSHOT,
           Purges.READ,
+          Purges.FIND_BACKUP_EXPIRY,
           PurgeListing.LIST,
           AuditTrail.LIST,
           DeviceConfirmations.LIST_PENDING,
@@ -159,6 +161,15 @@ final class ShardDataPlane implements DataPlane {
   @Override
   public ExportService getExportService() {
     return exportService;
+  }
+
+  @Override
+  public long getBackupLagMillis() {
+    // A follower can postpone its entries, and a former leader has an old report.
+    PartitionReplica replica = context.replicas.get(BackupCatalog.PARTITION);
+    return replica == null || !replica.isLeader()
+        ? 0
+        : replica.getState().getBackups().computeLagMillis(context.loop.getWallMillis());
   }
 
   @Override

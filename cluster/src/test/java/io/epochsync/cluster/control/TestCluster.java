@@ -69,6 +69,7 @@ final class TestCluster {
                 seeds,
                 acknowledgedCounts.length,
                 replicationFactor,
+                0,
                 CONTROL,
                 CONSENSUS),
             network.addMachine(address)));

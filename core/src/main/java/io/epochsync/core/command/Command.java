@@ -4,6 +4,8 @@ import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.export.BackupCatalog;
+import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.Author;
@@ -176,6 +178,12 @@ public sealed interface Command {
 
   /** Moves the horizon of the change export forward to {@code offset}. */
   record TruncateExport(long offset) implements Command {}
+
+  /** Replaces what the cluster knows of one backup target. */
+  record ReportBackups(BackupCatalog.Report report) implements Command {}
+
+  /** Writes a part of a backup to an empty cluster. */
+  record Restore(List<RestoreItem> items) implements Command {}
 
   /** Moves the directory's first {@code purgeCount} purges to {@code stage}, unless erased. */
   record AdvancePurges(long purgeCount, Purge.Stage stage) implements Command {}

@@ -58,12 +58,15 @@ public final class Directory {
 
   /** Receives each new value of an entry, and each purge. */
   public interface ChangeListener {
-    void onPatientChanged(String patient, PatientEntry entry);
+    void onPatientChanged(PatientListing patient);
 
     void onUserChanged(String user, UserEntry entry);
 
     void onPurgeFenced(Purge purge);
   }
+
+  /** A patient's entry, and the teams that discharged it last, which review its held writes. */
+  public record PatientListing(String patient, PatientEntry entry, List<String> lastTeams) {}
 
   /** A request that only awaits the fences of {@code partitions}. */
   public record PendingFence(Target target, long requestId, List<Integer> partitions) {}
@@ -127,12 +130,12 @@ public final class Directory {
     return entry == null ? UserEntry.EMPTY : entry.user;
   }
 
-  /** Maps the patients whose IDs follow {@code id}, in ID order. */
-  public <T> Stream<T> streamPatientsAfter(String id, BiFunction<String, PatientEntry, T> mapper) {
+  /** Returns the patients whose IDs follow {@code id}, in ID order. */
+  public Stream<PatientListing> streamPatientsAfter(String id) {
     return patients
         .streamValuesAfter(id)
         .filter(entry -> entry.patient != null)
-        .map(entry -> mapper.apply(entry.getKey(), Objects.requireNonNull(entry.patient)));
+        .map(DirectoryEntry::toPatientListing);
   }
 
   /** Maps the users whose IDs follow {@code id}, in ID order. */
@@ -180,6 +183,22 @@ public final class Directory {
 
   public boolean isPending(PendingFence fence) {
     return fence.equals(pendingFences.get(fence.target));
+  }
+
+  /** Sets the entry of a patient to that of a backup. No operation may have run yet. */
+  public void restorePatient(PatientListing patient) {
+    DirectoryEntry entry = getOrCreateEntry(Target.ofPatient(patient.patient));
+    entry.patient = patient.entry;
+    entry.lastTeams = patient.lastTeams.isEmpty() ? null : patient.lastTeams;
+    internAssignment(entry);
+    entry.markDirty();
+  }
+
+  /** As {@link #restorePatient}, for a user. */
+  public void restoreUser(String user, UserEntry value) {
+    DirectoryEntry entry = getOrCreateEntry(Target.ofUser(user));
+    entry.user = value;
+    entry.markDirty();
   }
 
   /** Queues {@code request}, unless it is queued already, and starts it if it is the first. */
@@ -278,7 +297,7 @@ public final class Directory {
     UserEntry previousUser = entry.user;
     Progress progress = rules.start(entry, request, isRepeat, timeMillis);
     if (entry.patient != null && !entry.patient.equals(previousPatient)) {
-      changeListener.onPatientChanged(entry.target.id(), entry.patient);
+      changeListener.onPatientChanged(entry.toPatientListing());
     }
     if (!entry.user.equals(previousUser)) {
       changeListener.onUserChanged(entry.target.id(), entry.user);
@@ -322,7 +341,7 @@ public final class Directory {
     PatientEntry patient = Objects.requireNonNull(entry.patient);
     if (purge.records().isEmpty() && !patient.isPurged()) {
       entry.patient = patient.withPurge(purge.purge());
-      changeListener.onPatientChanged(entry.target.id(), entry.patient);
+      changeListener.onPatientChanged(entry.toPatientListing());
     }
     List<String> missingRecords = purges.listMissingRecords(entry, purge.records());
     AccessOutcome.Status status = outcome.status();

@@ -6,6 +6,7 @@ import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.PagedValue;
 import io.epochsync.core.store.Table;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One target in a directory: its value, its queue, and the progress of the queue's head. */
@@ -64,6 +65,13 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
       return user.teams().contains(membership.team()) ? List.of(membership.team()) : List.of();
     }
     return patient == null ? List.of() : patient.assignment().teams();
+  }
+
+  Directory.PatientListing toPatientListing() {
+    return new Directory.PatientListing(
+        target.id(),
+        Objects.requireNonNull(patient),
+        Objects.requireNonNullElse(lastTeams, List.of()));
   }
 
   @Override

@@ -1,7 +1,11 @@
 package io.epochsync.core.directory;
 
 import io.epochsync.core.model.TeamRef;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +30,45 @@ public record Purge(
     Stage stage,
     long erasedAtMillis,
     @Nullable List<String> missingRecords) {
+  private static final Pattern ID_PATTERN = Pattern.compile("([0-9]{1,4})-[0-9a-f]{16}");
+
   /** The stages in the order in which a purge passes them, which is part of the storage format. */
   public enum Stage {
     FENCED,
     /** A sweep has started, and resumes at once if it is interrupted. */
     SWEEPING,
     ERASED
+  }
+
+  /** Returns the ID of a purge in {@code partition}. A repeated request has the same hash. */
+  public static String formatId(int partition, long requestHash) {
+    return partition + "-" + HexFormat.of().toHexDigits(requestHash);
+  }
+
+  /**
+   * Returns the partition that has the purge {@code id}, or empty if that is malformed. A restored
+   * cluster can have fewer partitions than the one that issued the ID.
+   */
+  public static OptionalInt findPartition(String id, int partitionCount) {
+    Matcher matcher = ID_PATTERN.matcher(id);
+    return matcher.matches()
+        ? OptionalInt.of(Integer.parseInt(matcher.group(1)) % partitionCount)
+        : OptionalInt.empty();
+  }
+
+  public Purge withTeams(List<TeamRef> replacement) {
+    return new Purge(
+        id,
+        sequence,
+        patient,
+        records,
+        actor,
+        reference,
+        fencedAtMillis,
+        replacement,
+        stage,
+        erasedAtMillis,
+        missingRecords);
   }
 
   public List<String> listMissingRecords() {
@@ -51,6 +88,22 @@ public record Purge(
         stage,
         erasedAtMillis,
         null);
+  }
+
+  /** Returns this purge in a restored cluster, which counts it as erased. */
+  Purge restoreAt(long newSequence) {
+    return new Purge(
+        id,
+        newSequence,
+        patient,
+        records,
+        actor,
+        reference,
+        fencedAtMillis,
+        teams,
+        Stage.ERASED,
+        Math.max(erasedAtMillis, fencedAtMillis),
+        missingRecords);
   }
 
   Purge advanceTo(Stage next, long timeMillis) {

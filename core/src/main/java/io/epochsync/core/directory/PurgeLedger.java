@@ -109,6 +109,23 @@ public final class PurgeLedger {
     }
   }
 
+  /** Adds a purge of a backup, unless it is known. This cluster has never had its data. */
+  public void restorePurge(Purge purge) {
+    if (!containsPurge(purge.id())) {
+      indexPurge(purge.restoreAt(purgeCount));
+    }
+  }
+
+  /** Looks up what {@link #restorePurge} will read. */
+  public void prefetchRestore(Prefetch prefetch, Purge purge) {
+    store.attempt(prefetch, () -> containsPurge(purge.id()));
+    store.attempt(
+        prefetch, () -> timeIndex.find(formatTimeKey(purge.fencedAtMillis(), purge.id())));
+    for (String record : purge.listMissingRecords()) {
+      store.attempt(prefetch, () -> wasMissing(purge.patient(), record));
+    }
+  }
+
   void load(Store source) {
     PagedMap.loadBoundaries(source, Table.PURGE, name -> requireNonNull(indexesByName.get(name)));
     Table.PURGE_HEAD.loadRows(source, HEAD_CODEC, head -> purgeCount = head.purgeCount);

@@ -1,6 +1,7 @@
 package io.epochsync.core.export;
 
 import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.UserEntry;
@@ -68,7 +69,12 @@ public sealed interface ExportEvent {
       implements ExportEvent {}
 
   /** The whole entry of a patient in its directory. */
-  record PatientAccess(String patient, PatientEntry entry) implements ExportEvent {}
+  record PatientAccess(String patient, PatientEntry entry, List<String> lastTeams)
+      implements ExportEvent {
+    public static PatientAccess of(Directory.PatientListing listing) {
+      return new PatientAccess(listing.patient(), listing.entry(), listing.lastTeams());
+    }
+  }
 
   /** The whole entry of a user in its directory. */
   record UserAccess(String user, UserEntry entry) implements ExportEvent {}

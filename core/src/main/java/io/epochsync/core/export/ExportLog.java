@@ -1,7 +1,6 @@
 package io.epochsync.core.export;
 
 import io.epochsync.core.directory.Directory;
-import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.model.Hashes;
@@ -139,8 +138,8 @@ public final class ExportLog extends Persistent
   }
 
   @Override
-  public void onPatientChanged(String patient, PatientEntry entry) {
-    append(new ExportEvent.PatientAccess(patient, entry));
+  public void onPatientChanged(Directory.PatientListing patient) {
+    append(ExportEvent.PatientAccess.of(patient));
   }
 
   @Override

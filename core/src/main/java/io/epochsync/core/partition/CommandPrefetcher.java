@@ -5,6 +5,7 @@ import io.epochsync.core.command.DecidedWrites;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.migration.LegacyReview;
 import io.epochsync.core.model.FeatureLevel;
@@ -75,6 +76,7 @@ record CommandPrefetcher(
         }
       }
       case Command.Submit submit -> prefetchTarget(submit.target(), submit.request());
+      case Command.Restore restore -> restore.items().forEach(this::prefetchItem);
       case Command.SubmitCall call -> prefetchCommand(call.submit());
       case Command.CompleteFence complete -> prefetchTarget(complete.fence().target());
       case Command.RecordSyncs record -> prefetchCommand(record.toPulls());
@@ -85,6 +87,7 @@ record CommandPrefetcher(
           Command.RecordCall _,
           Command.AdvancePurges _,
           Command.SetExport _,
+          Command.ReportBackups _,
           Command.SetLateNotes _,
           Command.TruncateExport _,
           Command.Truncate _ -> {}
@@ -139,6 +142,23 @@ record CommandPrefetcher(
 
   private void prefetchListing(String patient, Assignment assignment) {
     partition.getHeldListing().prefetchPatient(patient, assignment, prefetch);
+  }
+
+  private void prefetchItem(RestoreItem item) {
+    switch (item) {
+      case RestoreItem.CopyChunk copy -> {
+        prefetchPatient(copy.team(), copy.patient());
+        if (!copy.held().isEmpty()) {
+          prefetchListing(copy.patient(), copy.summary().assignment());
+        }
+      }
+      case RestoreItem.DirectoryPatient entry ->
+          prefetchTarget(Target.ofPatient(entry.listing().patient()));
+      case RestoreItem.DirectoryUser entry -> prefetchTarget(Target.ofUser(entry.user()));
+      case RestoreItem.ErasedPurge erased ->
+          partition.getDirectory().getPurgeLedger().prefetchRestore(prefetch, erased.purge());
+      case RestoreItem.TeamMember _, RestoreItem.AuditEntry _, RestoreItem.End _ -> {}
+    }
   }
 
   private void prefetchPush(Command.EncodedPush push) {

@@ -33,6 +33,7 @@ public final class CommandRedaction {
       case Command.StageChunk stage
           when state.incomingHandoffs.findAnnouncement(stage.key()) == null ->
           new Command.StageChunk(stage.key(), null);
+      case Command.Restore _ when state.restoreApplier.hasEnded() -> new Command.Restore(List.of());
       case Command.SubmitCall call ->
           new Command.SubmitCall(
               (Command.Submit) redactCommand(state, call.submit()), call.retentionMillis());

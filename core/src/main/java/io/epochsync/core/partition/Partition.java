@@ -10,6 +10,7 @@ import io.epochsync.core.command.PurgeDecision;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.directory.CallLedger;
 import io.epochsync.core.directory.Directory;
+import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportLog;
 import io.epochsync.core.message.Inbox;
@@ -61,11 +62,13 @@ public final class Partition {
   final ChangeTracker changes = new ChangeTracker();
   final PatientStorage storage;
   final IncomingHandoffs incomingHandoffs = new IncomingHandoffs(this);
+  final RestoreApplier restoreApplier = new RestoreApplier(this);
   private final OutgoingHandoffs outgoingHandoffs = new OutgoingHandoffs(this);
   private final BuildCache cache;
   private final Timeline timeline = new Timeline();
   private final AuditLog auditLog = new AuditLog(changes);
   private final ExportLog exportLog;
+  private final BackupCatalog backups = new BackupCatalog(changes);
   private final Directory directory;
   private final NavigableMap<String, Team> teams = new TreeMap<>();
 
@@ -140,6 +143,8 @@ public final class Partition {
     partition.directory.load(store);
     partition.auditLog.load(store);
     partition.exportLog.load(store);
+    partition.backups.load(store);
+    partition.restoreApplier.load(store);
     Outbox.loadOutboxes(store, partition::getOutbox);
     Inbox.loadInboxes(store, partition::getInbox);
     partition.heldListing.load(store);
@@ -201,6 +206,10 @@ public final class Partition {
 
   public AuditLog getAuditLog() {
     return auditLog;
+  }
+
+  public BackupCatalog getBackups() {
+    return backups;
   }
 
   public ExportLog getExportLog() {
@@ -498,6 +507,8 @@ public final class Partition {
         exportLog.setEnabled(export.isEnabled());
         changes.markDirty(getOrCreateTeam(TeamRef.getUnassigned(config.partition()).name()));
       }
+      case Command.ReportBackups backup -> backups.putReport(backup.report());
+      case Command.Restore restore -> restoreApplier.applyItems(restore.items());
       case Command.TruncateExport truncate -> exportLog.truncate(truncate.offset());
       case Command.SetLateNotes(String team, boolean isEnabled, String actor) -> {
         if (getOrCreateTeam(team).setAcceptsLateNotes(isEnabled)) {

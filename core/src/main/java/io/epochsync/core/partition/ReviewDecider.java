@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides one review of a patient's held writes. It stores nothing, and every method can miss. */
 public final class ReviewDecider {
-  /** Precedes the key of a held write in the key of its copy. No pushed key contains it. */
-  private static final String COPY_PREFIX = "~";
 
   /** Stands for the device of a released write, whose own device has not seen it in the chart. */
   private static final String RELEASE_DEVICE = "~";
@@ -83,7 +81,7 @@ public final class ReviewDecider {
   }
 
   static String createCopyKey(String key) {
-    return COPY_PREFIX + key;
+    return HeldWrite.COPY_KEY_PREFIX + key;
   }
 
   public List<ReviewStep> getSteps() {

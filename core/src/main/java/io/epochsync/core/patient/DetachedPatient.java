@@ -63,9 +63,9 @@ public record DetachedPatient(
   /** The decoded rows, which take further entries. Not thread-safe. */
   public static final class Draft {
     public final PatientImage image;
+    public final long keyHorizonMillis;
 
     private final ContentSnapshot snapshot;
-    private final long keyHorizonMillis;
 
     private Draft(ContentSnapshot snapshot, PatientImage.Scope scope, long keyHorizonMillis) {
       this.snapshot = snapshot;

@@ -18,6 +18,9 @@ public record HeldWrite(
 
   static final RecordCodec<HeldWrite> CODEC = RecordCodec.of(HeldWrite.class);
 
+  /** Precedes the key of a held write in the key of its copy. No pushed key contains it. */
+  public static final String COPY_KEY_PREFIX = "~";
+
   /** No record ID starts with it. */
   private static final String PURGE_ID_PREFIX = "~";
 

@@ -15,16 +15,30 @@ import org.jspecify.annotations.Nullable;
  * @param isSnapshot whether {@code records} belong to the snapshot
  * @param heartbeatMillis null if more records follow. Otherwise the stream has now returned every
  *     event that was acknowledged before this time.
+ * @param replicas the base URLs of the stream's nodes, leader first
  */
 public record ExportPage(
     List<ExportRecord> records,
     @Nullable String cursor,
     boolean isSnapshot,
-    @Nullable Long heartbeatMillis) {
+    @Nullable Long heartbeatMillis,
+    List<String> replicas) {
   /** The media type of a page in {@link #CODEC}. Only the release of the server can read it. */
   public static final String MEDIA_TYPE = "application/vnd.epochsync.export.v1";
 
   public static final RecordCodec<ExportPage> CODEC = RecordCodec.of(ExportPage.class);
+
+  ExportPage(
+      List<ExportRecord> records,
+      @Nullable String cursor,
+      boolean isSnapshot,
+      @Nullable Long heartbeatMillis) {
+    this(records, cursor, isSnapshot, heartbeatMillis, List.of());
+  }
+
+  public ExportPage withReplicas(List<String> urls) {
+    return new ExportPage(records, cursor, isSnapshot, heartbeatMillis, urls);
+  }
 
   /** Returns the patients whose values the page can have. */
   public Set<String> collectPatients() {

@@ -53,7 +53,7 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
     return switch (cursor.phase()) {
       case PATIENTS -> planPatients();
       case PATIENT_ACCESS ->
-          planEntries(directory.streamPatientsAfter(after, ExportEvent.PatientAccess::new));
+          planEntries(directory.streamPatientsAfter(after).map(ExportEvent.PatientAccess::of));
       case USER_ACCESS ->
           planEntries(directory.streamUsersAfter(after, ExportEvent.UserAccess::new));
       case PURGES -> planPurges(directory.getPurgeLedger());

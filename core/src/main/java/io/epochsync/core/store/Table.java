@@ -45,7 +45,9 @@ public enum Table {
   SEGMENT_HEAD,
   EXPORT_HEAD,
   EXPORT_BLOCK,
-  EXPORT_PURGE;
+  EXPORT_PURGE,
+  BACKUP_REPORT,
+  RESTORE_END;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

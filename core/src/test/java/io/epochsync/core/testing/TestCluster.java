@@ -10,6 +10,7 @@ import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessRequest;
+import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.Outbox;
@@ -39,6 +40,7 @@ import java.util.function.Supplier;
 
 /** Four partitions whose commands commit at once, and whose messages move only when told to. */
 public final class TestCluster {
+  public static final long DATA_ID = 42;
   public static final int PARTITION_COUNT = 4;
   public static final TeamRef NORTH = new TeamRef("north", 0);
   public static final TeamRef SOUTH = new TeamRef("south", 1);
@@ -49,7 +51,7 @@ public final class TestCluster {
 
   public static final Author NURSE = new Author("nurse", "tablet");
 
-  private final Hashes hashes = new Hashes(42);
+  private final Hashes hashes = new Hashes(DATA_ID);
   private final List<List<byte[]>> logs = new ArrayList<>();
   private final List<TestReplica> leaders = new ArrayList<>();
   private BiConsumer<Integer, List<CommandResult>> commitListener = (_, _) -> {};
@@ -255,7 +257,8 @@ public final class TestCluster {
   public AccessOutcome purgePatient(String patient, String... records) {
     return runOperation(
         Target.ofPatient(patient),
-        new AccessOperation.PurgePatient("purge" + ++lastId, List.of(records), null));
+        new AccessOperation.PurgePatient(
+            Purge.formatId(getDirectoryPartition(patient), ++lastId), List.of(records), null));
   }
 
   public AccessOutcome setMembership(TeamRef team, Author author, boolean isMember) {

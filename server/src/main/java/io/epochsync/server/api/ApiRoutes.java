@@ -28,6 +28,7 @@ public final class ApiRoutes {
             new LateNoteRoutes(services.admin()).getRoutes(),
             new ErasureRoutes(services).getRoutes(),
             new ExportRoutes(services.export()).getRoutes(),
+            new BackupRoutes(services).getRoutes(),
             new ReportRoutes(services).getRoutes(),
             new ClusterRoutes(services.cluster()).getRoutes(),
             FileRoutes.createRoutes(),

@@ -55,6 +55,11 @@ final class ErasureRoutes {
                     () ->
                         encodeWithDevices(
                             AuditDocuments.describePurge(status.purge())
+                                .put(
+                                    "backupsExpireAt",
+                                    status.backupExpiryMillis() == null
+                                        ? null
+                                        : Documents.formatTime(status.backupExpiryMillis()))
                                 .putPOJO("pendingReplicas", status.pendingReplicas()),
                             status.pendingDevices())));
   }

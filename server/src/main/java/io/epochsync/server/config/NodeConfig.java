@@ -13,6 +13,7 @@ import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,9 @@ public record NodeConfig(
         cluster.seeds().stream().map(Address::toString).toList(),
         cluster.partitions(),
         cluster.replicas(),
+        cluster.restoreDataId() == null
+            ? 0
+            : HexFormat.fromHexDigitsToLong(cluster.restoreDataId()),
         control,
         consensus);
   }
@@ -125,7 +129,8 @@ public record NodeConfig(
       int loadWindowSeconds,
       int transferMegabytesPerSecond,
       int retentionHours,
-      @Nullable String restoreName) {
+      @Nullable String restoreName,
+      @Nullable String restoreDataId) {
     public Cluster {
       requirePresent("cluster.seeds", seeds);
       requireRange("the length of cluster.seeds", seeds.size(), 1, Short.MAX_VALUE);
@@ -138,6 +143,12 @@ public record NodeConfig(
       requireAtLeast("cluster.loadWindowSeconds", loadWindowSeconds, 5);
       requireAtLeast("cluster.transferMegabytesPerSecond", transferMegabytesPerSecond, 1);
       requireAtLeast("cluster.retentionHours", retentionHours, 1);
+      if (restoreDataId != null && !restoreDataId.matches("(?!0{16})[0-7][0-9a-f]{15}")) {
+        throw new ConfigException(
+            "cluster.restoreDataId is "
+                + restoreDataId
+                + ", expected the data ID that 'epochsync backup list' shows, in quotes");
+      }
       if (restoreName != null && !Identifiers.isValid(restoreName)) {
         throw new ConfigException(
             "cluster.restoreName is '"

@@ -37,6 +37,7 @@ public final class ExportDocuments {
     documents.writeMembers(
         Documents.createObject()
             .put("cursor", page.cursor())
+            .putPOJO("replicas", page.replicas())
             .put("isSnapshot", page.isSnapshot())
             .put(
                 "heartbeat",
@@ -56,7 +57,7 @@ public final class ExportDocuments {
       }
       case ExportEvent.Redacted redacted ->
           startPatientEvent("redacted", redacted.patient(), redacted.sequence());
-      case ExportEvent.PatientAccess(String patient, PatientEntry entry) ->
+      case ExportEvent.PatientAccess(String patient, PatientEntry entry, _) ->
           writeObject(
               "patient_access",
               Documents.createObject()
@@ -78,7 +79,7 @@ public final class ExportDocuments {
       case ExportEvent.Audit(AuditEvent event) ->
           writeObject("audit", AuditDocuments.describeEvent(event));
     }
-    if (record.timeMillis() != 0) {
+    if (!record.isFromSnapshot()) {
       output.writeName("committedAt").writeTime(record.timeMillis());
     }
     output.writeSymbol('}');

@@ -236,6 +236,10 @@ class AuthorizationTest {
       body = endpoint.path().endsWith("/pages") ? "{'cursor':" + cursor + "}" : body;
     }
     HttpResponse<String> response = node.sendRequest(createTarget(endpoint), body, token);
+    if (endpoint.path().contains("/restore-")) {
+      assertThat(response.body()).contains("is not from 'epochsync restore'");
+      return;
+    }
     // The only node of a cluster cannot leave it, and no held write has an expired key or the key
     // of an example.
     assertThat(response.statusCode())

@@ -81,6 +81,7 @@ public record ClusterShape(
         IntStream.range(0, nodeCount).mapToObj(ClusterShape::getPeerAddress).toList(),
         partitionCount,
         replicationFactor,
+        0,
         ControlConfig.DEFAULT.withReplacementTimeoutMillis(replacementTimeoutMillis),
         new ConsensusConfig(
             ConsensusConfig.DEFAULT.heartbeatMillis(),

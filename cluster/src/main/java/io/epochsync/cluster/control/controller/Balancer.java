@@ -17,6 +17,7 @@ import io.epochsync.cluster.control.state.FeatureLevelRecord;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.cluster.control.state.OriginRecord;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.StateRecord;
@@ -193,7 +194,8 @@ final class Balancer {
           RecentCalls _,
           TeamRecord _,
           FeatureLevelRecord _,
-          HistoryRecord _ -> {}
+          HistoryRecord _,
+          OriginRecord _ -> {}
     }
   }
 }

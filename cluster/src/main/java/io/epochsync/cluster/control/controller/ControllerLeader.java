@@ -7,6 +7,7 @@ import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.control.planning.FeatureLevelPlanner;
 import io.epochsync.cluster.control.planning.NodePlanner;
+import io.epochsync.cluster.control.planning.RestoreStepPlanner;
 import io.epochsync.cluster.control.planning.TeamPlacement;
 import io.epochsync.cluster.control.rpc.ControllerRequest;
 import io.epochsync.cluster.control.rpc.ControllerResponse;
@@ -26,6 +27,7 @@ import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.core.model.Lists;
+import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
@@ -118,6 +120,10 @@ final class ControllerLeader {
           commitFeatureLevel(OperatorCall.CODEC.read(body), body.readVarintAsInt());
       case DECLARE_RESTORE -> declareRestore(OperatorCall.CODEC.read(body), body.readString());
       case OPEN_CLUSTER -> commitCall(OperatorCall.CODEC.read(body), this::planOpening);
+      case ADVANCE_RESTORE -> {
+        ClusterManifest.Step step = ClusterManifest.Step.CODEC.read(body);
+        yield commitChange(() -> RestoreStepPlanner.planStep(state, step, loop.getRandom()));
+      }
       case GET_STATUS -> group.confirmLeadership().thenApply(_ -> encodeStatus());
     };
   }
@@ -154,16 +160,19 @@ final class ControllerLeader {
   private CompletableFuture<byte[]> declareRestore(OperatorCall call, String name) {
     return commitCall(
         call,
-        () ->
-            state.getHistory().hasRestore(name)
-                ? List.of()
-                : List.of(
-                    state
-                        .getHistory()
-                        .withRestore(HistoryRecord.Restore.create(name, false, loop.getRandom()))));
+        () -> {
+          RestoreStepPlanner.requireRestored(state);
+          return state.getHistory().hasRestore(name)
+              ? List.of()
+              : List.of(
+                  state
+                      .getHistory()
+                      .withRestore(HistoryRecord.Restore.create(name, false, loop.getRandom())));
+        });
   }
 
   private List<StateRecord> planOpening() {
+    RestoreStepPlanner.requireRestored(state);
     HistoryRecord history = state.getHistory();
     return history.isClosed() ? List.of(new HistoryRecord(history.restores(), false)) : List.of();
   }

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.control.discovery;
 
 import io.epochsync.cluster.control.state.NodeDescriptor;
+import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
@@ -13,6 +14,8 @@ import io.epochsync.protocol.ByteWriter;
  * @param partitionCount the configured value, on which the founders of a cluster must agree
  * @param replicationFactor as {@code partitionCount}
  * @param changes in a response, the cluster state that the requester lacks; otherwise empty
+ * @param restoreDataId as {@code partitionCount}. Earlier releases end before it, and are refused
+ *     by their levels.
  */
 record Announcement(
     NodeDescriptor descriptor,
@@ -22,7 +25,8 @@ record Announcement(
     long diskId,
     int partitionCount,
     int replicationFactor,
-    byte[] changes) {
+    byte[] changes,
+    long restoreDataId) {
   static final long NO_CLUSTER = 0;
   private static final int FORMAT_VERSION = 2;
 
@@ -37,7 +41,8 @@ record Announcement(
         reader.readLong(),
         reader.readVarintAsInt(),
         reader.readVarintAsInt(),
-        reader.readBytes());
+        reader.readBytes(),
+        reader.hasRemaining() ? reader.readLong() : 0);
   }
 
   boolean isMember() {
@@ -56,6 +61,7 @@ record Announcement(
         .writeVarint(partitionCount)
         .writeVarint(replicationFactor)
         .writeBytes(changes)
+        .writeLong(restoreDataId)
         .toByteArray();
   }
 }

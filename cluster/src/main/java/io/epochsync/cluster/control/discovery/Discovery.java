@@ -132,7 +132,8 @@ public final class Discovery {
         cache.getDiskId(),
         config.partitionCount(),
         config.replicationFactor(),
-        changes);
+        changes,
+        config.restoreDataId());
   }
 
   /** Copies only changed records, because a node can have announced a newer address directly. */

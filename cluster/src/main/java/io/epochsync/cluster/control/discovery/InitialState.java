@@ -6,10 +6,13 @@ import io.epochsync.cluster.control.state.ClusterSettings;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
 import io.epochsync.cluster.control.state.FeatureLevelRecord;
+import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeRecord;
+import io.epochsync.cluster.control.state.OriginRecord;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.cluster.control.state.StateRecord;
+import io.epochsync.core.recovery.ClusterManifest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -50,6 +53,14 @@ final class InitialState {
                 + node
                 + " is damaged, not empty");
       }
+      if (founder.restoreDataId() != config.restoreDataId()) {
+        return Optional.of(
+            "cannot create the cluster: nodes "
+                + node
+                + " and "
+                + config.nodeId()
+                + " differ in cluster.restoreDataId");
+      }
       if (founder.partitionCount() != config.partitionCount()
           || founder.replicationFactor() != config.replicationFactor()) {
         return Optional.of(
@@ -86,6 +97,12 @@ final class InitialState {
             founders.stream().map(Announcement::diskId).toList()));
     records.add(new FeatureLevelRecord(selectFeatureLevel(founders)));
     records.add(CursorKeyRing.createInitial(secureRandom));
+    if (config.restoreDataId() != 0) {
+      // A tablet that reached the empty cluster would erase its copies.
+      records.add(new HistoryRecord(List.of(), true));
+      records.add(
+          new OriginRecord(config.restoreDataId(), new ClusterManifest.Progress("", 0, false)));
+    }
     founders.forEach(founder -> records.add(NodeRecord.createJoined(founder.descriptor())));
     records.addAll(
         InitialPlacement.placeGroups(

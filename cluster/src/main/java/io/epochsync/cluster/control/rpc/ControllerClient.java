@@ -14,6 +14,7 @@ import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
@@ -113,6 +114,12 @@ public final class ControllerClient {
   public CompletableFuture<RecentCalls.Call> openCluster(AdminCall call) {
     return new OperatorExchange(loop, this, call)
         .sendRequest(ControllerRequest.Type.OPEN_CLUSTER, new ByteWriter());
+  }
+
+  public CompletableFuture<Void> advanceRestore(ClusterManifest.Step step) {
+    return runCommand(
+        ControllerRequest.Type.ADVANCE_RESTORE,
+        new ByteWriter().writeRaw(ClusterManifest.Step.CODEC.encode(step)));
   }
 
   public CompletableFuture<Status> getStatus() {

@@ -38,7 +38,9 @@ public record ControllerRequest(Type type, long knownVersion, byte[] body) {
     /** An {@link OperatorCall}, and the name of a restore from copies of disks. */
     DECLARE_RESTORE,
     /** An {@link OperatorCall}. */
-    OPEN_CLUSTER
+    OPEN_CLUSTER,
+    /** A {@code ClusterManifest.Step}. */
+    ADVANCE_RESTORE
   }
 
   public static ControllerRequest decode(byte[] bytes) {

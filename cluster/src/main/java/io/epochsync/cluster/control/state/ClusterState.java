@@ -8,6 +8,7 @@ import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.Checksums;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.Collection;
@@ -45,10 +46,39 @@ public final class ClusterState {
   private long digest;
   private volatile List<String> clientUrls = List.of();
   private volatile HistoryRecord history = HistoryRecord.INITIAL;
+  private volatile @Nullable OriginRecord origin;
 
   /** Any thread may call this method. */
   public HistoryRecord getHistory() {
     return history;
+  }
+
+  public @Nullable OriginRecord findOrigin() {
+    return origin;
+  }
+
+  /** Returns whether a restore must still fill the cluster. Any thread may call this method. */
+  public boolean isAwaitingRestore() {
+    OriginRecord current = origin;
+    return current != null && !current.progress().isFinished();
+  }
+
+  public long getDataId() {
+    return origin == null ? getSettings().clusterId() : origin.dataId();
+  }
+
+  public ClusterManifest createManifest() {
+    return new ClusterManifest(
+        getDataId(),
+        getSettings().partitionCount(),
+        getCursorKeys().keys(),
+        history.restores().stream()
+            .map(
+                restore ->
+                    new ClusterManifest.Restore(restore.id(), restore.name(), restore.isLogical()))
+            .toList(),
+        List.copyOf(sortedTeams.values()),
+        origin == null ? null : origin.progress());
   }
 
   /** Returns the base URLs of the nodes that were not removed. Any thread may call this method. */
@@ -212,6 +242,7 @@ public final class ClusterState {
     switch (record) {
       case ClusterSettings newSettings -> settings = newSettings;
       case HistoryRecord newHistory -> history = newHistory;
+      case OriginRecord newOrigin -> origin = newOrigin;
       case RecentCalls calls -> recentCalls = calls;
       case CursorKeyRing ring -> cursorKeys = ring;
       // Release 0.2.0 recorded this level, and all its nodes upgrade at once too.

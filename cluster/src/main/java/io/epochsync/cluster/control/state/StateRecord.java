@@ -15,7 +15,8 @@ public sealed interface StateRecord
         CursorKeyRing,
         FeatureLevelRecord,
         RecentCalls,
-        HistoryRecord {
+        HistoryRecord,
+        OriginRecord {
   /** The ordinals are part of the format, so new types go last. */
   enum Type {
     SETTINGS,
@@ -25,7 +26,8 @@ public sealed interface StateRecord
     CURSOR_KEYS,
     FEATURE_LEVEL,
     RECENT_CALLS,
-    HISTORY
+    HISTORY,
+    ORIGIN
   }
 
   Type getType();
@@ -45,6 +47,7 @@ public sealed interface StateRecord
       case NODE -> NodeRecord.readContent(reader);
       case PLACEMENT -> Placement.readContent(reader);
       case RECENT_CALLS -> RecentCalls.readContent(reader);
+      case ORIGIN -> OriginRecord.readContent(reader);
       case HISTORY -> HistoryRecord.readContent(reader);
       case TEAM -> TeamRecord.readContent(reader);
       case CURSOR_KEYS -> CursorKeyRing.readContent(reader);

@@ -16,16 +16,15 @@ import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Starts purges and reports their progress. Owned by the event loop. */
@@ -40,10 +39,18 @@ public final class Purges {
           WriteAnswer.class,
           Purges::findDiscardedWrite);
 
-  /** The directory's partition, and a hash of the request so that a repeat has the same ID. */
-  private static final Pattern ID = Pattern.compile("([0-9]{1,4})-[0-9a-f]{16}");
+  public static final PartitionCall<Time, Expiry> FIND_BACKUP_EXPIRY =
+      PartitionCall.createQuery(
+          RpcTypes.FIND_BACKUP_EXPIRY,
+          Time.class,
+          Expiry.class,
+          (state, purge) -> new Expiry(state.getBackups().findLastExpiry(purge.millis)));
 
   private final DataContext context;
+
+  record Time(long millis) {}
+
+  record Expiry(@Nullable Long millis) {}
 
   record Query(String purge) {}
 
@@ -116,9 +123,9 @@ public final class Purges {
             + String.join(" ", records)
             + (request.reference() == null ? "" : "\n" + request.reference());
     String id =
-        context.directories.getPartition(request.patient())
-            + "-"
-            + HexFormat.of().toHexDigits(context.hashes.hashText(description));
+        Purge.formatId(
+            context.directories.getPartition(request.patient()),
+            context.hashes.hashText(description));
     return context
         .directories
         .runCall(
@@ -137,12 +144,22 @@ public final class Purges {
   CompletableFuture<AdminService.PurgeStatus> getStatus(String id) {
     return readPurge(id)
         .thenCompose(
-            purge ->
-                listPendingNodes(purge)
-                    .thenCombine(
-                        context.devices.listPendingDevices(
-                            purge.teams(), purge.patient(), purge.records()),
-                        (nodes, devices) -> new AdminService.PurgeStatus(purge, nodes, devices)));
+            purge -> {
+              var nodes = listPendingNodes(purge);
+              var devices =
+                  context.devices.listPendingDevices(
+                      purge.teams(), purge.patient(), purge.records());
+              var expiry =
+                  context.router.callLeader(
+                      BackupCatalog.PARTITION,
+                      FIND_BACKUP_EXPIRY,
+                      new Time(purge.fencedAtMillis()));
+              return CompletableFuture.allOf(nodes, devices, expiry)
+                  .thenApply(
+                      _ ->
+                          new AdminService.PurgeStatus(
+                              purge, nodes.join(), devices.join(), expiry.join().millis));
+            });
   }
 
   /** Marks the purges first, so that a coordinator that takes over resumes the sweep. */
@@ -179,11 +196,10 @@ public final class Purges {
   }
 
   private CompletableFuture<Purge> readPurge(String id) {
-    Matcher matcher = ID.matcher(id);
-    int partition = matcher.matches() ? Integer.parseInt(matcher.group(1)) : Integer.MAX_VALUE;
+    OptionalInt partition = Purge.findPartition(id, context.view.getPartitionCount());
     CompletableFuture<Answer> lookup =
-        partition < context.view.getPartitionCount()
-            ? context.router.callLeader(partition, READ, new Query(id))
+        partition.isPresent()
+            ? context.router.callLeader(partition.getAsInt(), READ, new Query(id))
             : completedFuture(new Answer(null));
     return lookup.thenApply(
         answer -> {

@@ -19,11 +19,11 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.core.recovery.ExportPage;
 import io.epochsync.core.recovery.ExportPlanner;
-import io.epochsync.core.store.Store;
 import io.epochsync.core.team.SizeEstimator;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -176,6 +176,7 @@ final class ExportRead implements GatedTransmission.Sender {
   private CompletableFuture<Boolean> sendPlanned(
       PartitionReplica replica, Partition state, Planned planned, Consumer<Partition> check) {
     long byteCount = planned.plan.estimatedBytes();
+    List<String> replicas = context.getReplicaUrls(replica.partition);
     Team team = planned.gateTeam;
     return context
         .pageMemory
@@ -184,7 +185,10 @@ final class ExportRead implements GatedTransmission.Sender {
             memory ->
                 replica
                     .store
-                    .runJob(EventLoop.Priority.BULK_READ, store -> encodePage(planned.plan, store))
+                    .runJob(
+                        EventLoop.Priority.BULK_READ,
+                        store ->
+                            encodePage(planned.plan.reader().apply(store).withReplicas(replicas)))
                     .thenCompose(replica::keepUntilGateOpens)
                     .thenApply(
                         result -> {
@@ -209,8 +213,7 @@ final class ExportRead implements GatedTransmission.Sender {
   }
 
   /** Returns empty if the only patient of the page has left. */
-  private Optional<Result> encodePage(ExportPlanner.Plan plan, Store store) {
-    ExportPage page = plan.reader().apply(store);
+  private Optional<Result> encodePage(ExportPage page) {
     return page.cursor() == null && page.records().isEmpty()
         ? Optional.empty()
         : Optional.of(new Result(encoder.encodePage(page, context.hashes), page.collectPatients()));

@@ -5,16 +5,24 @@ import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.cluster.control.state.OriginRecord;
 import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
+import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.recovery.ExportCursor;
+import io.epochsync.core.recovery.RestoreBatch;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Starts and stops the export, and serves its pages. */
+/**
+ * Starts, stops and serves the export, and passes reports and restored items to their partitions.
+ */
 public final class NodeExportService implements ExportService {
   public static final PartitionCall<PartitionCall.Empty, ExportCursor> START_SNAPSHOT =
       PartitionCall.create(
@@ -68,11 +76,45 @@ public final class NodeExportService implements ExportService {
     new ExportRead(context, encoder, channel).startPatient(patient);
   }
 
+  @Override
+  public CompletableFuture<Void> reportBackups(AdminCall call, BackupCatalog.Report report) {
+    return ApiCalls.runOnLoop(
+        context.loop,
+        () ->
+            context
+                .adminRouter
+                .executeCommand(call, BackupCatalog.PARTITION, new Command.ReportBackups(report))
+                .thenAccept(_ -> {}));
+  }
+
+  @Override
+  public CompletableFuture<Void> writeRestoreBatch(RestoreBatch batch) {
+    return ApiCalls.runOnLoop(
+        context.loop,
+        () -> {
+          if (!context.view.isAwaitingRestore()) {
+            throw new ApiException(ErrorCode.CONFLICT, "the cluster does not await a restore");
+          }
+          if (batch.partition() >= context.view.getPartitionCount()) {
+            throw new ApiException(
+                ErrorCode.INVALID_REQUEST, "partition " + batch.partition() + " does not exist");
+          }
+          return context
+              .router
+              .callLeader(
+                  batch.partition(), PartitionLeader.EXECUTE, new Command.Restore(batch.items()))
+              .thenAccept(_ -> {});
+        });
+  }
+
   private StreamStart describeStart(ExportCursor cursor) {
     return new StreamStart(cursor.encode(), context.getReplicaUrls(cursor.stream()));
   }
 
   private CompletableFuture<Void> commitEverywhere(AdminCall call, Command command) {
+    if (context.view.isAwaitingRestore()) {
+      throw OriginRecord.createUnfinishedError();
+    }
     return Futures.callAll(
             IntStream.range(0, context.view.getPartitionCount()).boxed().toList(),
             partition -> context.adminRouter.executeCommand(call, partition, command))

@@ -15,6 +15,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.partition.Reservation;
 import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.protocol.ApiException;
@@ -130,6 +131,8 @@ public final class CommandQueue {
             ? cost.getEquivalentBytes()
             : 0;
       }
+      case Command.Restore restore ->
+          restore.items().stream().mapToLong(RestoreItem::estimateBytes).sum();
       case Command.SubmitCall call -> estimateBulkWeight(call.submit());
       case Command.Submit submit
           when submit.request().operation() instanceof AccessOperation.CreatePatient creation ->
@@ -141,7 +144,7 @@ public final class CommandQueue {
   /** Any other command removes data, changes access or finishes work that has committed. */
   private static boolean addsData(Command command) {
     return switch (command) {
-      case Command.Push _ -> true;
+      case Command.Push _, Command.Restore _ -> true;
       case Command.SubmitCall call -> addsData(call.submit());
       case Command.Submit submit ->
           submit.request().operation() instanceof AccessOperation.CreatePatient

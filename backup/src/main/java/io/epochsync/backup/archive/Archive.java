@@ -1,0 +1,155 @@
+package io.epochsync.backup.archive;
+
+import io.epochsync.core.export.ExportRecord;
+import io.epochsync.core.model.Lists;
+import io.epochsync.core.recovery.ClusterManifest;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.MalformedDataException;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The backups in one {@link FileStore}. Thread-safe.
+ *
+ * <p>A backup is a directory of numbered segments, which are written once. Its file {@code head}
+ * follows each segment and has their number, so that missing last segments are noticed.
+ */
+public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
+  private static final String HEAD_FILE = "head";
+
+  /** It is written first and deleted last, so an interrupted deletion does not look like damage. */
+  private static final String DELETION_FILE = "deleted";
+
+  private static final Pattern ID_PATTERN = Pattern.compile("[0-9]{8}T[0-9]{6}\\.[0-9]{3}Z");
+  private static final DateTimeFormatter ID_FORMAT =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+  private static final int READ_AHEAD_COUNT = 8;
+
+  /** Receives the segments of a backup in order. */
+  public interface SegmentVisitor {
+    void visitSegment(Segment segment) throws IOException;
+  }
+
+  public static String createId(long startedMillis) {
+    return ID_FORMAT.format(Instant.ofEpochMilli(startedMillis));
+  }
+
+  public static long parseStartMillis(String id) {
+    return Instant.from(ID_FORMAT.parse(id)).toEpochMilli();
+  }
+
+  /** Returns the IDs of the backups, oldest first. */
+  public List<String> listIds() throws IOException {
+    return store.listDirectories().stream().filter(ID_PATTERN.asMatchPredicate()).sorted().toList();
+  }
+
+  /** Returns the newest state, or null if the backup has no segment yet or is being deleted. */
+  public @Nullable BackupState readState(String id) throws IOException {
+    if (store.readFile(id + "/" + DELETION_FILE) != null) {
+      return null;
+    }
+    byte[] head = store.readFile(id + "/" + HEAD_FILE);
+    if (head == null && store.listFiles(id).stream().noneMatch(name -> name.matches("[0-9]+"))) {
+      return null;
+    }
+    int segmentCount = new ByteReader(decryptFile(id + "/" + HEAD_FILE, head)).readVarintAsInt();
+    // A writer can have been killed between a segment and its head.
+    if (store.readFile(formatName(id, segmentCount)) != null) {
+      segmentCount++;
+    }
+    return segmentCount == 0 ? null : readSegment(id, segmentCount - 1).state();
+  }
+
+  /** Reads and checks the segments up to {@code state}. */
+  public void readSegments(BackupState state, SegmentVisitor visitor) throws IOException {
+    try (ExecutorService readers = Executors.newFixedThreadPool(READ_AHEAD_COUNT)) {
+      Deque<Future<Segment>> reads = new ArrayDeque<>();
+      for (int index = 0; index < state.segmentCount() || !reads.isEmpty(); index++) {
+        if (index < state.segmentCount()) {
+          int next = index;
+          reads.add(readers.submit(() -> readSegment(state.id(), next)));
+        }
+        if (reads.size() == READ_AHEAD_COUNT || index >= state.segmentCount()) {
+          visitor.visitSegment(Tasks.awaitResult(reads.remove()));
+        }
+      }
+    }
+  }
+
+  /** Adds the last segment of {@code state}. {@code records} are encoded {@link ExportRecord}s. */
+  public void appendSegment(
+      BackupState state, @Nullable ClusterManifest manifest, ByteWriter records)
+      throws IOException {
+    if (state.segmentCount() == 1) {
+      writeHead(state.id(), 0);
+    }
+    String name = formatName(state.id(), state.segmentCount() - 1);
+    try {
+      store.createFile(name, key.encryptFile(name, Segment.encode(state, manifest, records)));
+    } catch (FileAlreadyExistsException e) {
+      throw new IOException(
+          "the backup file "
+              + name
+              + " exists; is another backup writing to "
+              + store.getLocation()
+              + "?",
+          e);
+    }
+    writeHead(state.id(), state.segmentCount());
+  }
+
+  /** Makes the head name every segment of {@code state}, before a writer continues it. */
+  public void repairHead(BackupState state) throws IOException {
+    writeHead(state.id(), state.segmentCount());
+  }
+
+  public void deleteBackup(String id) throws IOException {
+    store.replaceFile(id + "/" + DELETION_FILE, new byte[0]);
+    store.deleteFiles(id, Lists.subtract(store.listFiles(id), List.of(DELETION_FILE)));
+    store.deleteFiles(id, List.of(DELETION_FILE));
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  private void writeHead(String id, int segmentCount) throws IOException {
+    String name = id + "/" + HEAD_FILE;
+    store.replaceFile(name, key.encryptFile(name, new ByteWriter().writeVarint(segmentCount)));
+  }
+
+  private Segment readSegment(String id, int index) throws IOException {
+    String name = formatName(id, index);
+    try {
+      return Segment.decode(decryptFile(name, store.readFile(name)));
+    } catch (MalformedDataException e) {
+      throw new DamagedBackupException(
+          name, "is not in a format of this release: " + e.getMessage());
+    }
+  }
+
+  private byte[] decryptFile(String name, byte @Nullable [] file) throws IOException {
+    if (file == null) {
+      throw new DamagedBackupException(name, "is missing");
+    }
+    return key.decryptFile(name, file);
+  }
+
+  private static String formatName(String id, int index) {
+    return String.format(Locale.ROOT, "%s/%09d", id, index);
+  }
+}

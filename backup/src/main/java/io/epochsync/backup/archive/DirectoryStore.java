@@ -1,0 +1,96 @@
+package io.epochsync.backup.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link FileStore} in a local or mounted directory, which the first write creates. */
+record DirectoryStore(Path root) implements FileStore {
+  @Override
+  public String getLocation() {
+    return root.toString();
+  }
+
+  @Override
+  public void replaceFile(String name, byte[] content) throws IOException {
+    Path file = root.resolve(name);
+    Files.move(writeTemporaryFile(file, content), file, StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(requireNonNull(file.getParent()));
+  }
+
+  @Override
+  public void createFile(String name, byte[] content) throws IOException {
+    Path file = root.resolve(name);
+    Path temporary = writeTemporaryFile(file, content);
+    try {
+      // Not every mounted file system has links, so this checks for the file and then renames.
+      Files.move(temporary, file);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+    syncDirectory(requireNonNull(file.getParent()));
+  }
+
+  @Override
+  public byte @Nullable [] readFile(String name) throws IOException {
+    try {
+      return Files.readAllBytes(root.resolve(name));
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  @Override
+  public List<String> listDirectories() throws IOException {
+    return listFiles("").stream().filter(name -> Files.isDirectory(root.resolve(name))).toList();
+  }
+
+  @Override
+  public List<String> listFiles(String directory) throws IOException {
+    try (Stream<Path> entries = Files.list(root.resolve(directory))) {
+      return entries.map(entry -> entry.getFileName().toString()).toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public void deleteFiles(String directory, List<String> files) throws IOException {
+    for (String file : files) {
+      Files.deleteIfExists(root.resolve(directory).resolve(file));
+    }
+    if (listFiles(directory).isEmpty()) {
+      Files.deleteIfExists(root.resolve(directory));
+    }
+  }
+
+  private Path writeTemporaryFile(Path file, byte[] content) throws IOException {
+    Path directory = requireNonNull(file.getParent());
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
+      syncDirectory(root);
+    }
+    Path temporary = Files.createTempFile(directory, "unfinished", ".tmp");
+    try {
+      return Files.write(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    } catch (IOException e) {
+      Files.delete(temporary);
+      throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.epochsync.backup.archive;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** Files in directories of one level, each named {@code directory/file}. Thread-safe. */
+public interface FileStore extends AutoCloseable {
+  /** Opens {@code target}, which is a directory or {@code s3://BUCKET/PREFIX}. */
+  static FileStore open(String target) throws IOException {
+    if (target.startsWith(S3Store.SCHEME)) {
+      return S3Store.open(target, S3Client.builder());
+    }
+    if (target.contains("://")) {
+      throw new IllegalArgumentException(
+          "the target is " + target + ", expected a directory or s3://BUCKET/PREFIX");
+    }
+    return new DirectoryStore(Path.of(target).toAbsolutePath().normalize());
+  }
+
+  /** Returns the absolute path or the URL of the store. */
+  String getLocation();
+
+  /** Writes a file atomically and durably. */
+  void replaceFile(String name, byte[] content) throws IOException;
+
+  /**
+   * As {@link #replaceFile}, but throws {@link FileAlreadyExistsException} for an existing file.
+   */
+  void createFile(String name, byte[] content) throws IOException;
+
+  /** Returns the content, or null if the file does not exist. */
+  byte @Nullable [] readFile(String name) throws IOException;
+
+  List<String> listDirectories() throws IOException;
+
+  /** Returns the names of the files, without {@code directory}. */
+  List<String> listFiles(String directory) throws IOException;
+
+  /** Deletes {@code files}, each if it exists. A directory ends with its last file. */
+  void deleteFiles(String directory, List<String> files) throws IOException;
+
+  @Override
+  default void close() {}
+}

@@ -1,0 +1,2 @@
+/** The files of backups: their stores, encryption and format. */
+package io.epochsync.backup.archive;

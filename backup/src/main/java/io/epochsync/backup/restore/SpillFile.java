@@ -1,0 +1,80 @@
+package io.epochsync.backup.restore;
+
+import io.epochsync.backup.archive.BackupKey;
+import io.epochsync.backup.archive.Segment;
+import io.epochsync.core.export.ExportRecord;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Groups records into parts that each fit in memory, and keeps their order. The file is encrypted
+ * with a key that only this object has, and disappears with its process. One thread adds the
+ * records, and then any thread can read parts.
+ */
+final class SpillFile implements AutoCloseable {
+  private static final int BUFFER_BYTES = 128 << 10;
+  private static final String NAME = "spill";
+
+  private final BackupKey key = BackupKey.parse(BackupKey.generateText(), NAME);
+  private final FileChannel channel;
+  private final List<Part> parts;
+
+  private record Extent(long position, int length) {}
+
+  private static final class Part {
+    final List<Extent> extents = new ArrayList<>();
+    ByteWriter buffer = new ByteWriter(0);
+  }
+
+  SpillFile(Path directory, int partCount) throws IOException {
+    parts = Stream.generate(Part::new).limit(partCount).toList();
+    channel =
+        FileChannel.open(
+            Files.createTempFile(directory, "epochsync-restore", ".tmp"),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
+  void addRecord(int index, ExportRecord record) throws IOException {
+    Part part = parts.get(index);
+    ExportRecord.CODEC.write(record, part.buffer);
+    if (part.buffer.size() >= BUFFER_BYTES) {
+      ByteBuffer bytes = ByteBuffer.wrap(key.encryptFile(NAME, part.buffer));
+      part.extents.add(new Extent(channel.position(), bytes.remaining()));
+      part.buffer = new ByteWriter(0);
+      while (bytes.hasRemaining()) {
+        channel.write(bytes);
+      }
+    }
+  }
+
+  void readPart(int index, Consumer<ExportRecord> visitor) throws IOException {
+    Part part = parts.get(index);
+    for (Extent extent : part.extents) {
+      ByteBuffer bytes = ByteBuffer.allocate(extent.length);
+      while (bytes.hasRemaining()) {
+        if (channel.read(bytes, extent.position + bytes.position()) < 0) {
+          throw new IOException("the temporary file of the restore is truncated");
+        }
+      }
+      Segment.decodeRecords(new ByteReader(key.decryptFile(NAME, bytes.array()))).forEach(visitor);
+    }
+    Segment.decodeRecords(new ByteReader(part.buffer.toByteArray())).forEach(visitor);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

@@ -1,0 +1,2 @@
+/** Fills an empty cluster from a backup. */
+package io.epochsync.backup.restore;

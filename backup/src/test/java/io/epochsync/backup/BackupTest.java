@@ -1,0 +1,234 @@
+package io.epochsync.backup;
+
+import static io.epochsync.core.testing.TestCluster.NORTH;
+import static io.epochsync.core.testing.TestCluster.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsync.backup.archive.Archive;
+import io.epochsync.backup.archive.BackupKey;
+import io.epochsync.backup.archive.BackupState;
+import io.epochsync.backup.archive.FileStore;
+import io.epochsync.backup.archive.Tasks;
+import io.epochsync.backup.restore.Restorer;
+import io.epochsync.backup.writer.BackupRunner;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.testing.Conditions;
+import io.epochsync.core.testing.MarkerScanner;
+import io.epochsync.core.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class BackupTest {
+  private static final Duration DAY = Duration.ofDays(1);
+
+  private final InMemoryCluster source = new InMemoryCluster();
+  private final InMemoryCluster target = InMemoryCluster.createEmpty();
+
+  private final Path directory;
+  private final Archive archive;
+
+  BackupTest(@TempDir Path directory) throws IOException {
+    this.directory = directory;
+    archive = openArchive();
+    source.partitions.assignPatient("p1", SOUTH);
+    source.writeRecord("p1", "chart");
+  }
+
+  @Test
+  void archivesAPatientThatMovesBetweenTheSnapshotsOfTwoStreams() throws Exception {
+    CompletableFuture<Void> move = new CompletableFuture<>();
+    source.interceptor =
+        cursor -> {
+          if (cursor.stream() == SOUTH.partition()) {
+            move.join();
+          } else if (cursor.stream() == NORTH.partition() && !cursor.isInSnapshot()) {
+            synchronized (source) {
+              source.partitions.assignPatient("p1", NORTH);
+            }
+            move.complete(null);
+          }
+        };
+
+    runOnce(DAY);
+    restoreBackup(archive);
+
+    assertThat(target.listRecords("p1")).containsExactly("chart");
+    assertThat(MarkerScanner.findMarkers(directory)).isEmpty();
+  }
+
+  @Test
+  void resumesAnInterruptedSnapshotAndThenItsChanges() throws Exception {
+    source.interceptor =
+        cursor -> {
+          if (cursor.stream() == SOUTH.partition()) {
+            Tasks.sleepMillis(Conditions.TIMEOUT.toMillis());
+          }
+        };
+    interruptRunWhen(() -> !archive.listIds().isEmpty() && readNewestState() != null);
+    assertThatThrownBy(() -> restoreBackup(archive)).hasMessageContaining("no complete backup");
+    source.interceptor = _ -> {};
+
+    interruptRunWhen(() -> readNewestState().isComplete());
+    source.writeRecord("p1", "visit");
+    long writeMillis = System.currentTimeMillis();
+    interruptRunWhen(() -> source.report.archivedMillis() > writeMillis);
+    restoreBackup(archive);
+
+    assertThat(archive.listIds()).hasSize(1);
+    assertThat(target.listRecords("p1")).containsExactly("chart", "visit");
+  }
+
+  @Test
+  void startsANewBackupWhenACursorHasExpired() throws Exception {
+    runOnce(DAY);
+    source.partitions.commitCommand(SOUTH.partition(), new Command.SetExport(false));
+    source.writeRecord("p1", "visit");
+
+    interruptRunWhen(
+        () ->
+            archive.listIds().size() == 2
+                && readNewestState() != null
+                && readNewestState().isComplete());
+    restoreBackup(archive);
+
+    assertThat(target.listRecords("p1")).containsExactly("chart", "visit");
+  }
+
+  @Test
+  void deletesExpiredBackupsButNeverTheNewestComplete() throws Exception {
+    runOnce(DAY);
+    runOnce(Duration.ZERO);
+    List<String> ids = archive.listIds();
+    assertThat(ids).hasSize(2);
+
+    runOnce(Duration.ZERO);
+
+    assertThat(archive.listIds()).hasSize(2).contains(ids.getFirst()).doesNotContain(ids.getLast());
+    assertThat(source.report.backups()).hasSize(2);
+  }
+
+  @Test
+  void resumesAnInterruptedRestore() throws Exception {
+    runOnce(DAY);
+    target.interceptor =
+        _ -> {
+          if (target.readManifest().progress().finishedPartCount()
+              == TestCluster.PARTITION_COUNT + 1) {
+            throw new IOException("connection lost");
+          }
+        };
+    assertThatThrownBy(() -> restoreBackup(archive)).hasMessage("connection lost");
+    target.interceptor = _ -> {};
+    int batchCount = target.batchCount;
+
+    restoreBackup(archive);
+
+    assertThat(target.batchCount - batchCount)
+        .as("only the ends")
+        .isEqualTo(TestCluster.PARTITION_COUNT);
+    assertThat(target.readManifest().progress().isFinished()).isTrue();
+    assertThat(target.listRecords("p1")).containsExactly("chart");
+  }
+
+  @Test
+  void reportsEachDamageBeforeItRestoresAnything() throws Exception {
+    runOnce(DAY);
+    Path backup = directory.resolve(archive.listIds().getFirst());
+    List<Path> files;
+    try (Stream<Path> entries = Files.list(backup)) {
+      files = entries.sorted().toList();
+    }
+    assertThat(files).hasSizeGreaterThan(2);
+
+    for (Path file : files) {
+      byte[] content = Files.readAllBytes(file);
+      byte[] altered = content.clone();
+      altered[content.length / 2] ^= 1;
+      assertRefused(Files.write(file, altered), "is truncated or altered");
+      assertRefused(Files.write(file, Arrays.copyOf(content, content.length - 1)), "is truncated");
+      Files.copy(
+          files.get((files.indexOf(file) + 1) % files.size()),
+          file,
+          StandardCopyOption.REPLACE_EXISTING);
+      assertRefused(file, "cannot be decrypted");
+      Files.delete(file);
+      assertRefused(file, "is missing");
+      Files.write(file, content);
+    }
+    Archive withOtherKey = openArchive();
+    assertThatThrownBy(() -> restoreBackup(withOtherKey)).hasMessageContaining("the key is wrong");
+    assertThatThrownBy(() -> createRunner(withOtherKey, DAY, false).run())
+        .hasMessageContaining("the key is wrong");
+    assertThat(target.readManifest().progress().source()).isEmpty();
+    assertThat(target.batchCount).isZero();
+  }
+
+  @Test
+  void refusesAClusterThatWasNotCreatedForTheBackup() throws Exception {
+    runOnce(DAY);
+
+    assertThatThrownBy(
+            () ->
+                new Restorer(archive, readNewestState(), source, _ -> {}).restoreBackup(directory))
+        .hasMessageContaining("cluster.restoreDataId: \"000000000000002a\"");
+  }
+
+  private void assertRefused(Path file, String problem) {
+    assertThatThrownBy(() -> restoreBackup(archive))
+        .hasMessageContaining(directory.relativize(file) + " " + problem);
+  }
+
+  private Archive openArchive() throws IOException {
+    return new Archive(
+        FileStore.open(directory.toString()), BackupKey.parse(BackupKey.generateText(), "key"));
+  }
+
+  private BackupRunner createRunner(Archive files, Duration retention, boolean isContinuous) {
+    return new BackupRunner(
+        files, source, new BackupRunner.Policy(DAY, retention, isContinuous), _ -> {});
+  }
+
+  private void runOnce(Duration retention) throws IOException {
+    createRunner(archive, retention, false).run();
+  }
+
+  private void interruptRunWhen(Callable<Boolean> condition) throws Exception {
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      Future<?> run =
+          thread.submit(
+              () -> {
+                createRunner(archive, DAY, true).run();
+                return true;
+              });
+      try {
+        Conditions.waitUntil("the backup advances", () -> run.isDone() || condition.call());
+        assertThat(run).isNotDone();
+      } finally {
+        run.cancel(true);
+      }
+    }
+  }
+
+  private BackupState readNewestState() throws IOException {
+    return archive.readState(archive.listIds().getLast());
+  }
+
+  private void restoreBackup(Archive files) throws IOException {
+    new Restorer(files, Restorer.selectBackup(files, null), target, _ -> {})
+        .restoreBackup(directory);
+  }
+}

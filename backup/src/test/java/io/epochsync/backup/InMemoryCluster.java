@@ -1,0 +1,143 @@
+package io.epochsync.backup;
+
+import io.epochsync.backup.restore.RestoreTarget;
+import io.epochsync.backup.writer.ExportSource;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.export.BackupCatalog;
+import io.epochsync.core.export.ExportRecord;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.recovery.ClusterManifest;
+import io.epochsync.core.recovery.ExportCursor;
+import io.epochsync.core.recovery.ExportPage;
+import io.epochsync.core.recovery.ExportPlanner;
+import io.epochsync.core.recovery.RestoreBatch;
+import io.epochsync.core.testing.MarkerScanner;
+import io.epochsync.core.testing.TestCluster;
+import io.epochsync.core.testing.TestReplica;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.Operation;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A {@link TestCluster} as the source of a backup and as the target of a restore. */
+final class InMemoryCluster implements ExportSource, RestoreTarget {
+  /** Other threads use it while they hold the lock of this object. */
+  final TestCluster partitions = new TestCluster();
+
+  volatile BackupCatalog.Report report;
+  volatile int batchCount;
+
+  /** Runs before each page with its cursor, and before each batch with null. */
+  volatile Interceptor interceptor = _ -> {};
+
+  private List<ClusterManifest.Restore> restores = List.of();
+  private ClusterManifest.Progress progress;
+
+  interface Interceptor {
+    void intercept(ExportCursor cursor) throws IOException;
+  }
+
+  static InMemoryCluster createEmpty() {
+    InMemoryCluster cluster = new InMemoryCluster();
+    cluster.progress = new ClusterManifest.Progress("", 0, false);
+    return cluster;
+  }
+
+  @Override
+  public synchronized ClusterManifest readManifest() {
+    return new ClusterManifest(
+        TestCluster.DATA_ID,
+        TestCluster.PARTITION_COUNT,
+        List.of(),
+        restores,
+        List.of(TestCluster.NORTH, TestCluster.SOUTH),
+        progress);
+  }
+
+  @Override
+  public synchronized List<String> startSnapshot() {
+    return IntStream.range(0, TestCluster.PARTITION_COUNT)
+        .mapToObj(
+            stream -> {
+              partitions.commitCommand(stream, new Command.SetExport(true));
+              return ExportCursor.startSnapshot(stream, partitions.getLeader(stream).getPartition())
+                  .encode();
+            })
+        .toList();
+  }
+
+  @Override
+  public ExportPage readPage(int stream, String text) throws IOException {
+    ExportCursor cursor = ExportCursor.decode(text);
+    interceptor.intercept(cursor);
+    synchronized (this) {
+      TestReplica replica = partitions.getLeader(stream);
+      try {
+        cursor.checkAgainst(replica.getPartition());
+      } catch (ApiException _) {
+        return null;
+      }
+      return new ExportPlanner(replica.getPartition(), cursor, 1, System.currentTimeMillis())
+          .planPage()
+          .reader()
+          .apply(replica.getStore());
+    }
+  }
+
+  @Override
+  public synchronized List<ExportRecord> readPatient(String patient) {
+    TeamRef home = findEntry(patient).assignment().home();
+    return ExportPlanner.planPatient(partitions.getTeam(home).findCopy(patient))
+        .reader()
+        .apply(partitions.getLeader(home).getStore())
+        .records();
+  }
+
+  @Override
+  public void reportBackups(BackupCatalog.Report newReport) {
+    report = newReport;
+  }
+
+  @Override
+  public synchronized ClusterManifest advanceRestore(ClusterManifest.Step step) {
+    restores = List.of(new ClusterManifest.Restore(1, step.progress().source(), true));
+    if (step.progress().finishedPartCount() >= progress.finishedPartCount()) {
+      progress = step.progress();
+    }
+    return readManifest();
+  }
+
+  @Override
+  public synchronized void writeBatch(RestoreBatch batch) throws IOException {
+    interceptor.intercept(null);
+    batchCount++;
+    partitions.commitCommand(batch.partition(), new Command.Restore(batch.items()));
+  }
+
+  synchronized void writeRecord(String patient, String record) {
+    partitions.writeRecords(
+        findEntry(patient).assignment().home(),
+        patient,
+        Operation.create(record, MarkerScanner.createMarkedField(record)));
+  }
+
+  synchronized List<String> listRecords(String patient) {
+    return partitions
+        .getTeam(findEntry(patient).assignment().home())
+        .findCopy(patient)
+        .getImage()
+        .getRecords()
+        .encodeAll()
+        .listRecords();
+  }
+
+  private PatientEntry findEntry(String patient) {
+    return partitions
+        .getLeader(partitions.getDirectoryPartition(patient))
+        .getPartition()
+        .getDirectory()
+        .findPatient(patient);
+  }
+}

@@ -1,0 +1,150 @@
+package io.epochsync.cli.admin;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochsync.backup.archive.Archive;
+import io.epochsync.backup.archive.BackupKey;
+import io.epochsync.backup.archive.BackupState;
+import io.epochsync.backup.archive.DamagedBackupException;
+import io.epochsync.backup.writer.BackupRunner;
+import io.epochsync.core.recovery.ClusterManifest;
+import io.epochsync.server.json.Documents;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Spec;
+
+/** The {@code backup} command. */
+@Command(name = "backup", description = "Take, list and verify encrypted backups.")
+public final class BackupCommand {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--json",
+      scope = ScopeType.INHERIT,
+      description = "Print one JSON document instead of text.")
+  private boolean printsJson;
+
+  @Command(name = "key", description = "Write a new key. Without it, no backup can be read.")
+  void writeKey(@Parameters(paramLabel = "FILE", description = "A new file.") Path file)
+      throws IOException {
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, BackupKey.generateText() + "\n", StandardOpenOption.SYNC);
+  }
+
+  @Command(
+      name = "run",
+      description = "Take periodic snapshots, and archive every change between them.")
+  void runBackups(
+      @Mixin ArchiveOptions archiveOptions,
+      @Mixin ClusterOptions cluster,
+      @Option(
+              names = "--interval",
+              defaultValue = "24h",
+              paramLabel = "DURATION",
+              description = "Time between snapshots, in s, m, h or d.")
+          String interval,
+      @Option(
+              names = "--retention",
+              defaultValue = "7d",
+              paramLabel = "DURATION",
+              description =
+                  "Age at which a backup is deleted, unless it is the newest complete one.")
+          String retention,
+      @Option(names = "--once", description = "Exit when one backup is complete.") boolean isOnce)
+      throws IOException {
+    BackupRunner.Policy policy =
+        new BackupRunner.Policy(
+            parseDuration("--interval", interval),
+            parseDuration("--retention", retention),
+            !isOnce);
+    Output output = createOutput();
+    try (cluster;
+        Archive archive = archiveOptions.openArchive()) {
+      new BackupRunner(
+              archive,
+              new ClusterExport(cluster.createClient(output), output, !isOnce),
+              policy,
+              output::printDiagnostic)
+          .run();
+    }
+  }
+
+  @Command(name = "list", description = "List the backups in a target, oldest first.")
+  int listBackups(@Mixin ArchiveOptions archiveOptions) throws IOException {
+    return printBackups(archiveOptions, false);
+  }
+
+  @Command(name = "verify", description = "Read, decrypt and decode every file of every backup.")
+  int verifyBackups(@Mixin ArchiveOptions archiveOptions) throws IOException {
+    return printBackups(archiveOptions, true);
+  }
+
+  /** Returns 1 if a backup is damaged, or if {@code mustVerify} and none is complete. */
+  private int printBackups(ArchiveOptions archiveOptions, boolean mustVerify) throws IOException {
+    Output output = createOutput();
+    ArrayNode rows = Json.MAPPER.createArrayNode();
+    List<String> problems = new ArrayList<>();
+    try (Archive archive = archiveOptions.openArchive()) {
+      boolean hasCompleteBackup = false;
+      for (String id : archive.listIds()) {
+        try {
+          BackupState state = archive.readState(id);
+          if (state != null) {
+            if (mustVerify) {
+              archive.readSegments(state, _ -> {});
+            }
+            describeBackup(state, rows.addObject());
+            hasCompleteBackup |= state.isComplete();
+          }
+        } catch (DamagedBackupException e) {
+          problems.add(e.getMessage());
+        }
+      }
+      if (mustVerify && !hasCompleteBackup && problems.isEmpty()) {
+        problems.add(archive.store().getLocation() + " has no complete backup");
+      }
+    }
+    Output.Listing listing = output.beginListing("backups");
+    listing.printRows(rows);
+    listing.finish();
+    problems.forEach(problem -> output.printDiagnostic("epochsync: " + problem));
+    return problems.isEmpty() ? 0 : 1;
+  }
+
+  private static void describeBackup(BackupState state, ObjectNode row) {
+    row.put("backup", state.id())
+        .put("dataId", ClusterManifest.formatDataId(state.dataId()))
+        .put("status", state.isComplete() ? "complete" : "incomplete")
+        .put(
+            "archivedThrough",
+            state.isComplete() ? Documents.formatTime(state.getArchivedMillis()) : null)
+        .put("expiresAt", Documents.formatTime(state.expiresMillis()))
+        .put("files", state.segmentCount())
+        .put("rawBytes", state.rawBytes());
+  }
+
+  private Output createOutput() {
+    return new Output(spec.commandLine().getOut(), spec.commandLine().getErr(), printsJson);
+  }
+
+  private static Duration parseDuration(String option, String text) {
+    if (!text.matches("[1-9][0-9]{0,5}[smhd]")) {
+      throw new IllegalArgumentException(
+          option + " is " + text + ", expected a positive number and s, m, h or d, such as 24h");
+    }
+    return Duration.parse((text.endsWith("d") ? "P" : "PT") + text);
+  }
+}

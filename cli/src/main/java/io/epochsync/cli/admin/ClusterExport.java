@@ -1,0 +1,148 @@
+package io.epochsync.cli.admin;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochsync.backup.restore.RestoreTarget;
+import io.epochsync.backup.writer.ExportSource;
+import io.epochsync.core.export.BackupCatalog;
+import io.epochsync.core.export.ExportRecord;
+import io.epochsync.core.recovery.ClusterManifest;
+import io.epochsync.core.recovery.ExportPage;
+import io.epochsync.core.recovery.RestoreBatch;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.server.json.Documents;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of a backup and of a restore. Thread-safe. */
+final class ClusterExport implements ExportSource, RestoreTarget {
+  static final String JSON = "application/json";
+  private static final String BINARY = "application/octet-stream";
+  private static final long RETRY_MILLIS = 1_000;
+
+  private final AdminClient client;
+  private final Output output;
+  private final boolean waitsForever;
+  private final Map<Integer, List<String>> replicasByStream = new ConcurrentHashMap<>();
+
+  /** With {@code waitsForever}, the client's timeout does not end a call. */
+  ClusterExport(AdminClient client, Output output, boolean waitsForever) {
+    this.client = client;
+    this.output = output;
+    this.waitsForever = waitsForever;
+  }
+
+  @Override
+  public ClusterManifest readManifest() throws IOException {
+    return ClusterManifest.CODEC.decode(sendBinary("GET", "/cluster/manifest", new byte[0]));
+  }
+
+  @Override
+  public List<String> startSnapshot() throws IOException {
+    return Json.MAPPER
+        .readTree(sendRequest("POST", "/export", JSON, JSON, new byte[0], List.of()))
+        .findValuesAsText("cursor");
+  }
+
+  @Override
+  public @Nullable ExportPage readPage(int stream, String cursor) throws IOException {
+    try {
+      ExportPage page =
+          ExportPage.CODEC.decode(requestPage(stream, cursor, 0, ExportPage.MEDIA_TYPE));
+      setReplicas(stream, page.replicas());
+      return page;
+    } catch (AdminClient.RequestException e) {
+      if (e.problem.hasCode(ErrorCode.EXPORT_CURSOR_EXPIRED)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public List<ExportRecord> readPatient(String patient) throws IOException {
+    byte[] page = requestPatient(patient, ExportPage.MEDIA_TYPE);
+    return page == null ? List.of() : ExportPage.CODEC.decode(page).records();
+  }
+
+  @Override
+  public void reportBackups(BackupCatalog.Report report) throws IOException {
+    ObjectNode body =
+        Json.MAPPER
+            .createObjectNode()
+            .put("target", report.target())
+            .put("archivedThrough", Documents.formatTime(report.archivedMillis()));
+    ArrayNode backups = body.putArray("backups");
+    for (BackupCatalog.Backup backup : report.backups()) {
+      backups
+          .addObject()
+          .put("startedAt", Documents.formatTime(backup.startedMillis()))
+          .put("expiresAt", Documents.formatTime(backup.expiresMillis()));
+    }
+    sendRequest(
+        "PUT", "/export/backups", JSON, JSON, Json.MAPPER.writeValueAsBytes(body), List.of());
+  }
+
+  @Override
+  public ClusterManifest advanceRestore(ClusterManifest.Step step) throws IOException {
+    return ClusterManifest.CODEC.decode(
+        sendBinary("POST", "/cluster/restore-steps", ClusterManifest.Step.CODEC.encode(step)));
+  }
+
+  @Override
+  public void writeBatch(RestoreBatch batch) throws IOException {
+    sendBinary("POST", "/cluster/restore-items", RestoreBatch.CODEC.encode(batch));
+  }
+
+  byte[] requestPage(int stream, String cursor, int waitSeconds, String mediaType)
+      throws IOException {
+    return sendRequest(
+        "POST",
+        "/export/pages",
+        JSON,
+        mediaType,
+        Json.MAPPER.writeValueAsBytes(Map.of("cursor", cursor, "waitSeconds", waitSeconds)),
+        replicasByStream.getOrDefault(stream, List.of()));
+  }
+
+  /** Sends the next requests of {@code stream} to {@code replicas}, which start with the leader. */
+  void setReplicas(int stream, List<String> replicas) {
+    replicasByStream.put(stream, replicas);
+  }
+
+  /** Returns the page with the patient's state, or null if it was purged. */
+  byte @Nullable [] requestPatient(String patient, String mediaType) throws IOException {
+    try {
+      String path = AdminSubcommand.buildPath("/export/patients/{}", patient);
+      return sendRequest("GET", path, JSON, mediaType, new byte[0], List.of());
+    } catch (AdminClient.RequestException e) {
+      if (e.problem.hasCode(ErrorCode.NOT_FOUND)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  private byte[] sendBinary(String method, String path, byte[] body) throws IOException {
+    return sendRequest(method, path, BINARY, BINARY, body, List.of());
+  }
+
+  private byte[] sendRequest(
+      String method, String path, String contentType, String accept, byte[] body, List<String> urls)
+      throws IOException {
+    while (true) {
+      try {
+        return client.sendBytes(method, path, contentType, accept, body, urls);
+      } catch (AdminClient.RequestException e) {
+        if (!waitsForever || !e.problem.isTransient()) {
+          throw e;
+        }
+        output.printProgress("Waiting for the cluster: " + e.problem);
+        AdminClient.sleepMillis(RETRY_MILLIS);
+      }
+    }
+  }
+}

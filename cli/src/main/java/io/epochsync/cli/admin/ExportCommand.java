@@ -1,0 +1,136 @@
+package io.epochsync.cli.admin;
+
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code export} command. */
+@Command(
+    name = "export",
+    description =
+        "Write a snapshot and every later change as JSON Lines. Run it again to continue.")
+public final class ExportCommand implements Callable<Integer> {
+  private static final long MIN_CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A checkpoint lists every patient, so it gets at most this fraction of the time. */
+  private static final int CHECKPOINT_TIME_DIVISOR = 10;
+
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterOptions cluster;
+
+  @Parameters(paramLabel = "FILE", description = "The file to append to, or - for standard output.")
+  private Path outputFile;
+
+  @Option(
+      names = "--checkpoint-file",
+      paramLabel = "FILE",
+      description = "Where the export continues. Default: FILE.checkpoint, or none for -.")
+  private @Nullable Path checkpointFile;
+
+  @Option(names = "--follow", description = "Keep waiting for new changes.")
+  private boolean isFollowing;
+
+  @Override
+  public Integer call() throws IOException {
+    boolean isFile = !outputFile.toString().equals("-");
+    String outputName = isFile ? outputFile.toAbsolutePath().normalize().toString() : "";
+    if (checkpointFile == null && isFile) {
+      checkpointFile = Path.of(outputName + ".checkpoint");
+    }
+    ExportCheckpoint checkpoint =
+        checkpointFile == null ? null : ExportCheckpoint.read(checkpointFile);
+    boolean isContinued = checkpoint != null && checkpoint.output().equals(outputName);
+    if (isFile && !isContinued && Files.exists(outputFile) && Files.size(outputFile) > 0) {
+      throw new IOException(
+          outputFile + " is not empty, and " + checkpointFile + " does not continue it");
+    }
+    Output output = new Output(spec.commandLine().getOut(), spec.commandLine().getErr(), false);
+    try (ClusterOptions options = cluster;
+        FileChannel file = isFile ? openFile() : null) {
+      ClusterExport source = new ClusterExport(options.createClient(output), output, isFollowing);
+      if (checkpoint == null) {
+        checkpoint = createCheckpoint(source.startSnapshot());
+      } else if (file != null) {
+        // The lines after the checkpoint are written again. A shorter file was rotated.
+        file.truncate(checkpoint.outputBytes()).position(file.size());
+      }
+      writeEvents(source, checkpoint, file, outputName);
+    }
+    return 0;
+  }
+
+  private FileChannel openFile() throws IOException {
+    return FileChannel.open(
+        outputFile,
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  private static ExportCheckpoint createCheckpoint(List<String> cursors) {
+    return new ExportCheckpoint(
+        ExportCheckpoint.FORMAT,
+        "",
+        0,
+        cursors.stream().map(cursor -> new ExportCheckpoint.Position(cursor, 0)).toList(),
+        new HashMap<>());
+  }
+
+  private void writeEvents(
+      ClusterExport source, ExportCheckpoint start, @Nullable FileChannel file, String outputName)
+      throws IOException {
+    // Unlike System.out, this stream reports a closed pipe.
+    OutputStream lines =
+        new BufferedOutputStream(
+            file == null
+                ? new FileOutputStream(FileDescriptor.out)
+                : Channels.newOutputStream(file),
+            1 << 16);
+    try (ExportMerger merger = new ExportMerger(source, start, lines)) {
+      for (long dueNanos = System.nanoTime(); ; merger.advance()) {
+        boolean isFinished = !isFollowing && merger.isCurrent();
+        lines.flush();
+        if (checkpointFile != null && (isFinished || System.nanoTime() >= dueNanos)) {
+          long startNanos = System.nanoTime();
+          if (file != null) {
+            file.force(false);
+          }
+          new ExportCheckpoint(
+                  ExportCheckpoint.FORMAT,
+                  outputName,
+                  file == null ? 0 : file.size(),
+                  merger.listPositions(),
+                  start.sequences())
+              .write(checkpointFile);
+          dueNanos =
+              startNanos
+                  + Math.max(
+                      MIN_CHECKPOINT_NANOS,
+                      CHECKPOINT_TIME_DIVISOR * (System.nanoTime() - startNanos));
+        }
+        if (isFinished) {
+          return;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.epochsync.core.export;
+
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest report of each backup target. Only partition {@link #PARTITION} has any. Owned by the
+ * state thread.
+ */
+public final class BackupCatalog {
+  public static final int PARTITION = 0;
+
+  /** The largest difference between the clocks of the nodes and of a backup's machine. */
+  public static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
+
+  private static final RecordCodec<Report> CODEC = RecordCodec.of(Report.class);
+
+  private final ChangeTracker changes;
+  private final Map<String, Report> reportsByTarget = new TreeMap<>();
+
+  /** One backup, which has no data that was purged before {@code startedMillis}. */
+  public record Backup(long startedMillis, long expiresMillis) {}
+
+  /**
+   * The backups in one target.
+   *
+   * @param archivedMillis a restore has what was acknowledged before this time. Until a backup is
+   *     complete, it is the start of the first one.
+   */
+  public record Report(String target, long archivedMillis, List<Backup> backups) {}
+
+  public BackupCatalog(ChangeTracker changes) {
+    this.changes = changes;
+  }
+
+  public void load(Store store) {
+    Table.BACKUP_REPORT.loadRows(
+        store, CODEC, report -> reportsByTarget.put(report.target, report));
+  }
+
+  /** A report without backups removes its target. */
+  public void putReport(Report report) {
+    byte[] key = Table.BACKUP_REPORT.createKey(report.target);
+    if (report.backups.isEmpty()) {
+      reportsByTarget.remove(report.target);
+      changes.getNextCheckpoint().deleteRow(key);
+    } else {
+      reportsByTarget.put(report.target, report);
+      changes.getNextCheckpoint().putRow(key, CODEC, report);
+    }
+  }
+
+  /** Returns how far the most recent target is behind {@code nowMillis}, or 0 if there is none. */
+  public long computeLagMillis(long nowMillis) {
+    return reportsByTarget.values().stream()
+        .mapToLong(report -> Math.max(0, nowMillis - report.archivedMillis))
+        .min()
+        .orElse(0);
+  }
+
+  /** Returns when the last backup expires that can have data purged at {@code purgeMillis}. */
+  public @Nullable Long findLastExpiry(long purgeMillis) {
+    return reportsByTarget.values().stream()
+        .flatMap(report -> report.backups.stream())
+        .filter(backup -> backup.startedMillis <= purgeMillis + MAX_CLOCK_SKEW_MILLIS)
+        .map(Backup::expiresMillis)
+        .max(Long::compare)
+        .orElse(null);
+  }
+}

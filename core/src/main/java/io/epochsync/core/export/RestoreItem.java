@@ -1,0 +1,46 @@
+package io.epochsync.core.export;
+
+import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.directory.Directory;
+import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.patient.ContentChunk;
+import io.epochsync.core.patient.CopySummary;
+import io.epochsync.core.patient.HeldTotals;
+import java.util.List;
+
+/** A part of a backup that a restore writes to one partition. Repeating an item changes nothing. */
+public sealed interface RestoreItem {
+  /** The next chunk of the copy of {@code patient} in {@code team}. */
+  record CopyChunk(
+      String team, String patient, CopySummary summary, HeldTotals held, ContentChunk chunk)
+      implements RestoreItem {}
+
+  /** An entry of the patient directory. */
+  record DirectoryPatient(Directory.PatientListing listing) implements RestoreItem {}
+
+  /** An entry of the user directory. */
+  record DirectoryUser(String user, UserEntry entry) implements RestoreItem {}
+
+  record TeamMember(String team, String user, List<String> revokedDevices) implements RestoreItem {}
+
+  /** A purge whose data the cluster has never had. */
+  record ErasedPurge(Purge purge) implements RestoreItem {}
+
+  /** The audit event with the partition's {@code sequence} number. */
+  record AuditEntry(long sequence, AuditEvent event) implements RestoreItem {}
+
+  /** Makes the partition ignore all later items, so that a delayed one cannot undo a purge. */
+  record End() implements RestoreItem {}
+
+  /** Returns about the size of the encoding. */
+  default int estimateBytes() {
+    return 200
+        + switch (this) {
+          case CopyChunk copy -> copy.chunk.countBytes() + 50 * copy.summary.purgedRecords().size();
+          case ErasedPurge erased -> 260 * erased.purge.records().size();
+          case AuditEntry audit -> 130 * audit.event.records().size();
+          default -> 0;
+        };
+  }
+}

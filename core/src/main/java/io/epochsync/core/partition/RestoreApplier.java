@@ -1,0 +1,97 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.Directory;
+import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.export.RestoreItem;
+import io.epochsync.core.message.HandoffKey;
+import io.epochsync.core.message.Message;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.ReceivedPatient;
+import io.epochsync.core.store.Store;
+import io.epochsync.core.store.Table;
+import io.epochsync.core.team.Team;
+import java.util.List;
+
+/**
+ * Fills a partition of an empty cluster from a backup. The cluster serves nothing meanwhile, so
+ * each item is written directly, without messages or fences. Owned by the state thread.
+ */
+final class RestoreApplier {
+  private final Partition partition;
+  private boolean hasEnded;
+
+  RestoreApplier(Partition partition) {
+    this.partition = partition;
+  }
+
+  void load(Store store) {
+    hasEnded = store.get(Table.RESTORE_END.getPrefix()) != null;
+  }
+
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
+  void applyItems(List<RestoreItem> items) {
+    for (RestoreItem item : items) {
+      if (!hasEnded) {
+        applyItem(item);
+      }
+    }
+  }
+
+  private void applyItem(RestoreItem item) {
+    Directory directory = partition.getDirectory();
+    switch (item) {
+      case RestoreItem.CopyChunk copy -> stageChunk(copy);
+      case RestoreItem.DirectoryPatient patient -> directory.restorePatient(patient.listing());
+      case RestoreItem.DirectoryUser(String user, UserEntry entry) ->
+          directory.restoreUser(user, entry);
+      case RestoreItem.TeamMember member -> {
+        Team team = partition.getOrCreateTeam(member.team());
+        if (team.findMember(member.user()) == null) {
+          team.grantMembership(member.user(), member.revokedDevices());
+        }
+      }
+      case RestoreItem.ErasedPurge(Purge purge) -> directory.getPurgeLedger().restorePurge(purge);
+      case RestoreItem.AuditEntry(long sequence, AuditEvent event) -> {
+        if (sequence == partition.getAuditLog().getEntryCount()) {
+          partition.getAuditLog().append(event);
+        }
+      }
+      case RestoreItem.End _ -> {
+        hasEnded = true;
+        partition
+            .changes
+            .getNextCheckpoint()
+            .addStep((_, batch) -> batch.put(Table.RESTORE_END.getPrefix(), new byte[0]));
+      }
+    }
+  }
+
+  private void stageChunk(RestoreItem.CopyChunk item) {
+    Team team = partition.getOrCreateTeam(item.team());
+    if (team.findCopy(item.patient()) != null) {
+      return;
+    }
+    HandoffKey key =
+        new HandoffKey(
+            partition.config.partition(),
+            partition.config.hashes().hashText(item.patient()) >>> 1,
+            item.team());
+    partition.incomingHandoffs.addAnnouncement(
+        new Message.Announce(key, item.patient(), item.summary()), null);
+    partition.incomingHandoffs.stageChunk(
+        new Command.StageChunk(key, item.chunk()),
+        (_, content) -> {
+          PatientCopy copy =
+              team.admitPatient(
+                  item.patient(), partition.storage, new ReceivedPatient(item.summary(), content));
+          copy.setHeldTotals(item.held());
+          partition.getHeldListing().updateCopy(copy);
+        });
+  }
+}

@@ -1,0 +1,234 @@
+package io.epochsync.core.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.directory.Directory;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.export.ExportEvent;
+import io.epochsync.core.export.ExportRecord;
+import io.epochsync.core.export.RestoreItem;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.Lists;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.Assignment;
+import io.epochsync.core.patient.ContentChunk;
+import io.epochsync.core.patient.CopySummary;
+import io.epochsync.core.patient.DetachedPatient;
+import io.epochsync.core.patient.HeldTotals;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Turns the archived records of some patients and users into the items that restore them. It needs
+ * all records of each, with those of one stream in their order. Not thread-safe.
+ */
+public final class RestorePlanner {
+  private final Hashes hashes;
+  private final int partitionCount;
+  private final long restoreId;
+  private final Map<String, TeamRef> teamsByName = new HashMap<>();
+  private final Map<String, PatientArchive> patients = new TreeMap<>();
+  private final Map<String, UserEntry> users = new TreeMap<>();
+  private final Map<String, Purge> purges = new TreeMap<>();
+  private final List<AuditEvent> auditEvents = new ArrayList<>();
+  private final Map<Integer, List<RestoreItem>> itemsByPartition = new TreeMap<>();
+  private int lostWriteCount;
+
+  /**
+   * The items of each partition, in their order.
+   *
+   * @param lostWriteCount the archived writes that are held because an earlier change is missing
+   */
+  public record Plan(Map<Integer, List<RestoreItem>> itemsByPartition, int lostWriteCount) {}
+
+  /** {@code target} is the new cluster, which must have started the restore and have every team. */
+  public RestorePlanner(ClusterManifest target) {
+    hashes = new Hashes(target.dataId());
+    partitionCount = target.partitionCount();
+    restoreId = target.getHistoryId();
+    target.teams().forEach(team -> teamsByName.put(team.name(), team));
+  }
+
+  /** Returns the teams that restoring {@code event} needs. */
+  public static List<TeamRef> listTeams(ExportEvent event) {
+    List<TeamRef> teams =
+        switch (event) {
+          case ExportEvent.Creation creation -> List.of(creation.team());
+          case ExportEvent.State state -> state.assignment().teams();
+          case ExportEvent.PatientAccess access -> access.entry().getCurrentAndFormerTeams();
+          case ExportEvent.UserAccess access ->
+              Lists.union(access.entry().teams(), access.entry().formerTeams());
+          case ExportEvent.FencedPurge fenced -> fenced.purge().teams();
+          default -> List.of();
+        };
+    return teams.isEmpty() ? teams : teams.stream().filter(team -> !team.isUnassigned()).toList();
+  }
+
+  /** A planner that gets one audit event must get all whose subjects have the same directory. */
+  public void addRecord(ExportRecord record) {
+    switch (record.event()) {
+      case ExportEvent.UserAccess access -> users.put(access.user(), access.entry());
+      case ExportEvent.Audit audit -> auditEvents.add(audit.event());
+      default -> {
+        if (record.event() instanceof ExportEvent.FencedPurge(Purge purge)) {
+          purges.put(purge.id(), purge);
+        }
+        patients
+            .computeIfAbsent(record.event().getSubject(), _ -> new PatientArchive(hashes))
+            .addRecord(record);
+      }
+    }
+  }
+
+  /** Call it once, after the last record. */
+  public Plan planItems() {
+    patients.forEach(this::planPatient);
+    users.forEach(this::planUser);
+    purges.values().forEach(this::planPurge);
+    auditEvents.sort(Comparator.comparingLong(AuditEvent::timeMillis));
+    Map<Integer, Long> eventCounts = new HashMap<>();
+    for (AuditEvent event : auditEvents) {
+      int partition = getDirectory(event.target().id());
+      addItem(
+          partition,
+          new RestoreItem.AuditEntry(eventCounts.merge(partition, 1L, Long::sum) - 1, event));
+    }
+    return new Plan(itemsByPartition, lostWriteCount);
+  }
+
+  private void planPatient(String patient, PatientArchive archive) {
+    PatientEntry archived = archive.getDirectoryEntry();
+    Assignment assignment =
+        new Assignment(
+            archived.assignment().epoch(),
+            mapTeam(patient, archived.assignment().home()),
+            mapTeams(patient, archived.assignment().teams()));
+    String purgeId = archive.findPurgeId();
+    if (purgeId == null && archive.isPurged()) {
+      purgeId = addUnarchivedPurge(patient, archive);
+    }
+    addItem(
+        getDirectory(patient),
+        new RestoreItem.DirectoryPatient(
+            new Directory.PatientListing(
+                patient,
+                new PatientEntry(
+                    assignment,
+                    mapTeams(patient, archived.formerTeams()),
+                    archived.sourceVersion(),
+                    purgeId),
+                archive.getLastTeams())));
+    if (purgeId == null) {
+      planCopies(patient, assignment, archive.rebuildContent(restoreId));
+    }
+  }
+
+  private void planCopies(String patient, Assignment assignment, PatientArchive.Content home) {
+    lostWriteCount += home.lostWriteCount();
+    CopySummary homeSummary =
+        new CopySummary(
+            PatientCopy.Role.HOME,
+            assignment,
+            home.version(),
+            home.keyHorizonMillis(),
+            List.of(),
+            home.purgedRecords());
+    addCopy(assignment.home(), patient, homeSummary, home.held(), home.chunks());
+    if (assignment.teams().size() > 1) {
+      List<ContentChunk> chunks =
+          DetachedPatient.ofChunks(home.chunks(), home.keyHorizonMillis(), List.of())
+              .openDraft(PatientImage.Scope.RECORDS, hashes)
+              .encodeChunks();
+      CopySummary summary =
+          new CopySummary(
+              PatientCopy.Role.MIRROR,
+              assignment,
+              home.version(),
+              home.keyHorizonMillis(),
+              List.of(),
+              List.of());
+      assignment
+          .getMirrors()
+          .forEach(mirror -> addCopy(mirror, patient, summary, HeldTotals.of(List.of()), chunks));
+    }
+  }
+
+  private void addCopy(
+      TeamRef team,
+      String patient,
+      CopySummary summary,
+      HeldTotals held,
+      List<ContentChunk> chunks) {
+    for (ContentChunk chunk : chunks) {
+      addItem(
+          team.partition(), new RestoreItem.CopyChunk(team.name(), patient, summary, held, chunk));
+    }
+  }
+
+  /** Records a purge that a team's stream shows, although the directory's stream ends before it. */
+  private String addUnarchivedPurge(String patient, PatientArchive archive) {
+    String id = Purge.formatId(getDirectory(patient), hashes.hashText(patient + " restore"));
+    purges.put(
+        id,
+        new Purge(
+            id,
+            0,
+            patient,
+            List.of(),
+            PatientArchive.ACTOR,
+            null,
+            archive.getLastTimeMillis(),
+            archive.getDirectoryEntry().getCurrentAndFormerTeams(),
+            Purge.Stage.FENCED,
+            0,
+            List.of()));
+    return id;
+  }
+
+  private void planUser(String user, UserEntry archived) {
+    UserEntry entry =
+        new UserEntry(
+            mapTeams(user, archived.teams()),
+            mapTeams(user, archived.formerTeams()),
+            archived.revokedDevices(),
+            archived.sourceVersions());
+    addItem(getDirectory(user), new RestoreItem.DirectoryUser(user, entry));
+    for (TeamRef team : entry.teams()) {
+      addItem(
+          team.partition(), new RestoreItem.TeamMember(team.name(), user, entry.revokedDevices()));
+    }
+  }
+
+  private void planPurge(Purge purge) {
+    addItem(
+        Purge.findPartition(purge.id(), partitionCount).orElseThrow(),
+        new RestoreItem.ErasedPurge(purge.withTeams(mapTeams(purge.patient(), purge.teams()))));
+  }
+
+  private void addItem(int partition, RestoreItem item) {
+    itemsByPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(item);
+  }
+
+  private List<TeamRef> mapTeams(String subject, List<TeamRef> teams) {
+    return teams.stream().map(team -> mapTeam(subject, team)).toList();
+  }
+
+  private TeamRef mapTeam(String subject, TeamRef team) {
+    return team.isUnassigned()
+        ? TeamRef.getUnassigned(getDirectory(subject))
+        : requireNonNull(teamsByName.get(team.name()), () -> "the cluster lacks " + team);
+  }
+
+  private int getDirectory(String subject) {
+    return hashes.getDirectoryPartition(subject, partitionCount);
+  }
+}

@@ -1,0 +1,310 @@
+package io.epochsync.core.recovery;
+
+import static io.epochsync.core.testing.MarkerScanner.createMarkedField;
+import static io.epochsync.core.testing.TestCluster.EAST;
+import static io.epochsync.core.testing.TestCluster.NORTH;
+import static io.epochsync.core.testing.TestCluster.NURSE;
+import static io.epochsync.core.testing.TestCluster.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.core.command.Command;
+import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.AccessOutcome;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.export.ExportEvent;
+import io.epochsync.core.export.ExportRecord;
+import io.epochsync.core.export.RestoreItem;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.testing.MarkerScanner;
+import io.epochsync.core.testing.TestCluster;
+import io.epochsync.core.testing.TestReader;
+import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Restores an export into a cluster whose teams are on other partitions. */
+final class RestoreTest {
+  private static final long RESTORE_ID = 7;
+  private static final TeamRef NEW_NORTH = new TeamRef("north", 3);
+  private static final TeamRef NEW_SOUTH = new TeamRef("south", 0);
+  private static final TeamRef NEW_EAST = new TeamRef("east", 1);
+
+  /** Its directory is in the one partition without a team. */
+  private final String patient;
+
+  private final TestCluster cluster = new TestCluster();
+  private final TestCluster restored = new TestCluster();
+  private final List<ExportEvent> archive = new ArrayList<>();
+  private TestExporter exporter;
+  private RestorePlanner.Plan plan;
+
+  RestoreTest() {
+    patient =
+        IntStream.range(0, 100)
+            .mapToObj(number -> "p" + number)
+            .filter(id -> cluster.getDirectoryPartition(id) == 3)
+            .findFirst()
+            .orElseThrow();
+    cluster.setMembership(NORTH, NURSE, true);
+    cluster.assignPatient(patient, NORTH);
+    cluster.writeMutation(NORTH, NURSE, createWrite("chart"));
+  }
+
+  @Test
+  void keepsVersionsKeysTombstonesHeldWritesAndAccess() {
+    cluster.writeRecords(NORTH, patient, Operation.delete("chart"));
+    takeSnapshot();
+    cluster.assignPatient(patient, SOUTH, EAST);
+    cluster.writeMutation(SOUTH, NURSE, createWrite("visit"));
+    Mutation update =
+        Mutation.of("held", patient, Operations.of(Operation.update("chart", Field.of("a", "1"))));
+    cluster.writeMutation(SOUTH, NURSE, update);
+    cluster.runOperation(Target.ofUser("nurse"), new AccessOperation.RevokeDevice("lost"));
+    archive.addAll(exporter.readAllStreams());
+
+    restoreArchive();
+    writeItems();
+
+    assertThat(restored.writeMutation(NEW_SOUTH, NURSE, createWrite("chart")))
+        .isEqualTo(MutationResult.applied(1, true, List.of()));
+    assertThat(restored.writeMutation(NEW_SOUTH, NURSE, update).reason())
+        .isEqualTo(MutationResult.Reason.RECORD_DELETED);
+    assertThat(restored.writeMutation(NEW_SOUTH, NURSE, createWrite("later")).version())
+        .isEqualTo(4);
+    restored.deliverAll();
+    assertThat(readRecordIds(NEW_EAST)).containsExactly("later", "visit");
+    assertThat(findEntry().formerTeams()).containsExactly(NEW_NORTH);
+    assertThat(restored.getTeam(NEW_NORTH).findDenial(new Author("nurse", "lost"))).isNotNull();
+    assertThat(restored.getTeam(NEW_NORTH).findDenial(NURSE)).isNull();
+    assertThat(getHome(NEW_SOUTH).getImage().getLedger().getRestoredVersions())
+        .containsExactly(Map.entry(RESTORE_ID, 3L));
+    assertThat(restored.getLeader(3).getPartition().getAuditLog().getEntryCount())
+        .isEqualTo(cluster.getLeader(3).getPartition().getAuditLog().getEntryCount());
+  }
+
+  @Test
+  void holdsTheChangesAfterAMissingOneAndStillPurges() {
+    takeSnapshot();
+    cluster.writeMutation(NORTH, NURSE, createWrite("missing"));
+    cluster.assignPatient(patient, SOUTH);
+    cluster.writeMutation(SOUTH, NURSE, createWrite("later"));
+    cluster.writeMutation(SOUTH, NURSE, createWrite("erased"));
+    archive.addAll(exporter.readStream(SOUTH.partition()));
+    cluster.purgePatient(patient, "chart", "erased");
+    archive.addAll(exporter.readStream(3));
+
+    restoreArchive();
+
+    assertThat(plan.lostWriteCount()).isEqualTo(2);
+    assertThat(findWrittenMarkers()).containsExactly("later");
+    assertThat(readRecordIds(NEW_SOUTH)).isEmpty();
+    assertThat(getHome(NEW_SOUTH).getImage().getLedger().getRestoredVersions())
+        .containsExactly(Map.entry(RESTORE_ID, 1L));
+    assertThat(restored.writeMutation(NEW_SOUTH, NURSE, createWrite("later")).reason())
+        .isEqualTo(MutationResult.Reason.BASE_LOST);
+    assertThat(restored.writeMutation(NEW_SOUTH, NURSE, createWrite("chart")).purgedRecords())
+        .containsExactly("chart");
+    restored.commitCommand(
+        NEW_SOUTH.partition(),
+        restored
+            .getLeader(NEW_SOUTH)
+            .prepareCommand(
+                new Command.Review(
+                    "south",
+                    patient,
+                    Command.Review.Action.COPY,
+                    List.of("later"),
+                    3L,
+                    "admin",
+                    null,
+                    1),
+                restored.getTimeMillis()));
+    assertThat(readRecordIds(NEW_SOUTH)).containsExactly("later");
+  }
+
+  @Test
+  void keepsAPurgeThatOnlyAFormerTeamsStreamShows() {
+    takeSnapshot();
+    cluster.writeMutation(NORTH, NURSE, createWrite("visit"));
+    cluster.assignPatient(patient, SOUTH);
+    cluster.purgePatient(patient);
+    archive.addAll(exporter.readStream(NORTH.partition()));
+
+    restoreArchive();
+
+    assertThat(findWrittenMarkers()).isEmpty();
+    assertThat(restored.assignPatient(patient, NEW_NORTH).status())
+        .isEqualTo(AccessOutcome.Status.PATIENT_PURGED);
+  }
+
+  @Test
+  void answersARepeatOfARedactedWriteAsADuplicate() {
+    takeSnapshot();
+    Mutation write =
+        Mutation.of(
+            "both",
+            patient,
+            Operations.of(
+                Operation.create("erased", createMarkedField("erased")),
+                Operation.create("kept", createMarkedField("kept"))));
+    cluster.writeMutation(NORTH, NURSE, write);
+    cluster.assignPatient(patient, SOUTH);
+    cluster.purgePatient(patient, "erased");
+    archive.addAll(exporter.readStream(NORTH.partition()));
+
+    restoreArchive();
+
+    assertThat(findWrittenMarkers()).containsExactly("chart", "kept");
+    assertThat(restored.writeMutation(NEW_NORTH, NURSE, write))
+        .isEqualTo(MutationResult.applied(2, true, List.of()).withPurgedRecords(List.of("erased")));
+  }
+
+  @Test
+  void keepsTheArchivedTeamOfAPatientThatItsDirectoryLacks() {
+    takeSnapshot();
+    archive.removeIf(event -> event instanceof ExportEvent.PatientAccess);
+
+    restoreArchive();
+
+    assertThat(findEntry().assignment().teams()).containsExactly(NEW_NORTH);
+    assertThat(readRecordIds(NEW_NORTH)).containsExactly("chart");
+  }
+
+  @Test
+  void restoresAPatientOfSeveralChunksWithEntriesThatFollowedThePlanOfItsPage() {
+    Random random = new Random(1);
+    for (int index = 0; index < 8; index++) {
+      String text =
+          random
+              .ints(500_000, 'a', 'z')
+              .mapToObj(Character::toString)
+              .collect(Collectors.joining());
+      cluster.writeRecords(
+          NORTH, patient, Operation.create("large" + index, TestCluster.createField("text", text)));
+    }
+    exporter = new TestExporter(cluster);
+    exporter.readSnapshot();
+    ExportPlanner.Plan page = ExportPlanner.planPatient(cluster.getTeam(NORTH).findCopy(patient));
+    cluster.writeMutation(NORTH, NURSE, createWrite("racing"));
+    cluster.getLeader(NORTH).writeCheckpoint();
+    archive.add(
+        page.reader().apply(cluster.getLeader(NORTH).getStore()).records().getFirst().event());
+    cluster.writeMutation(NORTH, NURSE, createWrite("later"));
+    archive.addAll(exporter.readAllStreams());
+
+    restoreArchive();
+
+    assertThat(plan.itemsByPartition().get(NEW_NORTH.partition()))
+        .filteredOn(item -> item instanceof RestoreItem.CopyChunk)
+        .hasSizeGreaterThan(1);
+    assertThat(getHome(NEW_NORTH).getVersion()).isEqualTo(11);
+    assertThat(readRecordIds(NEW_NORTH)).hasSize(11);
+  }
+
+  @Test
+  void listsTheHeldWriteOfADischargedPatientUnderItsLastTeam() {
+    cluster.writeRecords(NORTH, patient, Operation.update("missing", Field.of("a", "1")));
+    cluster.assignPatient(patient);
+    takeSnapshot();
+
+    restoreArchive();
+
+    assertThat(restored.getLeader(3).getPartition().getHeldListing().streamEntriesFrom("north", ""))
+        .singleElement()
+        .matches(entry -> entry.totals().count() == 1);
+  }
+
+  @Test
+  void ignoresItemsThatArriveAfterTheEnd() {
+    takeSnapshot();
+    restoreArchive();
+    plan.itemsByPartition()
+        .keySet()
+        .forEach(
+            partition ->
+                restored.commitCommand(
+                    partition, new Command.Restore(List.of(new RestoreItem.End()))));
+    restored.purgePatient(patient);
+    restartPartitions();
+
+    writeItems();
+
+    assertThat(findEntry().isPurged()).isTrue();
+    assertThat(getHome(NEW_NORTH)).isNull();
+  }
+
+  private Mutation createWrite(String name) {
+    return Mutation.of(
+        name, patient, Operations.of(Operation.create(name, createMarkedField(name))));
+  }
+
+  private void takeSnapshot() {
+    exporter = new TestExporter(cluster);
+    archive.addAll(exporter.readSnapshot());
+  }
+
+  private void restoreArchive() {
+    RestorePlanner planner =
+        new RestorePlanner(
+            new ClusterManifest(
+                TestCluster.DATA_ID,
+                TestCluster.PARTITION_COUNT,
+                List.of(),
+                List.of(new ClusterManifest.Restore(RESTORE_ID, "test", true)),
+                List.of(NEW_NORTH, NEW_SOUTH, NEW_EAST),
+                null));
+    archive.forEach(event -> planner.addRecord(new ExportRecord(1, event)));
+    plan = planner.planItems();
+    writeItems();
+    restartPartitions();
+  }
+
+  private void writeItems() {
+    plan.itemsByPartition()
+        .forEach(
+            (partition, items) -> restored.commitCommand(partition, new Command.Restore(items)));
+  }
+
+  private void restartPartitions() {
+    for (int partition = 0; partition < TestCluster.PARTITION_COUNT; partition++) {
+      restored.getLeader(partition).writeCheckpoint();
+      restored.getLeader(partition).reloadPartition();
+    }
+  }
+
+  private Set<String> findWrittenMarkers() {
+    return MarkerScanner.findMarkers(
+        sink ->
+            plan.itemsByPartition()
+                .values()
+                .forEach(items -> sink.accept(Command.CODEC.encode(new Command.Restore(items)))));
+  }
+
+  private PatientEntry findEntry() {
+    return restored.getLeader(3).getPartition().getDirectory().findPatient(patient);
+  }
+
+  private PatientCopy getHome(TeamRef team) {
+    return restored.getTeam(team).findCopy(patient);
+  }
+
+  private Set<String> readRecordIds(TeamRef team) {
+    TestReader reader = restored.createReader(team);
+    reader.pullAll();
+    return new TreeSet<>(reader.getRecords(patient).keySet());
+  }
+}
