@@ -83,9 +83,8 @@ final class MutationApplier {
         }
         outcomes.add(
             new WriteOutcome.Decided(
-                writer.storeDecision(copy, decoded.mutation(), decoded.decision(), timeMillis)));
-      }
-    }
+                writer.storeDecision(copy, decoded.mutation(), decoded.decision(), timeMillis))); } }
+partition.storage.viewUpdates.applyUpdates();
     return finishPush(team, headOffset, outcomes);
   }
 

@@ -10,7 +10,8 @@ public final class PatientStorage {
   public final CachedStore store;
   public final Hashes hashes;
   public final TeamSegments segments = new TeamSegments();
-  final ContentSizes sizes;
+  public final ViewUpdates viewUpdates = new ViewUpdates();
+final ContentSizes sizes;
   final ChangeTracker changes;
   public final LongSupplier appliedIndex;
   final AssignmentInterner assignments = new AssignmentInterner();

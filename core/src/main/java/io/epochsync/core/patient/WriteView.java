@@ -139,22 +139,21 @@ public final class WriteView extends Cache.Item {
   /** Follows the copy, which has appended {@code entry}. */
   void followEntry(JournalEntry entry) {
     if (!hasPendingEntries()) {
-      applyEntry(entry, new HashedEntry(entry, storage.hashes));
+      storage.viewUpdates.applyUpdates();
+applyEntry(entry, new HashedEntry(entry, storage.hashes));
       return;
     }
     countHeldWrite(entry, -1);
     finishPendingEntry(entry.key().hashCode());
   }
 
-  /** As {@link #followEntry}. Only a replica that has not decided {@code change} decodes it. */
+  /** As {@link #followEntry}. A replica that has not decided it follows in {@link ViewUpdates}. */
   void followChange(EncodedChange change) {
     if (hasPendingEntries()) {
       finishPendingEntry(change.keyCode);
       return;
     }
-    JournalEntry entry = change.decodeEntry();
-    applyEntry(
-        entry,
+    JournalEntry entry = change.decodeEntry(); storage.viewUpdates.addUpdate(this, entry,
         new HashedEntry(
             storage.hashes.hashText(entry.key()),
             change.decodeKey().getTimestamp(),
@@ -198,7 +197,7 @@ public final class WriteView extends Cache.Item {
     }
   }
 
-  private void applyEntry(JournalEntry entry, HashedEntry hashes) {
+  void applyEntry(JournalEntry entry, HashedEntry hashes) {
     index.applyEntry(entry, hashes);
     if (index.isOnHeap()) {
       chargeIndex();
