@@ -23,6 +23,7 @@ final class FenceTest {
 
   enum RemovalKind {
     REASSIGNMENT,
+    MOVE,
     MEMBERSHIP_REVOKE,
     DEVICE_REVOKE,
     PATIENT_PURGE,
@@ -69,6 +70,9 @@ final class FenceTest {
   @ParameterizedTest
   @MethodSource("listCases")
   void pageWithRemovedDataNeverArrives(RemovalKind kind, PageStage stage, ServingReplica replica) {
+    if (kind == RemovalKind.MOVE) {
+      scenario.awaitResult(scenario.administrator.assignPatient("p1", List.of("north")));
+    }
     SimulatedNode node = replica == ServingReplica.LEADER ? scenario.leader : scenario.otherNode;
     DirectReader.Pull pull = suspendPage(node, stage);
     if (replica == ServingReplica.ISOLATED_FOLLOWER) {
@@ -126,7 +130,7 @@ final class FenceTest {
   private CompletableFuture<?> startRemoval(RemovalKind kind) {
     Administrator administrator = scenario.administrator;
     return switch (kind) {
-      case REASSIGNMENT -> administrator.assignPatient("p1", List.of("south"));
+      case REASSIGNMENT, MOVE -> administrator.assignPatient("p1", List.of("south"));
       case MEMBERSHIP_REVOKE -> administrator.setMembership("north", Scenario.NURSE.user(), false);
       case DEVICE_REVOKE -> administrator.revokeDevice(Scenario.NURSE);
       case PATIENT_PURGE -> administrator.purgePatient("p1", List.of());

@@ -153,14 +153,18 @@ final class AccessRules {
             Lists.subtract(Lists.union(patient.formerTeams(), lost), teams),
             sourceVersion,
             null);
-    sender.sendMessage(
-        old.home().partition(),
-        new Message.Reassign(old.home().name(), entry.target.id(), assignment));
-    return Progress.await(
-        AccessOutcome.of(AccessOutcome.Status.CHANGED, assignment.epoch()),
-        teams.size() + lost.size(),
-        lost.isEmpty() ? null : home,
-        lost);
+    AccessOutcome outcome = AccessOutcome.of(AccessOutcome.Status.CHANGED, assignment.epoch());
+    Message.Reassign reassign =
+        new Message.Reassign(old.home().name(), entry.target.id(), assignment);
+    if (old.teams().size() == 1
+        && teams.size() == 1
+        && kept.isEmpty()
+        && featureLevel.getAsInt() >= FeatureLevel.DEPENDENT_WRITES) {
+      sender.sendMessage(old.home().partition(), new Message.Move(reassign));
+      return Progress.await(outcome, 1, null, List.of());
+    }
+    sender.sendMessage(old.home().partition(), reassign);
+    return Progress.await(outcome, teams.size() + lost.size(), lost.isEmpty() ? null : home, lost);
   }
 
   private Progress purgePatient(

@@ -28,6 +28,12 @@ public sealed interface Message {
   /** From the directory to the home: give the patient its new teams. */
   record Reassign(String team, String patient, Assignment assignment) implements Message {}
 
+  /**
+   * As {@link Reassign}, from one single team to another. Only the new home reports. It takes
+   * writes at once, because it gets the patient after the old one's eviction and fence.
+   */
+  record Move(Reassign reassign) implements Message {}
+
   /** From the home to a mirror that keeps the patient: all earlier changes have arrived. */
   record Barrier(String team, String patient, Assignment assignment) implements Message {}
 

@@ -107,6 +107,7 @@ record CommandPrefetcher(
       }
       case Message.Evict evict -> prefetchPatient(evict.team(), evict.patient());
       case Message.Reassign reassign -> prefetchReassignment(reassign);
+      case Message.Move move -> prefetchReassignment(move.reassign());
       case Message.PurgeRecords purge when featureLevel < FeatureLevel.DEPENDENT_WRITES ->
           prefetchHome(purge.team(), purge.patient(), image -> image.loadRecords(purge.records()));
       case Message.PurgeRecords purge -> {

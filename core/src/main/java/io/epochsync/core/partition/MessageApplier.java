@@ -64,7 +64,8 @@ final class MessageApplier {
           partition.incomingHandoffs.addAnnouncement(announcement, null);
       case Message.AnnounceHeld announced ->
           partition.incomingHandoffs.addAnnouncement(announced.announcement(), announced.held());
-      case Message.Reassign reassign -> reassignPatient(reassign);
+      case Message.Reassign reassign -> reassignPatient(reassign, false);
+      case Message.Move move -> reassignPatient(move.reassign(), true);
       case Message.Barrier barrier ->
           updateCopy(
               barrier.team(),
@@ -178,11 +179,13 @@ final class MessageApplier {
         });
   }
 
-  private void reassignPatient(Message.Reassign reassign) {
+  private void reassignPatient(Message.Reassign reassign, boolean isMove) {
     String patient = reassign.patient();
     Team team = partition.getOrCreateTeam(reassign.team());
     PatientCopy home = getCopy(team, patient);
-    Handoff.Plan plan = new Reassignment(partition, home, reassign.assignment()).notifyTeams();
+    Handoff.Plan plan =
+        new Reassignment(partition, home, reassign.assignment())
+            .notifyTeams(isMove ? PatientCopy.Role.HOME : PatientCopy.Role.PENDING_HOME);
     boolean hasHandoff = !plan.recipients().isEmpty();
     if (plan.finalRole() == PatientCopy.Role.PENDING_HOME && !home.getHeldTotals().isEmpty()) {
       // The reviewers of a team that loses the patient read from this copy too.
@@ -201,7 +204,7 @@ final class MessageApplier {
       home.deleteContent();
     }
     partition.listener.onTeamChanged(team);
-    if (!hasHandoff || plan.finalRole() == null) {
+    if (!isMove && (!hasHandoff || plan.finalRole() == null)) {
       sendToDirectory(patient, new Message.Report(Target.ofPatient(patient)));
     }
   }

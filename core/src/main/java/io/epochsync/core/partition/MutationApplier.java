@@ -83,8 +83,10 @@ final class MutationApplier {
         }
         outcomes.add(
             new WriteOutcome.Decided(
-                writer.storeDecision(copy, decoded.mutation(), decoded.decision(), timeMillis))); } }
-partition.storage.viewUpdates.applyUpdates();
+                writer.storeDecision(copy, decoded.mutation(), decoded.decision(), timeMillis)));
+      }
+    }
+    partition.storage.viewUpdates.applyUpdates();
     return finishPush(team, headOffset, outcomes);
   }
 

@@ -19,7 +19,7 @@ record Reassignment(Partition partition, PatientCopy home, Assignment assignment
    * Sends one message to each other old or new team, which follows all earlier changes. The result
    * has no recipients if no team awaits content.
    */
-  Handoff.Plan notifyTeams() {
+  Handoff.Plan notifyTeams(PatientCopy.Role newHomeRole) {
     Assignment old = home.getAssignment();
     String patient = home.getPatient();
     boolean sendsImages = partition.getFeatureLevel() == FeatureLevel.INITIAL;
@@ -29,7 +29,7 @@ record Reassignment(Partition partition, PatientCopy home, Assignment assignment
         Lists.subtract(Lists.union(old.teams(), assignment.teams()), List.of(old.home()))) {
       int destination = team.partition();
       boolean isNewHome = team.equals(assignment.home());
-      PatientCopy.Role role = isNewHome ? PatientCopy.Role.PENDING_HOME : PatientCopy.Role.MIRROR;
+      PatientCopy.Role role = isNewHome ? newHomeRole : PatientCopy.Role.MIRROR;
       if (!assignment.teams().contains(team)) {
         partition.sendMessage(destination, new Message.Evict(team.name(), patient, false));
       } else if (!isNewHome && old.teams().contains(team)) {

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * One team's copy of a patient, from its admission to its eviction. Owned by the state thread.
  *
  * <p>Roles change as follows. A copy is admitted as {@code MIRROR}, {@code PENDING_HOME} or, for a
- * new patient, {@code HOME}. A {@code MIRROR} becomes {@code PENDING_HOME} when the old home hands
- * over its ledger, and a {@code PENDING_HOME} becomes {@code HOME} when the directory activates it.
- * A {@code HOME} is also {@code PENDING_HOME} during its {@link Handoff}.
+ * new or moved patient, {@code HOME}. A {@code MIRROR} becomes {@code PENDING_HOME} when the old
+ * home hands over its ledger, and a {@code PENDING_HOME} becomes {@code HOME} when the directory
+ * activates it. A {@code HOME} is also {@code PENDING_HOME} during its {@link Handoff}.
  */
 public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   public static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);

@@ -11,7 +11,7 @@ public final class PatientStorage {
   public final Hashes hashes;
   public final TeamSegments segments = new TeamSegments();
   public final ViewUpdates viewUpdates = new ViewUpdates();
-final ContentSizes sizes;
+  final ContentSizes sizes;
   final ChangeTracker changes;
   public final LongSupplier appliedIndex;
   final AssignmentInterner assignments = new AssignmentInterner();

@@ -1,7 +1,8 @@
 package io.epochsync.core.patient;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The changes of one command that the views of a follower have yet to apply. Applied together,
  * their misses of the CPU cache overlap. Owned by the state thread.

@@ -140,7 +140,7 @@ public final class WriteView extends Cache.Item {
   void followEntry(JournalEntry entry) {
     if (!hasPendingEntries()) {
       storage.viewUpdates.applyUpdates();
-applyEntry(entry, new HashedEntry(entry, storage.hashes));
+      applyEntry(entry, new HashedEntry(entry, storage.hashes));
       return;
     }
     countHeldWrite(entry, -1);
@@ -153,7 +153,10 @@ applyEntry(entry, new HashedEntry(entry, storage.hashes));
       finishPendingEntry(change.keyCode);
       return;
     }
-    JournalEntry entry = change.decodeEntry(); storage.viewUpdates.addUpdate(this, entry,
+    JournalEntry entry = change.decodeEntry();
+    storage.viewUpdates.addUpdate(
+        this,
+        entry,
         new HashedEntry(
             storage.hashes.hashText(entry.key()),
             change.decodeKey().getTimestamp(),

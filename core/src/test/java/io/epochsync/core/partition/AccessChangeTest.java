@@ -21,6 +21,7 @@ import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
@@ -29,6 +30,7 @@ import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -141,6 +143,20 @@ final class AccessChangeTest {
     assertThat(outcome.get()).isNull();
     cluster.completeFences(partition);
     assertThat(outcome.get().status()).isEqualTo(Status.CHANGED);
+  }
+
+  @Test
+  void moveBetweenSingleTeamsTakesSixCommits() {
+    cluster.assignPatient("p1", NORTH);
+    List<Integer> partitions = new ArrayList<>();
+    cluster.setCommitListener((partition, _) -> partitions.add(partition));
+
+    assertThat(cluster.assignPatient("p1", SOUTH).status()).isEqualTo(Status.CHANGED);
+
+    // This cluster also trims each of the three messages, which a leader does in bulk.
+    assertThat(partitions).hasSize(6 + 3);
+    assertThat(cluster.getTeam(NORTH).findCopy("p1")).isNull();
+    assertThat(cluster.getTeam(SOUTH).findCopy("p1").getRole()).isEqualTo(PatientCopy.Role.HOME);
   }
 
   @Test

@@ -115,7 +115,8 @@ public final class LeaseGrantor {
     return new Grant(getAppliedIndex());
   }
 
-  private CompletableFuture<PartitionCall.Empty> awaitFence() {
+  /** Completes when no replica can still send what an applied entry has removed. */
+  public CompletableFuture<PartitionCall.Empty> awaitFence() {
     return group
         .confirmLeadership()
         .thenCompose(

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -44,16 +45,22 @@ public final class HandoffSender {
   private final PartitionReplica replica;
   private final CommandQueue commands;
   private final OutboxShipper shipper;
+  private final LeaseGrantor leases;
   private final int chunkBytes;
   private final Map<Long, CompletableFuture<Void>> completions = new LinkedHashMap<>();
   private @Nullable UnavailableException closure;
 
   HandoffSender(
-      DataContext context, PartitionReplica replica, CommandQueue commands, OutboxShipper shipper) {
+      DataContext context,
+      PartitionReplica replica,
+      CommandQueue commands,
+      OutboxShipper shipper,
+      LeaseGrantor leases) {
     this.context = context;
     this.replica = replica;
     this.commands = commands;
     this.shipper = shipper;
+    this.leases = leases;
     chunkBytes =
         Math.clamp(
             context.config.checkpointBytes() / CHUNKS_PER_CHECKPOINT_BUDGET,
@@ -116,7 +123,11 @@ public final class HandoffSender {
 
     /** A recipient that is stalled or lacks its announcement occupies no export queue. */
     private CompletableFuture<Void> serveRecipients(PatientCopy.Role role) {
+      // The report of a moved patient's new home ends the operation, so the fence precedes it.
+      CompletableFuture<?> fence =
+          role == PatientCopy.Role.HOME ? leases.awaitFence() : completedFuture(null);
       return Futures.callAll(listRecipients(role), this::awaitRecipient)
+          .thenCompose(_ -> fence)
           .thenCompose(
               _ -> useSourceCopy(copy -> queueExport(role, ContentExport.estimateBytes(copy))));
     }

@@ -52,8 +52,8 @@ public final class PartitionLeader {
     commands = new CommandQueue(context, replica);
     pushes = new RunningPushes(context.loop, this::executePush);
     shipper = new OutboxShipper(context, replica.partition, commands);
-    handoffs = new HandoffSender(context, replica, commands, shipper);
     leases = new LeaseGrantor(context, replica);
+    handoffs = new HandoffSender(context, replica, commands, shipper, leases);
     sweeps = replica.partition == SweepCoordinator.PARTITION ? new SweepCoordinator(context) : null;
     access = new AccessDriver(context, replica.getState().getDirectory(), commands);
     replica.getState().getOutboxes().forEach(shipper::scheduleDelivery);
