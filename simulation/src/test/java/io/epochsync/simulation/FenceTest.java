@@ -2,9 +2,13 @@ package io.epochsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.client.Edit;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.cluster.SimulatedSocket;
 import io.epochsync.simulation.workload.Administrator;
@@ -95,6 +99,16 @@ final class FenceTest {
   }
 
   private DirectReader.Pull suspendPage(SimulatedNode node, PageStage stage) {
+    if (stage == PageStage.BEING_BUILT) {
+      // A page with fewer bytes of changes needs no job.
+      Operations note =
+          Operations.of(Operation.create("note", Edit.createTextField("text", "x".repeat(20_000))));
+      scenario.awaitResult(
+          scenario.cluster.pushMutations(
+              scenario.leader,
+              SimulatedCluster.ADMINISTRATOR,
+              List.of(Mutation.of("p2-note", "p2", note))));
+    }
     node.getMachine()
         .getLoop()
         .setJobsSuspended(EventLoop.Priority.READ, stage == PageStage.BEING_BUILT);

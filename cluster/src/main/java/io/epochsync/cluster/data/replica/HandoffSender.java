@@ -145,7 +145,7 @@ public final class HandoffSender {
     private CompletableFuture<Void> queueExport(PatientCopy.Role role, long byteCount) {
       boolean isSmall = byteCount <= MAX_SMALL_EXPORT_BYTES;
       EventLoop.Priority priority =
-          isSmall ? EventLoop.Priority.READ : EventLoop.Priority.MAINTENANCE;
+          isSmall ? EventLoop.Priority.URGENT : EventLoop.Priority.MAINTENANCE;
       AdmissionQueue queue = isSmall ? context.smallExports : context.largeExports;
       return queue.submit(
           byteCount,
