@@ -169,7 +169,13 @@ public final class SaturationRun {
     for (int round = 0; round < ROUND_COUNT; round++) {
       LongSupplier sender = load.preparePushes(writeCount, pushSize);
       double startCpuSeconds = readCpuSeconds();
+      long startMicros = clock.getMicros();
       long appliedCount = sender.getAsLong();
+      progress.printLine(
+          figure.name
+              + ": "
+              + appliedCount * 1_000_000 / (clock.getMicros() - startMicros)
+              + " per second");
       waitUntilIdle();
       recordRound(figure, round, appliedCount, readCpuSeconds() - startCpuSeconds);
     }
