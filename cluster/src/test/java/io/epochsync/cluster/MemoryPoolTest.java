@@ -39,4 +39,22 @@ final class MemoryPoolTest {
     assertThat(pool.getUsedBytes(MemoryGrant.RESPONSES)).isEqualTo(3_000);
     assertThat(pool.getSpareBytes()).isEqualTo(557_000);
   }
+
+  @Test
+  void slicesDivideTheGrantsAndReportTheirUsageTogether() {
+    MemoryPool pool = new MemoryPool(HEAP_BYTES, Map.of());
+    MemoryPool first = pool.createSlice(2);
+    MemoryPool second = pool.createSlice(2);
+    pool.trackUsage(MemoryGrant.RESPONSES, () -> 2_000);
+    first.trackUsage(MemoryGrant.PAGES, () -> 10_000);
+    second.trackUsage(MemoryGrant.PAGES, () -> 20_000);
+
+    first.sampleUsage();
+    second.sampleUsage();
+
+    assertThat(first.getGrantedBytes(MemoryGrant.PAGES))
+        .isEqualTo(pool.getGrantedBytes(MemoryGrant.PAGES) / 2);
+    assertThat(pool.getUsedBytes(MemoryGrant.PAGES)).isEqualTo(30_000);
+    assertThat(first.getSpareBytes()).isEqualTo(pool.getTotalBytes() / 2 - 11_000);
+  }
 }

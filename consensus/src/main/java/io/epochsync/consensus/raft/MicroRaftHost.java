@@ -48,6 +48,7 @@ final class MicroRaftHost implements RaftHost {
   private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
   private @Nullable RaftHosts allHosts;
   private long nextHeartbeatMillis = Long.MIN_VALUE;
+  private volatile long lastTickMillis;
   private boolean isClosed;
 
   MicroRaftHost(
@@ -283,7 +284,11 @@ final class MicroRaftHost implements RaftHost {
     long heartbeatMillis = context.config().heartbeatMillis();
     long tickMillis = heartbeatMillis / TICKS_PER_HEARTBEAT;
     loop.schedule(tickMillis, this::runTick);
-    context.scheduler().advanceClock(2 * tickMillis);
+    lastTickMillis = loop.getMonotonicMillis();
+    // No shard receives a message while the main one, which reads the sockets, is stalled.
+    boolean isMainStalled =
+        lastTickMillis - getAllHosts().getMainHost().lastTickMillis > 2 * tickMillis;
+    context.scheduler().advanceClock(isMainStalled ? 0 : 2 * tickMillis);
     boolean isHeartbeatDue = loop.getMonotonicMillis() >= nextHeartbeatMillis;
     if (isHeartbeatDue) {
       nextHeartbeatMillis = loop.getMonotonicMillis() + heartbeatMillis - tickMillis / 2;

@@ -75,6 +75,10 @@ public final class RaftHosts {
                         }));
   }
 
+  MicroRaftHost getMainHost() {
+    return hosts.get(Shard.MAIN_INDEX);
+  }
+
   /** Runs {@code request} on the main shard. */
   CompletableFuture<Void> callLostNodes(
       Shard caller, Function<LostNodeRegistry, CompletableFuture<Void>> request) {

@@ -41,6 +41,7 @@ public final class SimulatedEventLoop implements EventLoop {
   private long bulkDelayMicros;
   private long batchingMillis;
   private boolean isBatchScheduled;
+  private long stallEndMicros;
   private boolean isPaused;
   private boolean isTerminated;
 
@@ -155,6 +156,11 @@ public final class SimulatedEventLoop implements EventLoop {
     return List.copyOf(main.shardLoops);
   }
 
+  /** Lets this loop start no batch of tasks for {@code millis}, while the other shards continue. */
+  public void stallFor(long millis) {
+    stallEndMicros = scheduler.getTimeMicros() + 1_000 * millis;
+  }
+
   /** Stops all threads, as SIGSTOP does. Frames and timers queue up. */
   public void pause() {
     isPaused = true;
@@ -213,7 +219,9 @@ public final class SimulatedEventLoop implements EventLoop {
       boolean isPreempted =
           main.shardLoops.size() > 1 && timingRandom.nextDouble() < PREEMPTION_PROBABILITY;
       scheduler.scheduleMicros(
-          timingRandom.nextLong(1, isPreempted ? MAX_PREEMPTION_MICROS : 40), this::runBatch);
+          Math.max(0, stallEndMicros - scheduler.getTimeMicros())
+              + timingRandom.nextLong(1, isPreempted ? MAX_PREEMPTION_MICROS : 40),
+          this::runBatch);
     }
   }
 
