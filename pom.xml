@@ -298,6 +298,74 @@
                     </group>
                   </groups>
                 </RestrictImports>
+                <!-- The directions between the packages of one module. -->
+                <RestrictImports>
+                  <includeTestCode>false</includeTestCode>
+                  <groups>
+                    <group>
+                      <basePackages>
+                        <basePackage>io.epochsync.consensus.runtime.*</basePackage>
+                        <basePackage>io.epochsync.consensus.log.*</basePackage>
+                      </basePackages>
+                      <bannedImports>
+                        <bannedImport>io.epochsync.consensus.peer.**</bannedImport>
+                        <bannedImport>io.epochsync.consensus.raft.**</bannedImport>
+                        <bannedImport>io.epochsync.consensus.netty.**</bannedImport>
+                      </bannedImports>
+                    </group>
+                    <group>
+                      <basePackages>
+                        <basePackage>io.epochsync.consensus.peer.*</basePackage>
+                        <basePackage>io.epochsync.consensus.netty.*</basePackage>
+                      </basePackages>
+                      <bannedImport>io.epochsync.consensus.raft.**</bannedImport>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.consensus.raft.*</basePackage>
+                      <bannedImport>io.epochsync.consensus.netty.**</bannedImport>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.cluster.api.*</basePackage>
+                      <bannedImports>
+                        <bannedImport>io.epochsync.cluster.control.**</bannedImport>
+                        <bannedImport>io.epochsync.cluster.data.**</bannedImport>
+                      </bannedImports>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.cluster.control.**</basePackage>
+                      <bannedImports>
+                        <bannedImport>io.epochsync.cluster.data.**</bannedImport>
+                        <bannedImport>io.epochsync.consensus.netty.**</bannedImport>
+                      </bannedImports>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.cluster.data.**</basePackage>
+                      <bannedImports>
+                        <bannedImport>io.epochsync.cluster.control.**</bannedImport>
+                        <bannedImport>io.epochsync.consensus.raft.**</bannedImport>
+                        <bannedImport>io.epochsync.consensus.netty.**</bannedImport>
+                      </bannedImports>
+                      <allowedImports>
+                        <allowedImport>io.epochsync.cluster.control.state.**</allowedImport>
+                      </allowedImports>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.server.http.*</basePackage>
+                      <bannedImport>io.epochsync.server.api.**</bannedImport>
+                    </group>
+                    <group>
+                      <basePackages>
+                        <basePackage>io.epochsync.server.json.*</basePackage>
+                        <basePackage>io.epochsync.server.auth.*</basePackage>
+                        <basePackage>io.epochsync.server.tls.*</basePackage>
+                      </basePackages>
+                      <bannedImports>
+                        <bannedImport>io.epochsync.server.http.**</bannedImport>
+                        <bannedImport>io.epochsync.server.api.**</bannedImport>
+                      </bannedImports>
+                    </group>
+                  </groups>
+                </RestrictImports>
               </rules>
             </configuration>
           </execution>
