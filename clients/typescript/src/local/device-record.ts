@@ -7,6 +7,8 @@ const OWNER_KEY = 'owner';
 const FOREIGN_IDENTITY_KEY = 'foreignIdentity';
 const STORE_ID_KEY = 'storeId';
 const LAST_KEY_MILLIS_KEY = 'lastKeyMillis';
+const HISTORY_KEY = 'history';
+const SENT_KEY_MILLIS_KEY = 'sentKeyMillis';
 
 /**
  * The store's ID, the identity that it belongs to, and the timestamp of its newest idempotency key. Methods
@@ -19,6 +21,10 @@ export class DeviceRecord {
   /** The identity of the last token, if that was not the owner's. */
   foreignIdentity: ForeignIdentity | undefined;
   lastKeyMillis: number;
+  /** The ID of the cluster's history in which the writes were answered. */
+  history: string | undefined;
+  /** No write with a later key timestamp has been sent in `history`. */
+  sentKeyMillis: number;
 
   /** @param storedKeys the keys in the queue, which are all that a store of release 0.1.0 has */
   constructor(
@@ -27,6 +33,8 @@ export class DeviceRecord {
     storedKeys: readonly string[],
   ) {
     this.storeId = metadata.get(STORE_ID_KEY);
+    this.history = metadata.get(HISTORY_KEY);
+    this.sentKeyMillis = Number(metadata.get(SENT_KEY_MILLIS_KEY) ?? 0);
     this.owner = parseRow(metadata.get(OWNER_KEY));
     this.foreignIdentity = parseRow(metadata.get(FOREIGN_IDENTITY_KEY));
     this.lastKeyMillis = storedKeys.reduce(
@@ -101,6 +109,15 @@ export class DeviceRecord {
   recordKey(key: string): void {
     this.lastKeyMillis = Math.max(this.lastKeyMillis, getKeyMillis(key));
     this.writeLastKeyMillis();
+  }
+
+  setHistory(history: string | undefined, sentKeyMillis: number): void {
+    this.history = history;
+    this.sentKeyMillis = sentKeyMillis;
+    if (history !== undefined) {
+      this.batch.metadata.set(HISTORY_KEY, history);
+      this.batch.metadata.set(SENT_KEY_MILLIS_KEY, String(sentKeyMillis));
+    }
   }
 
   writeRowsThatOutliveWipe(): void {

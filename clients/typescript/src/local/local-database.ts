@@ -192,6 +192,10 @@ export class LocalDatabase {
         return this.commitAction(action);
       });
     } catch (error) {
+      if (!fallback && !(error instanceof StoreError) && this.state?.hasChanges() === false) {
+        // The action has refused its input before any change.
+        throw error;
+      }
       const state = this.rollBack();
       if (fallback) {
         fallback(state);

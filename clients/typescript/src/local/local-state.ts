@@ -32,8 +32,9 @@ export class LocalState {
   readonly queue: UploadQueue;
   readonly writes: WriteTracker;
   readonly device: DeviceRecord;
+  readonly replayer: WriteReplayer;
   private readonly saves: RecentSaves;
-  private readonly replayer: WriteReplayer;
+
   private readonly views: PatientViews;
   /** The patients whose view or writes may have changed since `takeEvents`. */
   private readonly changedPatients = new Set<string>();
@@ -53,7 +54,15 @@ export class LocalState {
     const device = (this.device = new DeviceRecord(batch, metadata, keys));
     const saves = (this.saves = previous?.saves ?? new RecentSaves(device.lastKeyMillis));
     this.replayer = new WriteReplayer(replica, queue, saves, device, changedPatients);
-    this.writes = new WriteTracker(replica, queue, saves, this.replayer, batch, changedPatients);
+    this.writes = new WriteTracker(
+      replica,
+      queue,
+      saves,
+      this.replayer,
+      batch,
+      changedPatients,
+      policy.getNowMillis,
+    );
     this.views = new PatientViews(replica, queue, this.writes, saves, device);
     this.reportedVisibleTeams = previous?.reportedVisibleTeams ?? this.getVisibleTeamIds();
   }
@@ -77,6 +86,11 @@ export class LocalState {
     this.replayer.hasRequeued = false;
     this.views.finishTransaction(patients);
     return { results: this.writes.takeResults(), patients, hasRequeued };
+  }
+
+  /** Returns whether anything has changed since the last transaction. */
+  hasChanges(): boolean {
+    return !this.batch.isEmpty() || this.replica.hasDirtyCopies() || this.changedPatients.size > 0;
   }
 
   /** Returns the teams that synced within `maxOfflineDurationMillis`. */
@@ -130,6 +144,9 @@ export class LocalState {
     }
     const outcome = applyPage(this.replica, team, answeredCursor, page, this.policy.getNowMillis());
     this.reconcileWrites(team, outcome.notices, wasResyncing && !page.hasMore);
+    if (outcome.type === 'applied' && !page.hasMore) {
+      this.writes.expireRetained(team);
+    }
     return outcome;
   }
 
@@ -170,6 +187,7 @@ export class LocalState {
   restoreWrites(source: LocalState): void {
     this.device.bindOwner(source.device.owner);
     this.device.setStoreId(source.device.storeId);
+    this.device.setHistory(source.device.history, source.device.sentKeyMillis);
     this.device.setForeignIdentity(source.device.foreignIdentity);
     this.device.recordKey(source.device.createNextKey(0));
     source.queue.listUnapplied().forEach((mutation) => this.queue.put(mutation));
@@ -223,6 +241,10 @@ export class LocalState {
     const removedPatients = listPatients('patient');
     const patientsWithPurges = listPatients('record');
     const isTeamReset = endsResync || notices.some(({ scope }) => scope === 'team');
+    this.queue
+      .listRetainedPatients()
+      .filter((patient) => this.changedPatients.has(patient))
+      .forEach((patient) => this.writes.reconcileRetained(patient));
     for (const patient of this.queue.listPatients()) {
       const wasRemoved = removedPatients.has(patient);
       if (

@@ -107,6 +107,7 @@ export class PatientViews {
       createPatient:
         edit.createPatient || (creation !== undefined && status !== 'applied' && status !== 'held'),
       isCreationObsolete: !edit.createPatient && creation?.isCreationObsolete === true,
+      isBaseFinal: givenForm ? this.saves.precedesReplay(givenForm) : !source,
     };
     checkMutationSize(mutation);
     this.device.recordKey(mutation.key);

@@ -16,6 +16,8 @@ export class RecentSaves {
   private readonly writesByRecord = new Map<string, { writes: RecordWrites; keyMillis: number }>();
   private readonly acknowledgements = new Map<string, { patient: string; version: number }>();
 
+  private lastReplayKeyMillis = 0;
+
   /** @param completeSinceKeyMillis every save with a later key is known */
   constructor(private completeSinceKeyMillis: number) {}
 
@@ -52,12 +54,18 @@ export class RecentSaves {
   }
 
   /** After a restore, the versions of `patients` can belong to other writes. */
-  forgetAcknowledgements(patients: ReadonlySet<string>): void {
+  recordReplay(patients: ReadonlySet<string>, keyMillis: number): void {
+    this.lastReplayKeyMillis = keyMillis;
     for (const [key, { patient }] of this.acknowledgements) {
       if (patients.has(patient)) {
         this.acknowledgements.delete(key);
       }
     }
+  }
+
+  /** Returns whether `form` was opened before the last replay. */
+  precedesReplay(form: Form): boolean {
+    return form.lastKeyMillis < this.lastReplayKeyMillis;
   }
 
   forgetAll(lastKeyMillis: number): void {

@@ -231,6 +231,10 @@ export class Replica {
     return decodeValues(this.decodeUnpurgedRecords(patient, copy, segments));
   }
 
+  hasDirtyCopies(): boolean {
+    return this.dirtyCopies.size > 0;
+  }
+
   /** Folds the copies that need it, and adds the changed copies to the batch. */
   async flush(): Promise<void> {
     const folded = [...this.dirtyCopies].filter(([copy]) => copy.needsFold());

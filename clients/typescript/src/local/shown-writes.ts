@@ -50,10 +50,14 @@ export class ShownWrites {
   }
 
   /** A queued write is shown only together with everything that it was built on. */
-  private isShown({ result, after, operations }: QueuedMutation): boolean {
+  private isShown({ result, after, operations, retainedAtMillis }: QueuedMutation): boolean {
     const { copyVersion } = this;
     if (result) {
       return result.status === 'applied' && (result.version ?? 0) > (copyVersion ?? 0);
+    }
+    if (retainedAtMillis !== undefined) {
+      // A copy has included it before, and can have later values of its fields.
+      return false;
     }
     if (!after) {
       // The server makes a write without `after` depend on the held writes to its records.

@@ -16,8 +16,19 @@ export interface QueuedMutation extends Mutation {
   readonly isTextErased?: boolean;
   /** @internal Whether it was acknowledged, and then queued again after a restore. */
   readonly wasReplayed?: boolean;
+  /** @internal When a copy included it. It stays set while such a mutation is queued again. */
+  readonly retainedAtMillis?: number | undefined;
+  /** @internal Whether its version is certainly that of the same change in a copy. */
+  readonly ownsVersion?: boolean;
+  /** @internal Whether its base can be of an earlier history than the acknowledged versions, so that a replay must not lower it. */
+  readonly isBaseFinal?: boolean;
   /** @internal Whether it creates a patient that a page has already delivered or removed. */
   readonly isCreationObsolete?: boolean;
+}
+
+interface Entry {
+  readonly sequenceNumber: number;
+  readonly mutation: QueuedMutation;
 }
 
 type KeyIndex = Map<string, Set<string>>;
@@ -33,14 +44,17 @@ type StoredMutation = Omit<QueuedMutation, 'operations' | 'holdOnConflict' | 'ba
 /**
  * This device's mutations in the order of their writing. Methods change memory at once and add
  * their writes to `batch`. Metadata keys are `mutation/SEQUENCE_NUMBER`.
+ *
+ * An applied mutation that a copy includes is retained for a replay after a restore. Only the methods
+ * that say so return it.
  */
 export class UploadQueue {
   // Both maps iterate in queue order, because replacing a value keeps its position.
-  private readonly entries = new Map<
-    string,
-    { readonly sequenceNumber: number; readonly mutation: QueuedMutation }
-  >();
+  private readonly entries = new Map<string, Entry>();
   private readonly mutationsByPatient = new Map<string, Map<string, QueuedMutation>>();
+  /** In the order of their retention. */
+  private readonly retainedEntries = new Map<string, Entry>();
+  private readonly retainedKeysByPatient: KeyIndex = new Map();
   /** The keys of the mutations that show a new patient, by `PATIENT/TEAM`. */
   private readonly creationKeys: KeyIndex = new Map();
   /** The keys of the mutations that have an entry without a version, by the key of that entry. */
@@ -58,7 +72,12 @@ export class UploadQueue {
       .map(([key, json]) => ({ sequenceNumber: Number(key.slice(KEY_PREFIX.length)), json }))
       .sort((left, right) => left.sequenceNumber - right.sequenceNumber);
     for (const { sequenceNumber, json } of rows) {
-      this.indexMutation(sequenceNumber, parseMutation(json));
+      const mutation = parseMutation(json);
+      if (isRetained(mutation)) {
+        this.indexRetained(sequenceNumber, mutation);
+      } else {
+        this.indexMutation(sequenceNumber, mutation);
+      }
       this.nextSequenceNumber = sequenceNumber + 1;
     }
     this.hasLegacyMutations = this.listAll().some(({ after }) => !after);
@@ -128,25 +147,86 @@ export class UploadQueue {
     return [...(this.mutationsByPatient.get(patient)?.values() ?? [])];
   }
 
-  /** Appends `mutation`, or replaces the one that has its key. */
+  get retainedCount(): number {
+    return this.retainedEntries.size;
+  }
+
+  /** Yields the retained mutations, oldest first. */
+  *iterateRetained(): Generator<QueuedMutation> {
+    for (const { mutation } of this.retainedEntries.values()) {
+      yield mutation;
+    }
+  }
+
+  listRetainedPatients(): string[] {
+    return [...this.retainedKeysByPatient.keys()];
+  }
+
+  listRetained(patient: string): QueuedMutation[] {
+    return [...(this.retainedKeysByPatient.get(patient) ?? [])].flatMap(
+      (key) => this.retainedEntries.get(key)?.mutation ?? [],
+    );
+  }
+
+  /** Moves the retained mutations of `patients` back into the queue. The caller must `put` each. */
+  reopenRetained(patients: ReadonlySet<string>): void {
+    const reopened = [...this.retainedEntries.values()].filter(({ mutation }) =>
+      patients.has(mutation.patient),
+    );
+    if (reopened.length > 0) {
+      const entries = [...reopened, ...this.entries.values()].sort(
+        (left, right) => left.sequenceNumber - right.sequenceNumber,
+      );
+      entries.forEach(({ mutation }) => this.unindexMutation(mutation));
+      entries.forEach(({ sequenceNumber, mutation }) =>
+        this.indexMutation(sequenceNumber, mutation),
+      );
+    }
+  }
+
+  /** Appends `mutation`, or replaces the one that has its key, also a retained one. */
   put(mutation: QueuedMutation): void {
     const sequenceNumber =
-      this.entries.get(mutation.key)?.sequenceNumber ?? this.nextSequenceNumber++;
-    this.indexMutation(sequenceNumber, mutation);
+      this.findEntry(mutation.key)?.sequenceNumber ?? this.nextSequenceNumber++;
+    if (isRetained(mutation)) {
+      this.unindexMutation(mutation);
+      this.indexRetained(sequenceNumber, mutation);
+    } else {
+      this.indexMutation(sequenceNumber, mutation);
+    }
     this.batch.metadata.set(`${KEY_PREFIX}${sequenceNumber}`, serializeMutation(mutation));
   }
 
-  remove({ key, patient }: Mutation): void {
+  /** Removes the mutation, also a retained one. */
+  remove(mutation: Mutation): void {
+    const entry = this.findEntry(mutation.key);
+    if (entry) {
+      this.unindexMutation(mutation);
+      this.batch.metadata.set(`${KEY_PREFIX}${entry.sequenceNumber}`, null);
+    }
+  }
+
+  private findEntry(key: string): Entry | undefined {
+    return this.entries.get(key) ?? this.retainedEntries.get(key);
+  }
+
+  private indexRetained(sequenceNumber: number, mutation: QueuedMutation): void {
+    this.retainedEntries.set(mutation.key, { sequenceNumber, mutation });
+    addKey(this.retainedKeysByPatient, mutation.patient, mutation.key);
+  }
+
+  private unindexMutation({ key, patient }: Mutation): void {
     const entry = this.entries.get(key);
     if (entry) {
       this.updateIndexes(entry.mutation, removeKey);
       this.entries.delete(key);
-      this.batch.metadata.set(`${KEY_PREFIX}${entry.sequenceNumber}`, null);
       const mutations = this.mutationsByPatient.get(patient);
       if (mutations?.delete(key) && mutations.size === 0) {
         this.mutationsByPatient.delete(patient);
       }
     }
+    this.retainedEntries.delete(key);
+    removeKey(this.retainedKeysByPatient, patient, key);
   }
 
   private indexMutation(sequenceNumber: number, mutation: QueuedMutation): void {
@@ -185,6 +265,10 @@ function removeKey(index: KeyIndex, id: string, key: string): void {
 
 export function isRefused({ result }: QueuedMutation): boolean {
   return result !== undefined && result.status !== 'applied';
+}
+
+function isRetained({ retainedAtMillis, result }: QueuedMutation): boolean {
+  return retainedAtMillis !== undefined && result?.status === 'applied';
 }
 
 function serializeMutation({ holdOnConflict, ...mutation }: QueuedMutation): string {

@@ -4,6 +4,8 @@ import type { DeviceRecord } from './device-record.js';
 import type { RecentSaves } from './recent-saves.js';
 import type { Replica } from './replica.js';
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
+import { getKeyMillis } from '../protocol/keys.js';
+import { BaseLowering } from './base-lowering.js';
 
 /**
  * Queues writes again that a server has lost in a restore from older disks. They keep their keys and
@@ -21,19 +23,24 @@ export class WriteReplayer {
     private readonly changedPatients: Set<string>,
   ) {}
 
+  /** Takes the history that a response names. A change of it replays every patient. */
+  recordHistory(history: string): void {
+    const { device, queue } = this;
+    if (device.history === undefined) {
+      device.setHistory(history, device.sentKeyMillis);
+    } else if (device.history !== history) {
+      this.startReplay(
+        new Set([...queue.listPatients(), ...queue.listRetainedPatients()]),
+        device.sentKeyMillis,
+      );
+      device.setHistory(history, 0);
+    }
+  }
+
   /** Queues the acknowledged and held writes of `patients` again, and forgets their versions. */
   replayPatients(patients: ReadonlySet<string>): void {
     if (patients.size > 0) {
-      this.saves.forgetAcknowledgements(patients);
-    }
-    for (const patient of patients) {
-      this.requeueMutations(patient, ({ result }) => result?.status !== 'rejected');
-      for (const mutation of this.queue.listForPatient(patient)) {
-        if (mutation.after?.some(({ version }) => version !== undefined)) {
-          const after = mutation.after.map((entry) => ({ ...entry, version: undefined }));
-          this.putMutation({ ...mutation, after });
-        }
-      }
+      this.startReplay(patients, 0);
     }
   }
 
@@ -41,8 +48,10 @@ export class WriteReplayer {
   replayLostWrites(team: string, events: readonly PageEvent[]): void {
     const lostPatients = new Set<string>();
     const appliedByPatient = new Map<string, Map<number | undefined, QueuedMutation>>();
-    for (const event of this.queue.isEmpty() ? [] : events) {
+    let hasHistoryChanged = false;
+    for (const event of events) {
       if (event.type === 'resync' && event.reason === 'history_changed') {
+        hasHistoryChanged = true;
         this.listPatientsOfTeam(team).forEach((patient) => lostPatients.add(patient));
       } else if (event.type === 'change' && this.queue.hasPatient(event.patient)) {
         const applied = appliedByPatient.get(event.patient) ?? this.indexApplied(event.patient);
@@ -53,7 +62,9 @@ export class WriteReplayer {
         }
       }
     }
-    this.replayPatients(lostPatients);
+    if (hasHistoryChanged || lostPatients.size > 0) {
+      this.startReplay(lostPatients, 0);
+    }
   }
 
   /** Queues those answered writes of `patient` again that match `predicate` and still have their text. */
@@ -72,6 +83,9 @@ export class WriteReplayer {
           after:
             mutation.after ??
             Array.from(earlierKeys, (key) => ({ key, fields: [], deletions: [] })),
+          needsReview: result.status === 'held',
+          ownsVersion: false,
+          isBaseFinal: true,
           wasReplayed: mutation.wasReplayed === true || result.status === 'applied',
         });
         this.hasRequeued = true;
@@ -82,14 +96,37 @@ export class WriteReplayer {
     }
   }
 
+  /** The queued writes with key timestamps up to `sentKeyMillis` will need a review. */
+  private startReplay(patients: ReadonlySet<string>, sentKeyMillis: number): void {
+    // The new timestamp tells the forms that are open now from later ones.
+    this.device.recordKey(this.device.createNextKey(0));
+    this.saves.recordReplay(patients, this.device.lastKeyMillis);
+    this.queue.reopenRetained(patients);
+    for (const patient of patients) {
+      const lowering = new BaseLowering(this.saves);
+      for (const mutation of this.queue.listForPatient(patient)) {
+        const { key, result, needsReview, retainedAtMillis } = mutation;
+        const { after, baseVersion } = lowering.lowerBase(mutation);
+        this.putMutation({
+          ...mutation,
+          baseVersion,
+          after: after?.map((entry) => ({ ...entry, version: undefined })),
+          isBaseFinal: true,
+          needsReview: !result && (needsReview === true || getKeyMillis(key) <= sentKeyMillis),
+          ...(retainedAtMillis !== undefined && { result: undefined, ownsVersion: false }),
+        });
+        this.hasRequeued ||= retainedAtMillis !== undefined;
+      }
+      this.requeueMutations(patient, ({ result }) => result?.status !== 'rejected');
+    }
+  }
+
   private listPatientsOfTeam(team: string): string[] {
-    return this.queue
-      .listPatients()
-      .filter(
-        (patient) =>
-          this.replica.teams.get(team)?.copy.has(patient) === true ||
-          this.queue.listForPatient(patient).some((mutation) => mutation.team === team),
-      );
+    return [...this.queue.listPatients(), ...this.queue.listRetainedPatients()].filter(
+      (patient) =>
+        this.replica.teams.get(team)?.copy.has(patient) === true ||
+        this.queue.listForPatient(patient).some((mutation) => mutation.team === team),
+    );
   }
 
   private indexApplied(patient: string): Map<number | undefined, QueuedMutation> {

@@ -14,13 +14,16 @@ export interface Answer<Result> {
   readonly result: Result;
 }
 
+const RETENTION_MILLIS = 72 * 3600 * 1000;
+const MAX_RETAINED_COUNT = 10_000;
 const PURGED_RESULT: MutationResult = { status: 'rejected', reason: 'purged' };
 
 /**
  * The life cycle of this device's mutations.
  *
  * - A queued one stays until a result or a purge of all its records.
- * - An applied one stays until the copy includes it. Its dependents keep its version.
+ * - An applied one stays until the copy includes it, and is then retained for a replay while the copy
+ *   exists. Its dependents keep its version.
  * - A held one stays until it is released or dismissed.
  * - A rejected one stays until it is dismissed.
  *
@@ -31,6 +34,9 @@ export class WriteTracker {
   /** The mutations that got a result since `takeResults`, without the operations erased since. */
   private readonly resolvedMutations = new Map<string, QueuedMutation>();
 
+  /** By key, the newest version of a pushed mutation's patient when the push was built. */
+  private readonly versionsAtPush = new Map<string, number>();
+
   /** @param changedPatients receives each patient whose view or writes change */
   constructor(
     private readonly replica: Replica,
@@ -39,6 +45,7 @@ export class WriteTracker {
     private readonly replayer: WriteReplayer,
     private readonly batch: WriteBatch,
     private readonly changedPatients: Set<string>,
+    private readonly getNowMillis: () => number,
   ) {}
 
   /** Queues `mutation`, and returns it as it is stored. */
@@ -56,13 +63,18 @@ export class WriteTracker {
   /** Returns whether the store has the text of a write whose purge no pull would report. */
   hasTextOfLostPatient(): boolean {
     return this.queue
-      .listAll()
+      .listPatients()
       .some(
-        ({ patient, team = '', operations, result }) =>
-          operations.length > 0 &&
-          result?.reason !== 'forbidden' &&
+        (patient) =>
           !this.replica.findNewestCopy(patient) &&
-          !this.queue.isCreating(patient, team),
+          this.queue
+            .listForPatient(patient)
+            .some(
+              ({ team = '', operations, result }) =>
+                operations.length > 0 &&
+                result?.reason !== 'forbidden' &&
+                !this.queue.isCreating(patient, team),
+            ),
       );
   }
 
@@ -78,6 +90,13 @@ export class WriteTracker {
       );
   }
 
+  /** Call it before `mutations` are pushed. */
+  recordPush(mutations: readonly Mutation[]): void {
+    for (const { key, patient } of mutations) {
+      this.versionsAtPush.set(key, this.replica.findNewestCopy(patient)?.copy.header.version ?? 0);
+    }
+  }
+
   /** Stores the results of a push. */
   recordResults(answers: readonly Answer<MutationResult>[]): void {
     const resolved = answers.filter(({ mutation: { key }, result }) => {
@@ -85,7 +104,16 @@ export class WriteTracker {
       if (!mutation || mutation.result || result.status === 'retry') {
         return false;
       }
-      this.reconcileMutation(this.resolveMutation(mutation, result), false, result);
+      // A version that a copy had before the push can be another change, from before a restore.
+      const ownsVersion = (result.version ?? 0) > (this.versionsAtPush.get(key) ?? Infinity);
+      this.versionsAtPush.delete(key);
+      const answered = {
+        ...mutation,
+        ownsVersion,
+        needsReview: false,
+        retainedAtMillis: undefined,
+      };
+      this.reconcileMutation(this.resolveMutation(answered, result), false, result);
       return true;
     });
     this.recordAcknowledgements(resolved);
@@ -102,9 +130,9 @@ export class WriteTracker {
       if (requested.result?.status === 'held' && mutation?.result?.status === 'held') {
         if (result.status === 'applied') {
           // It appears with its page, because its version can be above those of later writes.
-          this.removeMutation(
-            this.excludePurgedData(this.resolveMutation(mutation, result), result),
-          );
+          // Release 0.2.0 could apply a part of a write, which must not be replayed.
+          const applied = this.excludePurgedData(this.resolveMutation(mutation, result), result);
+          this.retainMutation(applied.after ? applied : replaceOperations(applied, []));
           released.push(answer);
           continue;
         }
@@ -170,6 +198,32 @@ export class WriteTracker {
     }
   }
 
+  /** Erases what the device may no longer keep of the retained mutations of `patient`. */
+  reconcileRetained(patient: string): void {
+    const hasCopy = this.replica.findNewestCopy(patient) !== undefined;
+    if (!hasCopy || this.replica.getPurgedRecords(patient)) {
+      for (const mutation of this.queue.listRetained(patient)) {
+        if (!hasCopy || this.excludePurgedData(mutation, undefined).operations.length === 0) {
+          this.removeMutation(mutation);
+        }
+      }
+    }
+  }
+
+  /** Removes the old retained mutations of the patients of `team`, whose history a pull has confirmed. */
+  expireRetained(team: string): void {
+    let excessCount = this.queue.retainedCount - MAX_RETAINED_COUNT;
+    for (const mutation of this.queue.iterateRetained()) {
+      const ageMillis = Math.abs(this.getNowMillis() - (mutation.retainedAtMillis ?? 0));
+      if (excessCount-- <= 0 && ageMillis <= RETENTION_MILLIS) {
+        return;
+      }
+      if (this.replica.teams.get(team)?.copy.has(mutation.patient)) {
+        this.queue.remove(mutation);
+      }
+    }
+  }
+
   /** Returns the results that were stored since the last call. */
   takeResults(): ClientEvents['result'][] {
     const mutations = [...this.resolvedMutations.values()];
@@ -213,7 +267,7 @@ export class WriteTracker {
     const isLost = !copy && (wasRemoved || !this.isCopyExpected(mutation));
     if (result.status === 'applied') {
       if (isLost || (copy && (result.version ?? 0) <= copy.header.version)) {
-        this.removeMutation(mutation);
+        this.retainMutation(mutation);
       }
     } else if (
       isLost &&
@@ -279,6 +333,15 @@ export class WriteTracker {
       this.resolvedMutations.set(mutation.key, mutation);
     }
     return mutation;
+  }
+
+  /** Retains the applied `mutation`, or removes it if it could not be replayed. */
+  private retainMutation(mutation: QueuedMutation): void {
+    if (mutation.operations.length > 0 && this.replica.findNewestCopy(mutation.patient)) {
+      this.putMutation({ ...mutation, retainedAtMillis: this.getNowMillis() });
+    } else {
+      this.removeMutation(mutation);
+    }
   }
 
   private removeMutation(mutation: Mutation): void {

@@ -47,6 +47,8 @@ export interface Mutation {
   readonly team?: string | undefined;
   readonly holdOnConflict: boolean;
   readonly createPatient: boolean;
+  /** Whether the server holds it unless it knows the key, because a restore may have lost its discard. */
+  readonly needsReview?: boolean | undefined;
 }
 
 /** A validated copy of an `Edit`. */

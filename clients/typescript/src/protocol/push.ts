@@ -17,6 +17,7 @@ export const RESULT_STATUSES = ['applied', 'held', 'rejected', 'retry'] as const
 const FORMAT_VERSION = 1;
 const HOLD_ON_CONFLICT_FLAG = 1;
 const HAS_AFTER_FLAG = 2;
+const NEEDS_REVIEW_FLAG = 16;
 const STATUS_MASK = 3;
 const DUPLICATE_FLAG = 4;
 const HAS_DETAILS_FLAG = 8;
@@ -60,15 +61,20 @@ export class PushEncoder {
   }
 }
 
-/** Throws a `RangeError` if the server would reject `mutation` for its size. */
-export function checkMutationSize(mutation: Mutation): void {
+/** Returns an upper bound of the size that the server compares with its limit. */
+export function measureMutation(mutation: Mutation): number {
   const writer = new ByteWriter();
   writeMutation(mutation, writer);
   const nameCount = (mutation.after ?? []).reduce(
     (count, { fields, deletions }) => count + 1 + fields.length + deletions.length,
     0,
   );
-  const byteCount = writer.size + NAME_OVERHEAD_BYTES * nameCount;
+  return writer.size + NAME_OVERHEAD_BYTES * nameCount;
+}
+
+/** Throws a `RangeError` if the server would reject `mutation` for its size. */
+export function checkMutationSize(mutation: Mutation): void {
+const byteCount = measureMutation(mutation);
   if (byteCount > MAX_MUTATION_BYTES) {
     throw new RangeError(
       `the edit of patient ${mutation.patient} has ${byteCount} bytes, expected at most ${MAX_MUTATION_BYTES}`,
@@ -103,7 +109,7 @@ function writeMutation(mutation: Mutation, writer: ByteWriter): void {
   EncodedOperations.encode(operations.map(encodeValues))
     .write(writer)
     .writeVarint(2 * baseVersion) // The zigzag form of a natural number.
-    .writeVarint((holdOnConflict ? HOLD_ON_CONFLICT_FLAG : 0) | (after ? HAS_AFTER_FLAG : 0));
+    .writeVarint((holdOnConflict ? HOLD_ON_CONFLICT_FLAG : 0) | (after ? HAS_AFTER_FLAG : 0) | (mutation.needsReview ? NEEDS_REVIEW_FLAG : 0));
   if (after) {
     writer.writeVarint(after.length);
     after.forEach((entry) => writeDependency(entry, writer));

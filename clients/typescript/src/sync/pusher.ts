@@ -1,10 +1,12 @@
-import { createRetryError, isRequestRefused, QuotaError } from '../errors.js';
+import { ApiError, createRetryError, isRequestRefused, QuotaError } from '../errors.js';
 import type { QueuedMutation, UploadQueue } from '../local/upload-queue.js';
 import { isDependencyLost } from '../local/write-tracker.js';
 import { PushEncoder } from '../protocol/push.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
 import { selectBatch, SizeLimit } from './size-limit.js';
 import type { RequestBatch } from './size-limit.js';
+import type { LocalState } from '../local/local-state.js';
+import { getKeyMillis } from '../protocol/keys.js';
 
 /** Bounds what a lost connection makes the client send again. */
 const MAX_PUSH_BYTES = 512 << 10;
@@ -46,11 +48,19 @@ export async function pushMutations(
   team: string | undefined,
   push: PushState,
 ): Promise<AttemptOutcome> {
-  const mutations = await database.read(({ queue }) => {
+  const listMutations = ({ queue }: LocalState): QueuedMutation[] => {
     const patients = queue.listPatients().filter((patient) => !push.failedPatients.has(patient));
     return listQueuedMutations(queue, [...patients, ...push.failedPatients])
       .filter((mutations) => mutations[0]?.team === team)
       .flat();
+  };
+  if (await database.read((state) => hasUnsentMutations(state, team))) {
+    await transport.probeConnection(route.selectBaseUrl());
+  }
+  const { mutations, history, sentKeyMillis } = await database.read((state) => {
+    const mutations = listMutations(state);
+    state.writes.recordPush(mutations);
+    return { mutations, history: state.device.history, sentKeyMillis: state.device.sentKeyMillis };
   });
   const firstPatient = mutations[0]?.patient;
   if (firstPatient === undefined) {
@@ -58,12 +68,28 @@ export async function pushMutations(
     return 'finished';
   }
   const { batch, body } = encodePush(mutations, push.size);
+  const keyMillis = Math.max(...batch.mutations.map(({ key }) => getKeyMillis(key)));
+  if (keyMillis > sentKeyMillis) {
+    await database.transactOrDefer(({ device }) => {
+      if (history === undefined || device.history === history) {
+        device.setHistory(device.history, Math.max(keyMillis, device.sentKeyMillis));
+      }
+    });
+  }
   const { wasRefused } = push;
   push.wasRefused = false;
   const startMillis = performance.now();
   const answers = await transport
-    .push(route.selectBaseUrl(), batch, body)
-    .catch((error: unknown) => {
+    .push(route.selectBaseUrl(), batch, body, history)
+    .catch(async (error: unknown) => {
+      if (
+        error instanceof ApiError &&
+        error.code === 'history_changed' &&
+        (await database.read(({ device }) => device.history !== history))
+      ) {
+        // The response has started the replay, whose writes the next push has first.
+        return;
+      }
       push.size.recordFailure(error, batch.byteCount);
       if (batch.mutations.length === 1) {
         push.recordFailedPatient(firstPatient);
@@ -110,6 +136,17 @@ export async function pushMutations(
     throw new QuotaError(quotas[0]);
   }
   return 'incomplete';
+}
+
+function hasUnsentMutations({ queue, device }: LocalState, team: string | undefined): boolean {
+  return (
+    device.history !== undefined &&
+    listQueuedMutations(queue, queue.listPatients()).some(
+      (mutations) =>
+        mutations[0]?.team === team &&
+        mutations.some(({ key }) => getKeyMillis(key) > device.sentKeyMillis),
+    )
+  );
 }
 
 /** Returns the unanswered mutations, as one non-empty list for each of `patients` that has any. */

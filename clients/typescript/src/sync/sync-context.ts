@@ -12,6 +12,8 @@ export class SyncContext {
   readonly tokens: TokenSource;
   readonly topology: Topology;
   readonly statusSize = createStatusSizeLimit();
+  /** Whether the latest request was answered by an open cluster. */
+  isConnected = false;
   private readonly teamStates = new Map<string | undefined, { pull: PullState; push: PushState }>();
 
   constructor(
@@ -21,6 +23,17 @@ export class SyncContext {
   ) {
     this.tokens = new TokenSource(config, database, listeners);
     this.topology = new Topology(config.baseUrls);
+  }
+
+  /** Takes the history that a response names, before its body, or null after a request without one. */
+  async recordResponse(history: string | null): Promise<void> {
+    if (
+      history !== null &&
+      (await this.database.read(({ device }) => device.history !== history))
+    ) {
+      await this.database.transactOrDefer(({ replayer }) => replayer.recordHistory(history));
+    }
+    this.isConnected = history !== null;
   }
 
   /** Returns the teams that this client has pulled, except those whose removal it has confirmed. */

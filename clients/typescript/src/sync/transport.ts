@@ -8,7 +8,7 @@ import type { Identity } from '../protocol/identity.js';
 import { isPlainObject, parseObject } from '../protocol/json-text.js';
 import type { MutationResult, WriteStatus } from '../protocol/mutation.js';
 import { PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
-import { decodeResults, PUSH_MEDIA_TYPE, RESULT_STATUSES } from '../protocol/push.js';
+import { decodeResults, PushEncoder, PUSH_MEDIA_TYPE, RESULT_STATUSES } from '../protocol/push.js';
 import { decodeUtf8 } from '../protocol/utf8.js';
 import { batchPages } from './page-batches.js';
 import { PeerWatcher } from './peer-watcher.js';
@@ -18,6 +18,7 @@ import type { TeamRoute } from './topology.js';
 
 /** The value of the header `Epochsync-Client`. Its version is that of package.json. */
 const CLIENT_NAME = 'typescript/0.3.0';
+const HISTORY_HEADER = 'Epochsync-History';
 const JSON_MEDIA_TYPE = 'application/json';
 /** Counted in pages of the requested size. */
 const MAX_PAGES_PER_BATCH = 4;
@@ -38,6 +39,7 @@ interface ApiRequest {
   readonly mediaType?: string;
   /** A binary body has the media type of its response. */
   readonly body?: string | Uint8Array<ArrayBuffer>;
+readonly history?: string | undefined;
   /** Replaces the owner's token. With null, the request has none. */
   readonly token?: string | null | undefined;
   /** Added to the timeout for the response's headers. */
@@ -73,10 +75,9 @@ export class Transport {
   async push(
     baseUrl: string,
     batch: RequestBatch,
-    body: Uint8Array<ArrayBuffer>,
-  ): Promise<Answer<MutationResult>[]> {
+    body: Uint8Array<ArrayBuffer>, history: string | undefined): Promise<Answer<MutationResult>[]> {
     const { uploadMillis } = batch;
-    const request = { baseUrl, path: 'push', mediaType: PUSH_MEDIA_TYPE, body, uploadMillis };
+    const request = { baseUrl, path: 'push', mediaType: PUSH_MEDIA_TYPE, body, history, uploadMillis };
     const { firstKey, results } = decodeResults(await readBytes(this.send(request)));
     if (firstKey !== batch.mutations[0]?.key) {
       throw new MalformedDataError('the response of push has an unexpected key');
@@ -137,6 +138,17 @@ export class Transport {
     }
   }
 
+  /**
+   * Sends an empty push unless the latest request was answered. A replay would hold each write that
+   * was sent during the outage before a restore.
+   */
+  async probeConnection(baseUrl: string): Promise<void> {
+    if (!this.context.isConnected) {
+      const body = new PushEncoder().encodeBody(0);
+await readBytes(this.send({ baseUrl, path: 'push', mediaType: PUSH_MEDIA_TYPE, body }));
+    }
+  }
+
   /** Returns the application's token, whoever it belongs to. */
   getUncheckedToken(): Promise<string> {
     return this.context.tokens.getUncheckedToken(this.signal);
@@ -167,6 +179,7 @@ export class Transport {
       mediaType = JSON_MEDIA_TYPE,
       body,
       token,
+      history,
       uploadMillis = 0,
       follow,
     }: ApiRequest,
@@ -221,6 +234,7 @@ export class Transport {
         }),
         Accept: mediaType,
         'Epochsync-Client': CLIENT_NAME,
+...(history !== undefined && { [HISTORY_HEADER]: history }),
         ...(body && { 'Content-Type': typeof body === 'string' ? JSON_MEDIA_TYPE : mediaType }),
       };
       const response = await awaitNetwork(
@@ -236,6 +250,7 @@ export class Transport {
         uploadMillis,
       );
       reader = response.body?.getReader();
+      await this.context.recordResponse(response.headers.get(HISTORY_HEADER));
       if (!response.ok) {
         throw parseProblem(url, response, await readText(readChunks()));
       }
@@ -247,6 +262,9 @@ export class Transport {
         );
       }
       yield* readChunks();
+    } catch (error) {
+      this.context.isConnected &&= !(error instanceof NetworkError);
+      throw error;
     } finally {
       this.controllers.delete(controller);
       reader?.cancel().catch(() => undefined);

@@ -98,6 +98,8 @@ class FixtureRunner {
       yield* this.recordResults(step.push);
     } else if (step.status) {
       yield* this.recordStatuses(step.status);
+    } else if (step.history) {
+      await this.database.transact(({ replayer }) => replayer.recordHistory(step.history));
     } else if (step.identity) {
       const { outcome, ...identity } = step.identity;
       const binding = this.database.transact(({ device }) => {
@@ -167,6 +169,7 @@ class FixtureRunner {
         history: push.histories[history],
         after: after.map(({ key, ...entry }) => ({ name: this.namesByKey.get(key), ...entry })),
         createPatient: false,
+        needsReview: false,
         ...members,
       };
       return Object.fromEntries(
@@ -174,6 +177,13 @@ class FixtureRunner {
       );
     });
     yield [actual, expect];
+    await this.database.transact(({ writes, device }) => {
+      writes.recordPush(queued);
+      device.setHistory(
+        device.history,
+        Math.max(device.sentKeyMillis, ...queued.map(({ key }) => getKeyMillis(key))),
+      );
+    });
     await this.database.transact(({ writes }) =>
       writes.recordResults(pairResults(queued, results)),
     );

@@ -45,7 +45,8 @@ function readMutation(reader, teams) {
     team: teams[(teamTag >> 1) - 1],
     createPatient: teamTag & 1 ? true : undefined,
     history: history > 0 ? history - 1 : undefined,
-    onConflict: flags & 1 ? 'hold' : 'overwrite',
+    needsReview: flags & 16 ? true : undefined,
+onConflict: flags & 1 ? 'hold' : 'overwrite',
     after: flags & 2 ? reader.readList(() => readDependency(reader)) : undefined,
   };
 }

@@ -6,6 +6,7 @@ import io.epochsync.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 
 /** A loop that sends writes in batches, which shrink after a failure and grow on a fast link. */
 abstract class BatchLoop extends RequestLoop {
@@ -83,8 +84,12 @@ abstract class BatchLoop extends RequestLoop {
   /** Halves a batch that is refused as a whole, so that one write cannot block the others. */
   @Override
   final void handleRefusal(String baseUrl, Problem problem) {
-    if (problem.status() != ErrorCode.TOO_LARGE.getHttpStatus()
-        && problem.status() != ErrorCode.INVALID_REQUEST.getHttpStatus()) {
+    if (problem.hasCode(ErrorCode.HISTORY_CHANGED) && !Objects.equals(getHistory(), sentHistory)) {
+      // The response has started the replay, whose writes the next request has first.
+      route.recordSuccess();
+    } else if (batch.isEmpty()
+        || (problem.status() != ErrorCode.TOO_LARGE.getHttpStatus()
+            && problem.status() != ErrorCode.INVALID_REQUEST.getHttpStatus())) {
       super.handleRefusal(baseUrl, problem);
     } else if (batch.size() > 1) {
       reduceSize();

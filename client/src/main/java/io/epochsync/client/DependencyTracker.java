@@ -37,6 +37,8 @@ final class DependencyTracker {
   /** Every save with a later key timestamp is in {@link #savesByRecord}. */
   private long completeSinceKeyMillis;
 
+  private long lastReplayKeyMillis;
+
   DependencyTracker(long lastKeyMillis) {
     completeSinceKeyMillis = lastKeyMillis;
   }
@@ -73,8 +75,14 @@ final class DependencyTracker {
   }
 
   /** Forgets the versions of writes to {@code patients}, which a restore may have lost. */
-  void forgetAcknowledgements(Set<String> patients) {
+  void recordReplay(Set<String> patients, long keyMillis) {
+    lastReplayKeyMillis = keyMillis;
     acknowledgementsByKey.values().removeIf(entry -> patients.contains(entry.patient()));
+  }
+
+  /** Returns whether the form of {@code base} was opened before the last replay. */
+  boolean precedesReplay(ViewVersion base) {
+    return base.lastKeyMillis < lastReplayKeyMillis;
   }
 
   /** Returns the entries in the order of their keys. */

@@ -80,14 +80,18 @@ final class Overlay {
     if (admissionTeam != null) {
       admissionTeams.add(admissionTeam);
     }
-    if (result == null ? areDependenciesShown(write) : result.version() > version) {
+    if (result == null ? isQueuedWriteShown(write) : result.version() > version) {
       showWrite(write);
     } else if (result == null || write.hasStatus(MutationResult.Status.HELD)) {
       recordsWithHiddenWrites.addAll(write.listRecords());
     }
   }
 
-  private boolean areDependenciesShown(LocalWrite write) {
+  private boolean isQueuedWriteShown(LocalWrite write) {
+    // A copy has included such a write before, and can have later values of its fields.
+    if (write.replay().retainedAtMillis() != 0) {
+      return false;
+    }
     List<Dependency> after = write.mutation().after();
     if (after == null) {
       // The server makes a write of an earlier release depend on the held writes to its records.

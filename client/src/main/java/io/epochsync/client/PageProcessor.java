@@ -75,6 +75,7 @@ final class PageProcessor {
 
   /** Deletes the data that is only hidden so far. */
   void saveRemovals() {
+    writeQueue.history.startReplayIfDue();
     context.unsavedRemovals.saveRemovals(writeQueue::reconcileWrites);
   }
 

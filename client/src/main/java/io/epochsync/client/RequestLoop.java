@@ -35,6 +35,12 @@ abstract class RequestLoop {
     /** A loop changed its state, so others may have work to do. */
     void advance();
 
+    /**
+     * Takes the history that a response names, before its body, or null after a request without
+     * such a response.
+     */
+    void reportHistory(@Nullable String history);
+
     /** Reports a failure, which is permanent if repeating the request is not expected to help. */
     void reportProblem(RequestLoop source, Problem problem, boolean isPermanent);
   }
@@ -57,6 +63,9 @@ abstract class RequestLoop {
 
   /** The monotonic time at which the latest request was sent. */
   long requestMillis = Long.MIN_VALUE;
+
+  /** The history that the latest request has named. */
+  @Nullable String sentHistory;
 
   /** The generation of the latest request that succeeded or failed permanently. */
   long settledGeneration;
@@ -92,6 +101,11 @@ abstract class RequestLoop {
   /** Handles a request that was not sent because there is no token. The default is to retry. */
   void handleMissingToken(String baseUrl, Problem problem) {
     retryLater(baseUrl, problem, !problem.isTransient());
+  }
+
+  /** Returns the history that the next request names, or null. */
+  @Nullable String getHistory() {
+    return null;
   }
 
   /** Makes the next request, or its response, smaller than the one that has just failed. */
@@ -170,6 +184,7 @@ abstract class RequestLoop {
   private void startExchange(String path, String accept, byte @Nullable [] body, boolean hasToken) {
     requestGeneration = context.generation;
     requestMillis = context.getMonotonicMillis();
+    sentHistory = getHistory();
     int bufferedBytes = body == null ? 0 : Math.min(body.length, MAX_BUFFERED_UPLOAD_BYTES);
     Exchange started =
         new Exchange(
@@ -187,7 +202,8 @@ abstract class RequestLoop {
                     path,
                     accept,
                     body,
-                    () -> hasToken ? started.getToken() : null),
+                    () -> hasToken ? started.getToken() : null,
+                    sentHistory),
                 started);
     started.checkTimeout();
   }
@@ -238,6 +254,7 @@ abstract class RequestLoop {
     private volatile @Nullable Problem tokenProblem;
     private @Nullable String retryAfter;
     private boolean isMalformed;
+    private volatile @Nullable String history;
     private volatile long lastActivityMillis = context.getMonotonicMillis();
 
     Exchange(String baseUrl, boolean acceptsPages, long uploadMillis) {
@@ -252,10 +269,20 @@ abstract class RequestLoop {
     }
 
     @Override
+    public void onHistory(String newHistory) {
+      history = newHistory;
+    }
+
+    @Override
     public void onHeaders(int newStatus, @Nullable String newRetryAfter) {
       status = newStatus;
       retryAfter = newRetryAfter;
       recordActivity();
+      synchronized (context) {
+        if (exchange == this) {
+          observer.reportHistory(history);
+        }
+      }
     }
 
     @Override
@@ -300,6 +327,7 @@ abstract class RequestLoop {
             if (status == Problem.NO_RESPONSE) {
               context.nodeHealth.recordNoResponse(baseUrl);
             }
+            observer.reportHistory(null);
             retryLater(baseUrl, Problem.withoutResponse(detail), false);
           });
     }

@@ -53,18 +53,18 @@ public final class SyncClient implements AutoCloseable {
 
   /** Opens a client on another transport, scheduler or source of randomness. */
   public static SyncClient open(ClientConfig config, Storage storage, ClientRuntime runtime) {
-    SyncContext context = new SyncContext(config, storage, runtime);
-    synchronized (context) {
-      try {
+    try {
+      SyncContext context = new SyncContext(config, storage, runtime);
+      synchronized (context) {
         context.ownership.loadMismatch();
         context.ownership.requireConfiguredUser();
         return new SyncClient(context);
-      } catch (RuntimeException e) {
-        runtime.transport().close();
-        runtime.scheduler().close();
-        storage.close();
-        throw e;
       }
+    } catch (RuntimeException e) {
+      runtime.transport().close();
+      runtime.scheduler().close();
+      storage.close();
+      throw e;
     }
   }
 

@@ -172,6 +172,11 @@ final class SyncEngine implements RequestLoop.Observer {
     }
   }
 
+  @Override
+  public void reportHistory(@Nullable String history) {
+    updateStorage(() -> writeQueue.history.recordResponse(history));
+  }
+
   private boolean isActive() {
     return context.isFollowing || !syncs.isEmpty();
   }

@@ -73,8 +73,12 @@ final class TeamUploader extends BatchLoop {
       isWaitingForQuota = false;
       exceededQuotasByPatient.clear();
     }
+
     selectBatch();
     if (!batch.isEmpty()) {
+      if (!writeQueue.history.tryRecordSending(batch)) {
+        batch.clear();
+      }
       send(
           RequestEncoder.PUSH_PATH,
           PushCodec.MEDIA_TYPE,
@@ -90,12 +94,23 @@ final class TeamUploader extends BatchLoop {
   }
 
   @Override
+  @Nullable String getHistory() {
+    return writeQueue.history.getHistory();
+  }
+
+  @Override
   int estimateBytes(LocalWrite write) {
     return write.mutation().estimateBytes();
   }
 
   @Override
   void handleResults(String baseUrl, byte[] body) {
+    if (batch.isEmpty()) {
+      // Decoding tells the cluster's answer to a probe from a captive portal's.
+      PushCodec.decodeResults(body, "", 0);
+      writeQueue.history.recordProbe();
+      return;
+    }
     List<MutationResult> results =
         PushCodec.decodeResults(body, batch.get(0).mutation().key(), batch.size());
     int retryCount = 0;

@@ -3,6 +3,7 @@ package io.epochsync.client;
 import io.epochsync.client.store.LocalStore;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.PatientCopy;
+import io.epochsync.client.store.ReplayState;
 import io.epochsync.client.wire.WriteStatus;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A queued write stays queued until the server answers it or all its records are purged.
  *   <li>An applied write is kept, and stays visible, until a copy of the patient includes it. That
- *       page may never come, so it also ends when every team has been pulled by a later request.
+ *       page may never come, so it also ends when every team has been pulled by a later request. It
+ *       then becomes one of the {@link RetainedWrites}.
  *   <li>A held or rejected write is kept until the application dismisses it. A status call can
  *       resolve a held one.
  *   <li>An applied or held write that a restore has lost is queued again; see {@link
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteQueue {
   final WriteReplayer replayer;
+  final HistoryTracker history;
+  private final RetainedWrites retainedWrites;
 
   private final SyncContext context;
   private final LocalStore store;
@@ -50,6 +54,9 @@ final class WriteQueue {
   /** By team, the patients whose copies an unfinished resync deleted. They are not lost yet. */
   private final Map<String, Set<String>> resyncedPatients = new HashMap<>();
 
+  /** By sequence, the newest version of a pushed write's patient when the push was built. */
+  private final Map<Long, Long> versionsAtPush = new HashMap<>();
+
   private long lastSequence;
   private boolean hasUncheckedLoss;
 
@@ -61,6 +68,8 @@ final class WriteQueue {
     mutationFactory = new MutationFactory(context, patientReader, tracker);
     replayer =
         new WriteReplayer(context, tracker, write -> appliedGenerations.remove(write.sequence()));
+    history = new HistoryTracker(context, replayer);
+    retainedWrites = new RetainedWrites(context, patientReader);
     lastSequence = store.getWrites().getLastSequence();
     for (LocalWrite write : store.getWrites().listWrites()) {
       if (write.hasStatus(Status.APPLIED)) {
@@ -89,10 +98,19 @@ final class WriteQueue {
             && edit.newPatientTeam() == null
             && lastWrite != null
             && lastWrite.isCreationObsolete();
+    boolean isBaseFinal =
+        edit.baseVersion() == null
+            ? overlay.copy == null
+            : tracker.precedesReplay(edit.baseVersion());
     LocalWrite write =
         patientReader.excludePurgedData(
             new LocalWrite(
-                ++lastSequence, mutation, null, Collections.emptyList(), inheritsObsoleteCreation));
+                ++lastSequence,
+                mutation,
+                null,
+                Collections.emptyList(),
+                inheritsObsoleteCreation,
+                new ReplayState(0, false, isBaseFinal, false)));
     store.runUpdate(
         () -> {
           store.getWrites().putWrite(write);
@@ -115,6 +133,12 @@ final class WriteQueue {
     Map<String, Optional<LocalWrite>> admissions = new HashMap<>();
     List<Mutation> mutations = new ArrayList<>();
     for (LocalWrite write : batch) {
+      versionsAtPush.put(
+          write.sequence(),
+          store.getCopies(write.mutation().patient()).stream()
+              .mapToLong(PatientCopy::getVersion)
+              .max()
+              .orElse(0));
       mutations.add(
           admissions
               .computeIfAbsent(write.mutation().patient(), this::findQueuedAdmission)
@@ -128,6 +152,7 @@ final class WriteQueue {
 
   /** Stores the results of a push by sequence. None has the status {@code RETRY}. */
   void storeResults(Map<Long, MutationResult> results) {
+    history.startReplayIfDue();
     Set<String> patients = new LinkedHashSet<>();
     store.runUpdate(
         () -> {
@@ -136,15 +161,24 @@ final class WriteQueue {
                 // A purge during the push may have resolved the write.
                 LocalWrite write = store.getWrites().getWrite(sequence);
                 if (write != null && write.isQueued()) {
+                  // A version that a copy had before the push can be another change, from before a
+                  // restore.
+                  boolean ownsVersion =
+                      result.version() > versionsAtPush.getOrDefault(sequence, Long.MAX_VALUE);
                   replaceWrite(
                       write,
                       excludeReportedPurges(
-                          write.withResult(result), result, result.purgedRecords()));
+                          write
+                              .withResult(result)
+                              .withReplay(write.replay().markAnswered(ownsVersion)),
+                          result,
+                          result.purgedRecords()));
                   patients.add(write.mutation().patient());
                 }
               });
           patients.forEach(this::storeDependencyVersions);
         });
+    versionsAtPush.keySet().removeAll(results.keySet());
     context.notifyPatientsChanged(patients);
     if (results.keySet().stream().anyMatch(this::needsNewPull)) {
       context.generation++;
@@ -173,6 +207,7 @@ final class WriteQueue {
 
   /** Stores the response to a status call for {@code batch}. */
   void storeStatuses(List<LocalWrite> batch, List<WriteStatus> statuses) {
+    history.startReplayIfDue();
     Set<String> patients = new LinkedHashSet<>();
     Set<Long> lostSequences = new HashSet<>();
     store.runUpdate(
@@ -200,10 +235,10 @@ final class WriteQueue {
 
   /** Updates the patient's writes after a page, inside the page's transaction. */
   void reconcileWrites(String patient) {
+    retainedWrites.reconcilePatient(patient);
     for (LocalWrite write : store.getWrites().listWrites(patient)) {
       if (write.hasStatus(Status.APPLIED) && !hasCopy(write)) {
-        deleteAppliedWrite(write);
-        store.getWrites().requestErasure();
+        finishAppliedWrite(write);
       } else {
         LocalWrite updated = write.markCreationObsolete();
         replaceWrite(write, updated);
@@ -219,19 +254,23 @@ final class WriteQueue {
 
   /** Returns whether a write has text of a patient whose purge no pull would report. */
   boolean hasTextOfMissingPatients() {
-    return store.getWrites().listWrites().stream()
+    return store.getWrites().getPatients().stream()
+        .filter(patient -> store.getCopies(patient).isEmpty())
+        .map(store.getWrites()::listWrites)
         .anyMatch(
-            write ->
-                !write.mutation().operations().isEmpty()
-                    && !hasCopy(write)
-                    && (write.result() == null || write.result().reason() != Reason.FORBIDDEN)
-                    && store.getWrites().listWrites(write.mutation().patient()).stream()
-                        .noneMatch(this::isAdmissionToStoredTeam));
+            writes ->
+                writes.stream().noneMatch(this::isAdmissionToStoredTeam)
+                    && writes.stream()
+                        .anyMatch(
+                            write ->
+                                !write.mutation().operations().isEmpty()
+                                    && !write.hasReason(Reason.FORBIDDEN)));
   }
 
   /** Handles the patients that a resync did not bring back, inside its last page's transaction. */
   void finishPull(String team) {
     resyncedPatients.remove(team);
+    retainedWrites.expireWrites(team);
     for (LocalWrite write : store.getWrites().listWrites()) {
       if (mustEraseOperations(write)) {
         replaceWrite(write, write);
@@ -266,11 +305,10 @@ final class WriteQueue {
                   && !replayer.wasReplayed(write)) {
                 restoredPatients.add(write.mutation().patient());
               } else {
-                deleteAppliedWrite(write);
+                finishAppliedWrite(write);
               }
             }
             replayer.replayPatients(restoredPatients);
-            store.getWrites().requestErasure();
           });
       context.notifyPatientsChanged(patients);
     }
@@ -362,8 +400,13 @@ final class WriteQueue {
     // The status of a write that was queued at the time of the call is older than its push result.
     if (requested.hasStatus(Status.HELD) && write.hasStatus(Status.HELD) && result != null) {
       if (result.status() == Status.APPLIED) {
-        // Release 0.2.0 could apply a part of a write, so only a page can say what the chart has.
-        updated = write.withResult(result).withoutOperations();
+        // Only a page shows it, because its version can be above those of later writes. Release
+        // 0.2.0 could apply a part of one.
+        updated = write.withResult(result);
+        updated =
+            write.mutation().after() == null
+                ? updated.withoutOperations()
+                : updated.withReplay(write.replay().markRetained(0));
       } else if (result.status() != Status.RETRY && !hasOutcome(write, result)) {
         updated = write.withResult(result);
       }
@@ -380,8 +423,11 @@ final class WriteQueue {
     LocalWrite write = mustEraseOperations(unpurged) ? unpurged.withoutOperations() : unpurged;
     tracker.recordResult(write);
     boolean isApplied = write.hasStatus(Status.APPLIED);
-    if (isApplied && (write.mutation().operations().isEmpty() || isIncludedInCopy(write))) {
-      deleteAppliedWrite(write);
+    if (isApplied
+        && (write.mutation().operations().isEmpty()
+            || write.isRetained()
+            || isIncludedInCopy(write))) {
+      finishAppliedWrite(write);
     } else if (write.equals(stored)) {
       return false;
     } else {
@@ -402,8 +448,8 @@ final class WriteQueue {
     return true;
   }
 
-  private void deleteAppliedWrite(LocalWrite write) {
-    store.getWrites().deleteWrite(write);
+  private void finishAppliedWrite(LocalWrite write) {
+    retainedWrites.retainWrite(write);
     store.runAfterCommit(() -> appliedGenerations.remove(write.sequence()));
   }
 

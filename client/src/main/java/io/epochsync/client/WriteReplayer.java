@@ -2,6 +2,7 @@ package io.epochsync.client;
 
 import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.WriteTable;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.MutationResult;
@@ -9,6 +10,7 @@ import io.epochsync.protocol.MutationResult.Status;
 import io.epochsync.protocol.OperationScanner;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,8 +22,8 @@ import java.util.function.Predicate;
 
 /**
  * Queues writes again that the server has answered and then lost in a restore. They keep their keys
- * and bases, so one that has survived is a duplicate, and the others are checked like new ones.
- * Except for {@link #takeRequeuedWrites}, its methods run inside a transaction.
+ * and their order, so one that has survived is a duplicate, and the others are checked like new
+ * ones. Except for {@link #takeRequeuedWrites}, its methods run inside a transaction.
  */
 final class WriteReplayer {
   private final SyncContext context;
@@ -70,15 +72,36 @@ final class WriteReplayer {
 
   /** Queues the applied and held writes of {@code patients} again, and distrusts their versions. */
   void replayPatients(Set<String> patients) {
-    if (patients.isEmpty()) {
-      return;
+    if (!patients.isEmpty()) {
+      replayPatients(patients, 0);
     }
-    context.store.runAfterCommit(() -> tracker.forgetAcknowledgements(patients));
+  }
+
+  /** The queued writes with key timestamps up to {@code sentKeyMillis} will need a review. */
+  void replayPatients(Set<String> patients, long sentKeyMillis) {
+    // The new timestamp tells the forms that are open now from later ones.
+    long replayKeyMillis = ++context.lastKeyMillis;
+    context.store.setLastKeyMillis(replayKeyMillis);
+    context.store.runAfterCommit(() -> tracker.recordReplay(patients, replayKeyMillis));
+    WriteTable table = context.store.getWrites();
     for (String patient : new TreeSet<>(patients)) {
-      for (LocalWrite write : context.store.getWrites().listWrites(patient)) {
-        LocalWrite updated = write.withDependencyVersions(entry -> Dependency.UNACKNOWLEDGED);
-        if (!updated.equals(write)) {
-          context.store.getWrites().putWrite(updated);
+      List<LocalWrite> writes = new ArrayList<>(table.listRetainedWrites(patient));
+      writes.addAll(table.listWrites(patient));
+      writes.sort(Comparator.comparingLong(LocalWrite::sequence));
+      BaseLowering lowering = new BaseLowering(tracker);
+      for (LocalWrite write : writes) {
+        boolean isUnanswered =
+            write.isQueued()
+                && MutationFactory.getKeyMillis(write.mutation().key()) <= sentKeyMillis;
+        LocalWrite updated =
+            lowering
+                .lowerBase(write)
+                .withDependencyVersions(entry -> Dependency.UNACKNOWLEDGED)
+                .withReplay(write.replay().markReplayed(isUnanswered));
+        if (write.isRetained()) {
+          requeueWrite(updated);
+        } else {
+          table.putWrite(updated);
         }
       }
       requeueWrites(
@@ -107,7 +130,10 @@ final class WriteReplayer {
   }
 
   private void requeueWrite(LocalWrite write) {
-    LocalWrite queued = write.withResult(null);
+    LocalWrite queued =
+        write
+            .withResult(null)
+            .withReplay(write.replay().markReplayed(write.hasStatus(Status.HELD)));
     context.store.getWrites().putWrite(queued);
     context.store.runAfterCommit(
         () -> {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.ReplayState;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -92,7 +93,7 @@ final class DependencyTest extends ScriptedClientTest {
     transport.getOpen(PULL).respond(createPage("c1"));
     transport.getOpen(PULL).respond(createPage("c2", Pages.createState("p1", 7)));
     assertSucceeded(sync);
-    assertThat(storage.load().writes()).isEmpty();
+    assertThat(storage.load().writes()).hasSize(2).allMatch(LocalWrite::isRetained);
   }
 
   @Test
@@ -127,7 +128,8 @@ final class DependencyTest extends ScriptedClientTest {
     Mutation mutation =
         new Mutation(
             key, "p1", Operations.of(createPulseUpdate(sequence)), 3, "north", true, false);
-    storage.putWrite(new LocalWrite(sequence, mutation, result, List.of(), false));
+    storage.putWrite(
+        new LocalWrite(sequence, mutation, result, List.of(), false, ReplayState.INITIAL));
   }
 
   private void restartClient() {

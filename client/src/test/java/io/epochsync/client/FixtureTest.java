@@ -134,6 +134,7 @@ final class FixtureTest {
       case "dismiss" -> assertThat(client.queue.dismissWrite(findKey(argument.asText()))).isTrue();
       case "write" -> enqueueWrite(argument);
       case "push" -> pushWrites(argument);
+      case "history" -> client.queue.history.recordResponse(argument.asText());
       case "status" -> checkStatuses(argument);
       case "identity" ->
           assertRefusedAsExpected(
@@ -195,6 +196,7 @@ final class FixtureTest {
 
   private void pushWrites(JsonNode step) throws IOException {
     List<LocalWrite> batch = client.listWrites().stream().filter(LocalWrite::isQueued).toList();
+    assertThat(client.queue.history.tryRecordSending(batch)).isTrue();
     byte[] body = PushCodec.encodePush(client.queue.createPushedMutations(batch));
     JsonNode push = JSON.readTree(PushJson.formatPush(body));
     JsonNode mutations = push.get("mutations");
@@ -206,6 +208,7 @@ final class FixtureTest {
           .set("history", push.path("histories").get(mutation.path("history").asInt(-1)));
       ((ObjectNode) mutation)
           .put("createPatient", mutation.path("createPatient").asBoolean())
+          .put("needsReview", mutation.path("needsReview").asBoolean())
           .putPOJO(
               "records",
               mutation

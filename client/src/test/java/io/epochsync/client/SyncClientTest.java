@@ -82,7 +82,7 @@ final class SyncClientTest extends ScriptedClientTest {
         .respond(createPage("c2", createPulseChange(4, 72), createPulseChange(5, 80)));
     assertSucceeded(sync);
     assertThat(getPulse()).isEqualTo("80");
-    assertThat(storage.load().writes()).isEmpty();
+    assertThat(storage.load().writes()).singleElement().matches(LocalWrite::isRetained);
     assertThat(notifications).contains("resolved APPLIED");
   }
 

@@ -151,6 +151,10 @@ public final class HttpTransport implements Transport {
         return;
       }
       try (Response response = newCall.execute()) {
+        String history = response.header(PullRequest.HISTORY_HEADER);
+        if (history != null) {
+          handler.onHistory(history);
+        }
         handler.onHeaders(response.code(), readRetryAfter(response));
         InputStream body = Objects.requireNonNull(response.body()).byteStream();
         byte[] buffer = new byte[READ_BUFFER_BYTES];
@@ -170,6 +174,9 @@ public final class HttpTransport implements Transport {
               .url(BaseUrls.requireSecure(request.baseUrl()) + request.path())
               .header(PullRequest.CLIENT_HEADER, CLIENT_VERSION)
               .header("Accept", request.accept());
+      if (request.history() != null) {
+        builder.header(PullRequest.HISTORY_HEADER, request.history());
+      }
       String token = request.tokenSupplier().get();
       if (token != null) {
         builder.header("Authorization", "Bearer " + token);

@@ -16,13 +16,25 @@ public interface Transport extends AutoCloseable {
    * @param tokenSupplier gives the bearer token, or null for a request without one; it can block,
    *     so {@link #send} must not wait for it. If it throws, the request must fail without being
    *     sent
+   * @param history the value of the header {@code Epochsync-History}, or null for none
    */
   record Request(
       String baseUrl,
       String path,
       String accept,
       byte @Nullable [] body,
-      Supplier<@Nullable String> tokenSupplier) {
+      Supplier<@Nullable String> tokenSupplier,
+      @Nullable String history) {
+    /** Creates a request that names no history. */
+    public Request(
+        String baseUrl,
+        String path,
+        String accept,
+        byte @Nullable [] body,
+        Supplier<@Nullable String> tokenSupplier) {
+      this(baseUrl, path, accept, body, tokenSupplier, null);
+    }
+
     /** Returns the media type of {@code body}. A push has that of its response. */
     public String getContentType() {
       return accept.equals(PushCodec.MEDIA_TYPE) ? accept : "application/json";
@@ -37,6 +49,9 @@ public interface Transport extends AutoCloseable {
   interface ResponseHandler {
     /** A further part of the request body was written to the connection. */
     default void onUploadProgress() {}
+
+    /** Precedes {@link #onHeaders} if the response has the header {@code Epochsync-History}. */
+    default void onHistory(String history) {}
 
     void onHeaders(int status, @Nullable String retryAfter);
 

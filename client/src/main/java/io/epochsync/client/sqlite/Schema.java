@@ -17,7 +17,7 @@ final class Schema {
   private static final int OLDEST_VERSION = 2;
 
   private static final String METADATA_TABLE =
-      "CREATE TABLE metadata (id INTEGER PRIMARY KEY, user TEXT, device TEXT, last_key_millis INTEGER NOT NULL, needs_owner_proof INTEGER NOT NULL, store_id TEXT)";
+      "CREATE TABLE metadata (id INTEGER PRIMARY KEY, user TEXT, device TEXT, last_key_millis INTEGER NOT NULL, needs_owner_proof INTEGER NOT NULL, store_id TEXT, history TEXT, sent_key_millis INTEGER NOT NULL)";
   private static final String[] TABLES = {
     "CREATE TABLE team (team TEXT PRIMARY KEY, cursor TEXT, last_sync_millis INTEGER NOT NULL)",
     "CREATE TABLE copy (id INTEGER PRIMARY KEY, team TEXT NOT NULL, patient TEXT NOT NULL, is_partial INTEGER NOT NULL, version INTEGER NOT NULL, through_version INTEGER NOT NULL, base_bytes INTEGER NOT NULL, delta_bytes INTEGER NOT NULL)",
@@ -69,7 +69,9 @@ final class Schema {
                             : new Identity(row.getString(2), row.getString(3)),
                         row.getLong(4),
                         version == VERSION && row.getBoolean(5),
-                        version == VERSION ? row.getString(6) : null));
+                        version == VERSION ? row.getString(6) : null,
+                        version == VERSION ? row.getString(7) : null,
+                        version == VERSION ? row.getLong(8) : 0));
     MetadataRow metadata = rows.isEmpty() ? MetadataRow.INITIAL : rows.get(0);
     boolean hasUnownedData =
         version < VERSION
@@ -77,17 +79,19 @@ final class Schema {
             && !connection
                 .query("SELECT 1 FROM team UNION SELECT 1 FROM local_write", row -> true)
                 .isEmpty();
-    return hasUnownedData ? new MetadataRow(null, metadata.lastKeyMillis(), true, null) : metadata;
+    return hasUnownedData ? metadata.withOwner(null, true) : metadata;
   }
 
   static void writeMetadata(SqlConnection connection, MetadataRow row) {
     Identity owner = row.owner();
     connection.update(
-        "REPLACE INTO metadata VALUES (1, ?, ?, ?, ?, ?)",
+        "REPLACE INTO metadata VALUES (1, ?, ?, ?, ?, ?, ?, ?)",
         owner == null ? null : owner.user(),
         owner == null ? null : owner.device(),
         row.lastKeyMillis(),
         row.needsOwnerProof(),
-        row.storeId());
+        row.storeId(),
+        row.history(),
+        row.sentKeyMillis());
   }
 }

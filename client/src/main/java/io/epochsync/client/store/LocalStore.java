@@ -117,24 +117,19 @@ public final class LocalStore implements ReplicaStore {
   }
 
   public void setOwner(Identity owner) {
-    putMetadata(
-        new Storage.MetadataRow(
-            owner, getMetadata().lastKeyMillis(), false, getMetadata().storeId()));
+    putMetadata(getMetadata().withOwner(owner, false));
   }
 
   public void setStoreId(String storeId) {
-    Storage.MetadataRow row = getMetadata();
-    putMetadata(
-        new Storage.MetadataRow(row.owner(), row.lastKeyMillis(), row.needsOwnerProof(), storeId));
+    putMetadata(getMetadata().withStoreId(storeId));
   }
 
   public void setLastKeyMillis(long lastKeyMillis) {
-    putMetadata(
-        new Storage.MetadataRow(
-            getMetadata().owner(),
-            lastKeyMillis,
-            getMetadata().needsOwnerProof(),
-            getMetadata().storeId()));
+    putMetadata(getMetadata().withLastKeyMillis(lastKeyMillis));
+  }
+
+  public void setHistory(String history, long sentKeyMillis) {
+    putMetadata(getMetadata().withHistory(history, sentKeyMillis));
   }
 
   /**
@@ -145,9 +140,7 @@ public final class LocalStore implements ReplicaStore {
     runUpdate(
         () -> {
           storage.deleteAll();
-          putMetadata(
-              new Storage.MetadataRow(
-                  null, getMetadata().lastKeyMillis(), false, getMetadata().storeId()));
+          putMetadata(getMetadata().withOwner(null, false).withHistory(null, 0));
           storage.requestErasure();
         });
     cache = null;

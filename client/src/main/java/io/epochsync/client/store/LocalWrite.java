@@ -34,7 +34,22 @@ public record LocalWrite(
     Mutation mutation,
     @Nullable MutationResult result,
     List<String> purgedRecords,
-    boolean isCreationObsolete) {
+    boolean isCreationObsolete,
+    ReplayState replay) {
+
+  /** Returns whether this write is applied, and is kept only for a replay after a restore. */
+  public boolean isRetained() {
+    return replay.retainedAtMillis() != 0 && hasStatus(Status.APPLIED);
+  }
+
+  public LocalWrite withReplay(ReplayState newReplay) {
+    return new LocalWrite(sequence, mutation, result, purgedRecords, isCreationObsolete, newReplay);
+  }
+
+  public LocalWrite withBase(long baseVersion, List<Dependency> after) {
+    return withMutation(mutation.withBaseVersion(baseVersion).withAfter(after));
+  }
+
   public boolean isQueued() {
     return result == null;
   }
@@ -84,12 +99,13 @@ public record LocalWrite(
   }
 
   public LocalWrite withResult(@Nullable MutationResult newResult) {
-    return new LocalWrite(sequence, mutation, newResult, purgedRecords, isCreationObsolete);
+    return new LocalWrite(sequence, mutation, newResult, purgedRecords, isCreationObsolete, replay);
   }
 
   /** Returns this write unchanged if it does not create its patient. */
   public LocalWrite markCreationObsolete() {
-    return new LocalWrite(sequence, mutation, result, purgedRecords, mutation.createPatient());
+    return new LocalWrite(
+        sequence, mutation, result, purgedRecords, mutation.createPatient(), replay);
   }
 
   /** Returns this write with the {@code createPatient} and {@code team} of {@code admission}. */
@@ -144,7 +160,8 @@ public record LocalWrite(
             mutation.withOperations(remainder),
             result,
             Collections.unmodifiableList(allExcluded),
-            isCreationObsolete);
+            isCreationObsolete,
+            replay);
     return remainder.isEmpty()
         ? write.purgeAllOperations()
         : write.mapDependencies(entry -> excludeRecords(entry, excluded));
@@ -162,12 +179,13 @@ public record LocalWrite(
    * the server holds the other operations instead of applying a part of an atomic change.
    */
   public Mutation toPushedMutation() {
+    Mutation pushed = mutation.withNeedsReview(replay.needsReview());
     if (purgedRecords.isEmpty()) {
-      return mutation;
+      return pushed;
     }
     List<Operation> operations = mutation.operations().decode();
     purgedRecords.forEach(record -> operations.add(Operation.update(record)));
-    return mutation.withOperations(Operations.encode(operations));
+    return pushed.withOperations(Operations.encode(operations));
   }
 
   /** Returns the bytes that a {@link Storage} adapter stores. */
@@ -181,7 +199,7 @@ public record LocalWrite(
   }
 
   private LocalWrite withMutation(Mutation newMutation) {
-    return new LocalWrite(sequence, newMutation, result, purgedRecords, isCreationObsolete);
+    return new LocalWrite(sequence, newMutation, result, purgedRecords, isCreationObsolete, replay);
   }
 
   private LocalWrite mapDependencies(UnaryOperator<Dependency> mapper) {

@@ -53,6 +53,10 @@ final class LocalWriteCodec {
     return writer
         .writeStrings(write.purgedRecords())
         .writeBoolean(write.isCreationObsolete())
+        .writeVarint(write.replay().retainedAtMillis())
+        .writeBoolean(write.replay().ownsVersion())
+        .writeBoolean(write.replay().isBaseFinal())
+        .writeBoolean(write.replay().needsReview())
         .toByteArray();
   }
 
@@ -80,7 +84,8 @@ final class LocalWriteCodec {
                 : null);
     if (format == 1) {
       MutationResult result = reader.readBoolean() ? readFormat1Result(reader) : null;
-      return new LocalWrite(sequence, mutation, result, Collections.emptyList(), false);
+      return new LocalWrite(
+          sequence, mutation, result, Collections.emptyList(), false, ReplayState.INITIAL);
     }
     MutationResult result = reader.readBoolean() ? readResult(reader) : null;
     List<String> purgedRecords = reader.readStrings();
@@ -88,7 +93,19 @@ final class LocalWriteCodec {
       // Skips the flag that a later write has changed the same field.
       reader.readBoolean();
     }
-    return new LocalWrite(sequence, mutation, result, purgedRecords, reader.readBoolean());
+    return new LocalWrite(
+        sequence,
+        mutation,
+        result,
+        purgedRecords,
+        reader.readBoolean(),
+        format == 2
+            ? ReplayState.INITIAL
+            : new ReplayState(
+                reader.readVarint(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean()));
   }
 
   private static void writeDependency(Dependency entry, ByteWriter writer) {

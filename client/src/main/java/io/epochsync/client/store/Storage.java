@@ -42,14 +42,35 @@ public interface Storage extends AutoCloseable {
    * @param lastKeyMillis the timestamp of the newest idempotency key
    * @param needsOwnerProof whether an earlier release left data in the store but no owner
    * @param storeId tells the server this store from others of its device; null until it is chosen
+   * @param history the ID of the cluster's history in which the writes were answered; null until a
+   *     response names it
+   * @param sentKeyMillis no write with a later key timestamp has been sent in {@code history}
    */
   record MetadataRow(
       @Nullable Identity owner,
       long lastKeyMillis,
       boolean needsOwnerProof,
-      @Nullable String storeId) {
+      @Nullable String storeId,
+      @Nullable String history,
+      long sentKeyMillis) {
     /** The value before the first {@link #putMetadata}. */
-    public static final MetadataRow INITIAL = new MetadataRow(null, 0, false, null);
+    public static final MetadataRow INITIAL = new MetadataRow(null, 0, false, null, null, 0);
+
+    public MetadataRow withOwner(@Nullable Identity newOwner, boolean needsProof) {
+      return new MetadataRow(newOwner, lastKeyMillis, needsProof, storeId, history, sentKeyMillis);
+    }
+
+    MetadataRow withLastKeyMillis(long millis) {
+      return new MetadataRow(owner, millis, needsOwnerProof, storeId, history, sentKeyMillis);
+    }
+
+    MetadataRow withStoreId(String id) {
+      return new MetadataRow(owner, lastKeyMillis, needsOwnerProof, id, history, sentKeyMillis);
+    }
+
+    MetadataRow withHistory(@Nullable String id, long sentMillis) {
+      return new MetadataRow(owner, lastKeyMillis, needsOwnerProof, storeId, id, sentMillis);
+    }
   }
 
   /** A flag that can be set while transactions fail. */

@@ -1,18 +1,26 @@
 package io.epochsync.client.store;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The local writes of a {@link LocalStore}, indexed by sequence and by patient. */
+/**
+ * The local writes of a {@link LocalStore}, indexed by sequence and by patient. The {@linkplain
+ * LocalWrite#isRetained retained} ones have their own indexes, and only the methods that say so
+ * return them.
+ */
 public final class WriteTable {
   private final Storage storage;
   private final TreeMap<Long, LocalWrite> writesBySequence = new TreeMap<>();
   private final Map<String, TreeMap<Long, LocalWrite>> writesByPatient = new HashMap<>();
+  private final TreeMap<Long, LocalWrite> retainedBySequence = new TreeMap<>();
+  private final Map<String, TreeMap<Long, LocalWrite>> retainedByPatient = new HashMap<>();
   private final Map<String, Object> revisionsByPatient = new HashMap<>();
 
   WriteTable(Storage storage) {
@@ -21,7 +29,9 @@ public final class WriteTable {
 
   /** Returns the highest stored sequence, or 0. */
   public long getLastSequence() {
-    return writesBySequence.isEmpty() ? 0 : writesBySequence.lastKey();
+    return Math.max(
+        writesBySequence.isEmpty() ? 0 : writesBySequence.lastKey(),
+        retainedBySequence.isEmpty() ? 0 : retainedBySequence.lastKey());
   }
 
   public @Nullable LocalWrite getWrite(long sequence) {
@@ -39,6 +49,22 @@ public final class WriteTable {
     return writes == null ? Collections.emptyList() : new ArrayList<>(writes.values());
   }
 
+  /** Returns a view of the patients that have writes other than retained ones. */
+  public Set<String> getPatients() {
+    return Collections.unmodifiableSet(writesByPatient.keySet());
+  }
+
+  /** Returns a view of the retained writes in queue order. */
+  public Collection<LocalWrite> getRetainedWrites() {
+    return Collections.unmodifiableCollection(retainedBySequence.values());
+  }
+
+  /** Returns the patient's retained writes in queue order. */
+  public List<LocalWrite> listRetainedWrites(String patient) {
+    TreeMap<Long, LocalWrite> writes = retainedByPatient.get(patient);
+    return writes == null ? Collections.emptyList() : new ArrayList<>(writes.values());
+  }
+
   public @Nullable LocalWrite getLastWrite(String patient) {
     TreeMap<Long, LocalWrite> writes = writesByPatient.get(patient);
     return writes == null ? null : writes.lastEntry().getValue();
@@ -51,11 +77,32 @@ public final class WriteTable {
 
   public void putWrite(LocalWrite write) {
     storage.putWrite(write);
+    if (write.isRetained()) {
+      removeFromQueue(write);
+    } else {
+      removeFromRetained(write);
+    }
     addToIndexes(write);
   }
 
   public void deleteWrite(LocalWrite write) {
     storage.deleteWrite(write.sequence());
+    removeFromQueue(write);
+    removeFromRetained(write);
+  }
+
+  private void removeFromRetained(LocalWrite write) {
+    if (retainedBySequence.remove(write.sequence()) != null) {
+      retainedByPatient.computeIfPresent(
+          write.mutation().patient(),
+          (patient, writes) -> {
+            writes.remove(write.sequence());
+            return writes.isEmpty() ? null : writes;
+          });
+    }
+  }
+
+  private void removeFromQueue(LocalWrite write) {
     writesBySequence.remove(write.sequence());
     writesByPatient.computeIfPresent(
         write.mutation().patient(),
@@ -72,9 +119,11 @@ public final class WriteTable {
   }
 
   void addToIndexes(LocalWrite write) {
-    revisionsByPatient.put(write.mutation().patient(), new Object());
-    writesBySequence.put(write.sequence(), write);
-    writesByPatient
+    if (!write.isRetained()) {
+      revisionsByPatient.put(write.mutation().patient(), new Object());
+    }
+    (write.isRetained() ? retainedBySequence : writesBySequence).put(write.sequence(), write);
+    (write.isRetained() ? retainedByPatient : writesByPatient)
         .computeIfAbsent(write.mutation().patient(), unused -> new TreeMap<>())
         .put(write.sequence(), write);
   }
