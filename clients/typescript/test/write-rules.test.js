@@ -22,6 +22,7 @@ const DEVICE_RECORDING_MILLIS = 2500;
 /** Without these, a run could pass because nothing was applied, held or reviewed. */
 const REQUIRED_EVENTS = [
   'merge',
+  'applied replay',
   'held conflict',
   'held depends_on_held',
   'release',
@@ -81,7 +82,9 @@ async function runScenarios(scenarios, cluster) {
     rmSync(cluster.directory, { recursive: true });
     renameSync(backupDirectory, cluster.directory);
   });
+  await cluster.sendRequest('POST', '/v1/admin/cluster/restores', { name: 'drill' });
   await runPhase(scenarios, (scenario) => scenario.handleRestore());
+  await cluster.sendRequest('POST', '/v1/admin/cluster/open');
   await runPhase(scenarios, (scenario) => scenario.runSteps());
   await runPhase(scenarios, (scenario) => scenario.finish());
   await waitUntilPurgesAreErased(cluster);

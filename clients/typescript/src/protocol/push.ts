@@ -74,7 +74,7 @@ export function measureMutation(mutation: Mutation): number {
 
 /** Throws a `RangeError` if the server would reject `mutation` for its size. */
 export function checkMutationSize(mutation: Mutation): void {
-const byteCount = measureMutation(mutation);
+  const byteCount = measureMutation(mutation);
   if (byteCount > MAX_MUTATION_BYTES) {
     throw new RangeError(
       `the edit of patient ${mutation.patient} has ${byteCount} bytes, expected at most ${MAX_MUTATION_BYTES}`,
@@ -109,7 +109,11 @@ function writeMutation(mutation: Mutation, writer: ByteWriter): void {
   EncodedOperations.encode(operations.map(encodeValues))
     .write(writer)
     .writeVarint(2 * baseVersion) // The zigzag form of a natural number.
-    .writeVarint((holdOnConflict ? HOLD_ON_CONFLICT_FLAG : 0) | (after ? HAS_AFTER_FLAG : 0) | (mutation.needsReview ? NEEDS_REVIEW_FLAG : 0));
+    .writeVarint(
+      (holdOnConflict ? HOLD_ON_CONFLICT_FLAG : 0) |
+        (after ? HAS_AFTER_FLAG : 0) |
+        (mutation.needsReview ? NEEDS_REVIEW_FLAG : 0),
+    );
   if (after) {
     writer.writeVarint(after.length);
     after.forEach((entry) => writeDependency(entry, writer));

@@ -39,7 +39,7 @@ interface ApiRequest {
   readonly mediaType?: string;
   /** A binary body has the media type of its response. */
   readonly body?: string | Uint8Array<ArrayBuffer>;
-readonly history?: string | undefined;
+  readonly history?: string | undefined;
   /** Replaces the owner's token. With null, the request has none. */
   readonly token?: string | null | undefined;
   /** Added to the timeout for the response's headers. */
@@ -75,9 +75,18 @@ export class Transport {
   async push(
     baseUrl: string,
     batch: RequestBatch,
-    body: Uint8Array<ArrayBuffer>, history: string | undefined): Promise<Answer<MutationResult>[]> {
+    body: Uint8Array<ArrayBuffer>,
+    history: string | undefined,
+  ): Promise<Answer<MutationResult>[]> {
     const { uploadMillis } = batch;
-    const request = { baseUrl, path: 'push', mediaType: PUSH_MEDIA_TYPE, body, history, uploadMillis };
+    const request = {
+      baseUrl,
+      path: 'push',
+      mediaType: PUSH_MEDIA_TYPE,
+      body,
+      history,
+      uploadMillis,
+    };
     const { firstKey, results } = decodeResults(await readBytes(this.send(request)));
     if (firstKey !== batch.mutations[0]?.key) {
       throw new MalformedDataError('the response of push has an unexpected key');
@@ -145,7 +154,7 @@ export class Transport {
   async probeConnection(baseUrl: string): Promise<void> {
     if (!this.context.isConnected) {
       const body = new PushEncoder().encodeBody(0);
-await readBytes(this.send({ baseUrl, path: 'push', mediaType: PUSH_MEDIA_TYPE, body }));
+      await readBytes(this.send({ baseUrl, path: 'push', mediaType: PUSH_MEDIA_TYPE, body }));
     }
   }
 
@@ -234,7 +243,7 @@ await readBytes(this.send({ baseUrl, path: 'push', mediaType: PUSH_MEDIA_TYPE, b
         }),
         Accept: mediaType,
         'Epochsync-Client': CLIENT_NAME,
-...(history !== undefined && { [HISTORY_HEADER]: history }),
+        ...(history !== undefined && { [HISTORY_HEADER]: history }),
         ...(body && { 'Content-Type': typeof body === 'string' ? JSON_MEDIA_TYPE : mediaType }),
       };
       const response = await awaitNetwork(

@@ -46,7 +46,7 @@ function readMutation(reader, teams) {
     createPatient: teamTag & 1 ? true : undefined,
     history: history > 0 ? history - 1 : undefined,
     needsReview: flags & 16 ? true : undefined,
-onConflict: flags & 1 ? 'hold' : 'overwrite',
+    onConflict: flags & 1 ? 'hold' : 'overwrite',
     after: flags & 2 ? reader.readList(() => readDependency(reader)) : undefined,
   };
 }

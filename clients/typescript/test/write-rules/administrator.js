@@ -80,7 +80,6 @@ export class Administrator {
     }
   }
 
-  /** This purge is not repeated after a restore, which can make its write held or unknown again. */
   async purgeDiscardedWrite() {
     const write = this.random.pickElement(
       this.ward.writes.filter(
@@ -92,15 +91,17 @@ export class Administrator {
       ),
     );
     if (write) {
-      this.report.addStep(`administrator purges ${write.name}`);
       this.report.countEvent('write purge');
-      await this.ward.callAdmin('POST', 'purges', {
-        scope: 'write',
-        patient: write.chart.patient,
-        key: write.key,
+      await this.#makeChange(write.name, 'purged', async () => {
+        await this.ward.callAdmin(
+          'POST',
+          'purges',
+          { scope: 'write', patient: write.chart.patient, key: write.key },
+          [409],
+        );
+        Object.assign(write, { isPurged: true, outcome: 'discarded' });
+        await this.ward.checkChart(write.chart, { isVersionUnknown: true });
       });
-      write.isPurged = true;
-      await this.ward.checkChart(write.chart, { isVersionUnknown: true });
     }
   }
 
@@ -148,13 +149,8 @@ export class Administrator {
   #purgeData(chart, target, updateChart) {
     const { ward } = this;
     const body = { patient: chart.patient, ...target };
-    const { teams } = chart;
     this.report.countEvent('purge');
     return this.#makeChange(JSON.stringify(body), 'purged', async () => {
-      if (!chart.teams) {
-        // A restore has lost the patient's admission, and a purge needs a known patient.
-        await ward.callAdmin('PUT', `patients/${chart.patient}/teams`, { teams }, [409]);
-      }
       const { purge } = await ward.callAdmin('POST', 'purges', body, [409]);
       if (purge) {
         this.#purges.push({ purge, chart, records: target.records });
@@ -168,6 +164,7 @@ export class Administrator {
   #makeChange(target, state, change) {
     this.report.addStep(`administrator sets ${target}: ${state}`);
     this.#changes.set(target, change);
+    this.ward.accessChangeCount += state === 'purged' ? 0 : 1;
     return change();
   }
 }

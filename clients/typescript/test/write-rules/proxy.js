@@ -24,9 +24,13 @@ export class Proxy {
   #idleTimer;
   #getNodeUrl;
 
-  static async start(getNodeUrl) {
+  #hidesHistory;
+
+  /** @param hidesHistory makes a restore look undeclared to the client */
+  static async start(getNodeUrl, hidesHistory) {
     const proxy = new Proxy();
     proxy.#getNodeUrl = getNodeUrl;
+    proxy.#hidesHistory = hidesHistory;
     await once(proxy.#server.listen(0, '127.0.0.1'), 'listening');
     proxy.url = `http://127.0.0.1:${proxy.#server.address().port}`;
     return proxy;
@@ -88,12 +92,12 @@ export class Proxy {
       headers,
       body: content,
     } = await this.#fetchFromNode(request, body, controller.signal);
-    response.writeHead(status, { 'Content-Type': headers.get('Content-Type') });
+    response.writeHead(status, this.#selectHeaders(headers));
     await pipeline(content, response);
   }
 
   async #forwardRequest(call, request, body, response) {
-    const { status, contentType, content } = await waitUntil(() =>
+    const { status, headers, content } = await waitUntil(() =>
       this.#sendRequest(call, request, body),
     );
     if (call === 'push' && this.#faults.losesPushResponse) {
@@ -102,8 +106,17 @@ export class Proxy {
     } else {
       // The client must not learn the nodes' own URLs.
       const text = call === 'teams' && String(content).replace(/http:[^"]+/g, this.url);
-      response.writeHead(status, { 'Content-Type': contentType }).end(text || content);
+      response.writeHead(status, this.#selectHeaders(headers)).end(text || content);
     }
+  }
+
+  #selectHeaders(headers) {
+    return Object.fromEntries(
+      [...headers].filter(
+        ([name]) =>
+          name === 'content-type' || (name === 'epochsync-history' && !this.#hidesHistory),
+      ),
+    );
   }
 
   #fetchFromNode({ url, method, headers }, body, signal) {
@@ -136,6 +149,6 @@ export class Proxy {
     if ([421, 503].includes(response.status) || [...retryReasons].join() === 'unavailable') {
       throw new Error(`${url} got ${response.status}: ${content}`);
     }
-    return { status: response.status, contentType: response.headers.get('Content-Type'), content };
+    return { status: response.status, headers: response.headers, content };
   }
 }

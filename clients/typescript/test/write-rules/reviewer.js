@@ -13,14 +13,10 @@ export class Reviewer {
     this.#pendingReview = await this.#readReview();
   }
 
-  closeReview() {
-    this.#pendingReview = undefined;
-  }
-
   async decideReview() {
     const isFresh = !this.#pendingReview;
     const review = this.#pendingReview ?? (await this.#readReview());
-    this.closeReview();
+    this.#pendingReview = undefined;
     if (!review) {
       return;
     }
@@ -86,7 +82,7 @@ export class Reviewer {
   }
 
   async #sendDecision(
-    { write: { chart }, group, records, version },
+    { write: { chart }, group, records, version, history },
     decision,
     keys,
     confirmsConflicts,
@@ -98,7 +94,7 @@ export class Reviewer {
       `patients/${chart.patient}/held/${decision}`,
       {
         keys,
-        ...(decision !== 'discard' && { version }),
+        ...(decision !== 'discard' && { version, history }),
         ...(overwrites && { onConflict: 'overwrite' }),
       },
       [404, 409],

@@ -116,7 +116,6 @@ export class Scenario {
   }
 
   async handleRestore() {
-    this.reviewer.closeReview();
     await this.ward.recordRestore();
     await this.administrator.repeatChanges();
   }

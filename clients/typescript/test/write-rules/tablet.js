@@ -25,6 +25,8 @@ export class Tablet {
   tokenKind = 'owner';
   /** Whether its copies can be from a history that is restored away. */
   isCopySuspect = false;
+  /** The number of access changes that its last complete sync has delivered. */
+  syncedAccessChangeCount = 0;
 
   constructor(ward, name, application, owner) {
     Object.assign(this, { ward, name, application, owner, report: ward.report });
@@ -33,7 +35,7 @@ export class Tablet {
 
   async start(getNodeUrl) {
     mkdirSync(this.directory);
-    this.proxy = await Proxy.start(getNodeUrl);
+    this.proxy = await Proxy.start(getNodeUrl, !this.ward.isRestoreDeclared);
     await this.#openStore();
     await this.signInOwner('none');
   }
@@ -64,6 +66,12 @@ export class Tablet {
       ...listed,
       write: this.ward.findWrite(listed.key),
     }));
+  }
+
+  async isQueued({ key }) {
+    return (await this.listWrites()).some(
+      (listed) => listed.key === key && listed.status === 'queued',
+    );
   }
 
   async signInOwner(fault) {
@@ -114,6 +122,7 @@ export class Tablet {
     for (const { write } of force ? listedWrites : []) {
       write.mayBeLost ||= !write.outcome;
     }
+    this.#listOwnWrites().forEach((write) => (write.hasLeftTablet = true));
     this.#checkFiles(this.ward.listAllValues(), 'wiped');
     Object.assign(this, { owner: newOwner, ownerToken: undefined, forms: [] });
     await this.signInOwner('none');
@@ -122,6 +131,7 @@ export class Tablet {
   async dismissWrite({ key, write }) {
     this.report.addStep(`${this.name} dismisses ${write.name}`);
     write.mayBeLost ||= !write.outcome;
+    write.hasLeftTablet = true;
     await this.application.runCommand('dismissWrite', { key });
   }
 
@@ -151,6 +161,10 @@ export class Tablet {
     await this.application.runCommand('stopFollowing');
     this.report.addStep(`${this.name} stops following`);
     await this.ward.addPushResults(this, await this.proxy.disconnect());
+  }
+
+  #listOwnWrites() {
+    return this.ward.writes.filter(({ tablet }) => tablet === this);
   }
 
   async #openStore() {
@@ -239,6 +253,8 @@ export class Tablet {
 
   async #checkCurrentState() {
     this.isCopySuspect = this.ward.isRestorePending;
+    this.syncedAccessChangeCount = this.ward.accessChangeCount;
+    this.#listOwnWrites().forEach((write) => (write.awaitsReplay = false));
     const screens = await this.#readAllPatients();
     for (const chart of this.ward.charts) {
       const actual = screens[chart.patient];

@@ -13,12 +13,14 @@ export class Ward {
   /** @type {import('./chart.js').Write[]} */
   writes = [];
   revokedDevices = new Set();
+  accessChangeCount = 0;
   #memberships = new Set();
   #writeCount = 0;
   #backup;
 
   constructor(seed, cluster) {
     Object.assign(this, { seed, cluster, random: new Random(seed), report: new Report(seed) });
+    this.isRestoreDeclared = seed % 4 !== 0;
     this.teams = ['north', 'south', 'east'].map((name) => this.createId(name));
   }
 
@@ -151,14 +153,22 @@ export class Ward {
         );
       }
       if (status === 'applied' && version > chart.version) {
-        this.report.countEvent('applied');
+        this.report.countEvent(write.lostOutcome ? 'applied replay' : 'applied');
+        if (write.lostOutcome === 'discarded' && this.isRestoreDeclared) {
+          this.report.addViolation(
+            'discards_stay',
+            `${write.name} was discarded, and its replay is applied`,
+          );
+        }
         this.applyWrite(write);
       } else if (['held', 'rejected'].includes(status) && !write.outcome) {
         this.report.countEvent(`${status} ${reason}`);
-        if (this.hasAccess(tablet.owner, chart.teams ?? [chart.admissionTeam])) {
+        const wasUnconfirmed = reason === 'unconfirmed_replay' && write.mayBeUnconfirmed;
+        if (!wasUnconfirmed && this.hasAccess(tablet.owner, chart.teams ?? [chart.admissionTeam])) {
           chart.checkRefusedWrite(write, reason);
         }
         write.outcome = status === 'held' ? 'held' : undefined;
+        write.wasHeld ||= status === 'held';
       }
       charts.add(chart);
     }
@@ -183,7 +193,7 @@ export class Ward {
   /** Checks that each unpurged text entered the chart, or that a reviewer or its tablet can read it. */
   async checkTextsAreReadable() {
     for (const write of this.writes) {
-      if (!write.mayBeLost && !write.chart.includesWrite(write)) {
+      if (!write.mayBeLost && !write.awaitsReplay && !write.chart.includesWrite(write)) {
         const { operations = [] } = await this.readHeldWrite(write);
         const listed = (await write.tablet.listWrites()).find(({ key }) => key === write.key);
         const readableValues = [...listWrittenValues(operations), ...(listed?.values ?? [])];
@@ -215,12 +225,22 @@ export class Ward {
     this.tablets.forEach((tablet) => (tablet.isCopySuspect = true));
   }
 
-  /** Returns to the backup. A write that the server had only afterwards may be lost with its disks. */
+  /** Returns to the backup. A write that the server had only afterwards is replayed, unless its tablet may have lost it. */
   async recordRestore() {
     this.report.addStep('RESTORE');
     for (const [index, write] of this.writes.entries()) {
       const { outcome, isPurged } = this.#backup.writes[index] ?? {};
-      write.mayBeLost ||= !outcome && write.outcome !== undefined;
+      const isLost = !outcome && write.outcome !== undefined;
+      write.mayBeLost ||=
+        isLost &&
+        (!this.isRestoreDeclared ||
+          write.hasLeftTablet ||
+          !this.hasAccess(write.tablet.owner, write.chart.teams) ||
+          write.accessChangeCount !== this.accessChangeCount);
+      write.awaitsReplay = isLost;
+      write.mayBeUnconfirmed =
+        write.outcome !== 'applied' || write.wasHeld || (await write.tablet?.isQueued(write));
+      write.lostOutcome = isLost ? write.outcome : undefined;
       Object.assign(write, { outcome, isPurged });
     }
     for (const [index, chart] of this.charts.entries()) {

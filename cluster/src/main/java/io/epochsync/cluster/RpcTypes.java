@@ -60,6 +60,7 @@ public final class RpcTypes {
   public static final int EXECUTE_COMMAND_BEFORE = 97;
   public static final int RUN_ADMIN_CALL = 98;
   public static final int FIND_DEVICE = 99;
+  public static final int CONFIRM_POSITION = 107;
 
   // Export, backup and restore.
   public static final int START_SNAPSHOT = 112;

@@ -1240,6 +1240,7 @@ components:
         heldAt: {$ref: "#/components/schemas/Time"}
         admissionTeam: {$ref: "#/components/schemas/Id"}
         conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}, description: Only in the list of its author's tablet.}
+        history: {type: string, description: Identifies the versions of the review across restores.}
         discardedBy: {$ref: "#/components/schemas/Id"}
         discardedAt: {$ref: "#/components/schemas/Time"}
         baseVersion: {type: integer, format: int64}
@@ -1275,6 +1276,7 @@ components:
       properties:
         onConflict: {enum: [overwrite]}
         version: {type: integer, format: int64, minimum: 0, description: The reviewed patient version. Required for overwrite.}
+        history: {type: string, description: The history of the review. Required for overwrite after a declared restore.}
       examples:
         - {}
     JointRelease:
@@ -1284,6 +1286,7 @@ components:
         keys: {type: array, minItems: 1, maxItems: 100000, items: {$ref: "#/components/schemas/Id"}}
         onConflict: {enum: [overwrite]}
         version: {type: integer, format: int64, minimum: 0, description: The reviewed patient version. Required for overwrite.}
+        history: {type: string, description: The history of the review. Required for overwrite after a declared restore.}
       examples:
         - {keys: [k2, k3], onConflict: overwrite, version: 6}
     JointDiscard:

@@ -22,6 +22,12 @@ final class HeldCommands extends AdminSubcommand {
         description =
             "Overwrite conflicting values up to this patient version, which 'held show' prints.")
     @Nullable Long overwrittenVersion;
+
+    @Option(
+        names = "--history",
+        paramLabel = "HISTORY",
+        description = "The history of that version, which 'held show' prints.")
+    @Nullable String history;
   }
 
   @Command(name = "list", description = "List held writes.")
@@ -69,7 +75,7 @@ final class HeldCommands extends AdminSubcommand {
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY") List<String> keys,
       @Mixin ConflictOptions options)
       throws IOException {
-    sendDecision("release", patient, keys, options.overwrittenVersion);
+    sendDecision("release", patient, keys, options);
   }
 
   @Command(
@@ -80,7 +86,7 @@ final class HeldCommands extends AdminSubcommand {
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY") List<String> keys,
       @Mixin ConflictOptions options)
       throws IOException {
-    sendDecision("copy", patient, keys, options.overwrittenVersion);
+    sendDecision("copy", patient, keys, options);
   }
 
   @Command(name = "discard", description = "Discard held writes. They stay readable until purged.")
@@ -88,15 +94,17 @@ final class HeldCommands extends AdminSubcommand {
       @Parameters(index = "0", paramLabel = "PATIENT") String patient,
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY") List<String> keys)
       throws IOException {
-    sendDecision("discard", patient, keys, null);
+    sendDecision("discard", patient, keys, new ConflictOptions());
   }
 
   private void sendDecision(
-      String action, String patient, List<String> keys, @Nullable Long overwrittenVersion)
+      String action, String patient, List<String> keys, ConflictOptions options)
       throws IOException {
     ObjectNode body = Json.MAPPER.createObjectNode();
-    if (overwrittenVersion != null) {
-      body.put("onConflict", "overwrite").put("version", overwrittenVersion);
+    if (options.overwrittenVersion != null) {
+      body.put("onConflict", "overwrite")
+          .put("version", options.overwrittenVersion)
+          .put("history", options.history);
     }
     String path = buildPath("/patients/{}/held/{}/{}", patient, keys.getFirst(), action);
     if (keys.size() > 1) {

@@ -90,6 +90,11 @@ final class HeldWriteView {
     return "epochsync admin held "
         + (isCopy ? "copy " : "release ")
         + ids
-        + (hasConflicts ? " --overwrite " + review.path("version").asText() : "");
+        + (hasConflicts
+            ? " --overwrite "
+                + review.path("version").asText()
+                + " --history "
+                + review.path("history").asText()
+            : "");
   }
 }

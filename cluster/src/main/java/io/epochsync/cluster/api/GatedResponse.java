@@ -25,7 +25,11 @@ public sealed interface GatedResponse {
   /** A response that is encoded already. */
   record Document(String mediaType, byte[] body) implements GatedResponse {}
 
-  /** A held or discarded mutation as an administrator reads it. */
-  record HeldWrite(HeldWriteService.HeldSummary summary, HeldReview review)
+  /**
+   * A held or discarded mutation as an administrator reads it.
+   *
+   * @param history identifies the versions of {@code review} across restores
+   */
+  record HeldWrite(HeldWriteService.HeldSummary summary, HeldReview review, String history)
       implements GatedResponse {}
 }

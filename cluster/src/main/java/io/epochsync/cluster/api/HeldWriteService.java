@@ -30,8 +30,15 @@ public interface HeldWriteService {
       long heldAtMillis,
       @Nullable String admissionTeam) {}
 
-  /** What to release. {@link Command.Review} defines the components. */
-  record Release(List<String> keys, @Nullable Long overwrittenVersion, boolean isCopy) {}
+  /**
+   * What to release. {@link Command.Review} defines the components, except for the {@code history}
+   * of the review.
+   */
+  record Release(
+      List<String> keys,
+      @Nullable Long overwrittenVersion,
+      @Nullable String history,
+      boolean isCopy) {}
 
   /** A conflict of the held write {@code key}. */
   record KeyConflict(String key, MutationResult.Conflict conflict) {}

@@ -18,6 +18,7 @@ import io.epochsync.cluster.data.admin.NodeAdminService;
 import io.epochsync.cluster.data.admin.NodeReportService;
 import io.epochsync.cluster.data.admin.PurgeListing;
 import io.epochsync.cluster.data.admin.Purges;
+import io.epochsync.cluster.data.admin.ReviewHistory;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.erasure.SweepPreparation;
@@ -73,6 +74,7 @@ final class ShardDataPlane implements DataPlane {
           AwaitingWrites.LIST,
           LateNoteCheck.CHECK,
           LateNoteCheck.READ_SETTING,
+          ReviewHistory.CONFIRM,
           Purges.FIND_DISCARDED_WRITE,
           StatusJob.READ,
           Retention.TRUNCATE,

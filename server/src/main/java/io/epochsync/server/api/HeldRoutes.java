@@ -163,8 +163,13 @@ final class HeldRoutes {
 
   private CompletableFuture<Response> releaseWrites(
       Request request, boolean hasKey, boolean isCopy) {
-    Selection selection = parseSelection(request, hasKey, "onConflict", "version");
-    Release release = new Release(selection.keys, findOverwrittenVersion(selection.body), isCopy);
+    Selection selection = parseSelection(request, hasKey, "onConflict", "version", "history");
+    Release release =
+        new Release(
+            selection.keys,
+            findOverwrittenVersion(selection.body),
+            selection.body.findString("history"),
+            isCopy);
     return service
         .get()
         .releaseHeldWrites(

@@ -95,7 +95,10 @@ public final class HeldDocuments {
 
   static byte[] encodeWrite(GatedResponse.HeldWrite heldWrite) {
     HeldReview review = heldWrite.review();
-    ObjectNode description = describeWrite(heldWrite.summary()).put("version", review.version());
+    ObjectNode description =
+        describeWrite(heldWrite.summary())
+            .put("version", review.version())
+            .put("history", heldWrite.history());
     CommitLog.Commit discard = review.held().discard();
     if (discard != null) {
       description

@@ -11,7 +11,7 @@ import { MAX_LISTING_LIMIT, readListing } from './listing.js';
  * @typedef {Origin & {operations: Operation[], missingDependencies: string[],
  *   action: 'release' | 'copy', conflicts: Conflict[]}} GroupWrite
  * @typedef {{record: string, current: Fields | null, result: Fields | null}} RecordPreview
- * @typedef {HeldWrite & {operations: Operation[], version: number, group: GroupWrite[],
+ * @typedef {HeldWrite & {operations: Operation[], version: number, history: string, group: GroupWrite[],
  *   records: RecordPreview[], discardedBy?: string, discardedAt?: string}} HeldReview
  * @typedef {{at: string, actor: string, action: string, key: string | null}} AuditEvent
  * @typedef {import('./admin-api.js').AdminApi} AdminApi
@@ -94,6 +94,7 @@ export function hasSameContent(left, right) {
     JSON.stringify({
       ...review,
       version: undefined,
+      history: undefined,
       group: review.group.map((write) => ({
         ...write,
         conflicts: write.conflicts.map((conflict) => ({ ...conflict, version: undefined })),

@@ -259,7 +259,11 @@ export class Review {
     const { results } = await this.#sendGroupDecision(
       needsCopy(review) ? 'copy' : 'release',
       review,
-      { version: review.version, onConflict: hasConflicts(review) ? 'overwrite' : undefined },
+      {
+        version: review.version,
+        history: review.history,
+        onConflict: hasConflicts(review) ? 'overwrite' : undefined,
+      },
     );
     if (results.some(({ duplicate }) => duplicate)) {
       return this.#createDecidedStep();

@@ -138,6 +138,35 @@ class RestoreApiTest {
         .isEqualTo("write_purged");
   }
 
+  @Test
+  void reviewFromTheLostHistoryCannotOverwrite() throws Exception {
+    String edit = "{'op':'update','record':'chart','set':{'note':'edited'}}";
+    writeNote("reviewed");
+    patient.push("nurse", "k", "'baseVersion':1,", edit);
+    String lostHistory = patient.callAsAdmin("GET", "/held/k", "").get("history").asText();
+    restoreDisk(Map.of());
+    writeNote("unseen");
+    patient.push("nurse", "k", "'baseVersion':1,", edit);
+    String release = "{'onConflict':'overwrite','version':2,'history':%s}";
+
+    assertThat(
+            patient
+                .sendAsAdmin("POST", "/held/k/release", release.formatted("'" + lostHistory + "'"))
+                .statusCode())
+        .isEqualTo(409);
+    node.callAsAdmin("POST /v1/admin/cluster/restores", "{'name':'drill'}");
+    assertThat(
+            patient.sendAsAdmin("POST", "/held/k/release", release.formatted("null")).statusCode())
+        .isEqualTo(400);
+    assertThat(patient.readNotes()).containsExactly("unseen");
+
+    patient.callAsAdmin(
+        "POST",
+        "/held/k/release",
+        release.formatted(patient.callAsAdmin("GET", "/held/k", "").get("history")));
+    assertThat(patient.readNotes()).containsExactly("edited");
+  }
+
   private void restoreDisk(Map<String, Object> clusterSettings) throws Exception {
     node.restartNode(
         data -> {

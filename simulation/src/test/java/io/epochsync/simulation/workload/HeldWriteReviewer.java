@@ -99,7 +99,7 @@ final class HeldWriteReviewer {
             ? Long.valueOf(
                 Math.max(0, writes.getLastWriteVersion(patient) + 1 - choices.drawLogUniform(1, 4)))
             : null;
-    Release release = new Release(keys, overwrittenVersion, isCopy);
+    Release release = new Release(keys, overwrittenVersion, null, isCopy);
     long requestTime = cluster.getScheduler().getTimeMicros();
     return administrator.repeatChange(
         release + " of " + patient,

@@ -111,7 +111,10 @@ public final class HeldWrites implements HeldWriteService {
     return ApiCalls.runOnLoop(
         context.loop,
         () ->
-            requireAccess(patient, release.keys().getFirst(), reviewerTeams)
+            (release.overwrittenVersion() == null
+                    ? CompletableFuture.allOf()
+                    : ReviewHistory.requireConfirmation(context, release.history()))
+                .thenCompose(_ -> requireAccess(patient, release.keys().getFirst(), reviewerTeams))
                 .thenCompose(
                     access ->
                         commitRelease(call, patient, release, reviewerTeams)
@@ -312,7 +315,8 @@ public final class HeldWrites implements HeldWriteService {
     }
     return new GatedResponse.HeldWrite(
         HeldWriteListing.summarizeWrite(patient, held.write(), admissionTeam),
-        HeldReview.create(image, held, context.hashes));
+        HeldReview.create(image, held, context.hashes),
+        "");
   }
 
   private static ReleaseResult toReleaseResult(

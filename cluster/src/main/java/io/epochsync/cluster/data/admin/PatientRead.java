@@ -108,6 +108,9 @@ final class PatientRead implements GatedTransmission.Sender {
                                   EventLoop.Priority.READ,
                                   store -> extractResponse(assignment, snapshot, store))
                               .thenCompose(extraction -> extraction)
+                              .thenApply(
+                                  extracted ->
+                                      extracted.map(response -> addHistory(response, home, state)))
                               .thenCompose(replica::keepUntilGateOpens)
                               .thenApply(
                                   extracted ->
@@ -124,6 +127,16 @@ final class PatientRead implements GatedTransmission.Sender {
                                     }
                                   }));
             });
+  }
+
+  /** The position is read after the image, which can include later entries than its snapshot. */
+  private static GatedResponse addHistory(GatedResponse response, TeamRef home, Partition state) {
+    return response instanceof GatedResponse.HeldWrite held
+        ? new GatedResponse.HeldWrite(
+            held.summary(),
+            held.review(),
+            ReviewHistory.format(home.partition(), state.getTimelinePosition()))
+        : response;
   }
 
   /** The response holds the whole patient, so a large one waits for its memory, or is refused. */

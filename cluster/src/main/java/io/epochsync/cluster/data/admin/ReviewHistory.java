@@ -1,0 +1,74 @@
+package io.epochsync.cluster.data.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.core.partition.Timeline;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The position of a partition's log at which a review was read. A restore gives the review's
+ * version numbers out again, so an overwrite needs that position to have survived.
+ */
+public final class ReviewHistory {
+  public static final PartitionCall<Timeline.Position, Answer> CONFIRM =
+      PartitionCall.createQuery(
+          RpcTypes.CONFIRM_POSITION,
+          Timeline.Position.class,
+          Answer.class,
+          (state, position) -> new Answer(state.hasInHistory(position)));
+
+  private static final Pattern TEXT =
+      Pattern.compile("([0-9]{1,4})-([0-9]{1,18})-([0-9a-f]{1,16})");
+
+  record Answer(boolean isConfirmed) {}
+
+  private ReviewHistory() {}
+
+  static String format(int partition, Timeline.Position position) {
+    return partition + "-" + position.index() + "-" + Long.toHexString(position.timelineId());
+  }
+
+  /** Fails unless the versions of the review with {@code history} are still the same changes. */
+  static CompletableFuture<Void> requireConfirmation(
+      DataContext context, @Nullable String history) {
+    if (history == null) {
+      return context.view.getHistory().restores().isEmpty()
+          ? CompletableFuture.allOf()
+          : CompletableFuture.failedFuture(
+              new ApiException(
+                  ErrorCode.INVALID_REQUEST,
+                  "the cluster has been restored, so onConflict needs the history of the review"));
+    }
+    Matcher matcher = TEXT.matcher(history);
+    if (!matcher.matches()) {
+      return CompletableFuture.failedFuture(
+          new ApiException(
+              ErrorCode.INVALID_REQUEST, "history must be the unchanged value from a review"));
+    }
+    int partition = Integer.parseInt(matcher.group(1));
+    var position =
+        new Timeline.Position(
+            Long.parseUnsignedLong(matcher.group(3), 16) & Long.MAX_VALUE,
+            Long.parseLong(matcher.group(2)));
+    CompletableFuture<Answer> answer =
+        partition < context.view.getPartitionCount()
+            ? context.router.callLeader(partition, CONFIRM, position)
+            : completedFuture(new Answer(false));
+    return answer.thenAccept(
+        result -> {
+          if (!result.isConfirmed) {
+            throw new ApiException(
+                ErrorCode.CONFLICT,
+                "a restore has lost the history of the review; review the write again");
+          }
+        });
+  }
+}
