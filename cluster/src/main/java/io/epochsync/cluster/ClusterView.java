@@ -4,6 +4,8 @@ import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.core.cursor.CursorKey;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +57,16 @@ public interface ClusterView {
    * Returns the team, asking the controller if it is not cached. Empty means that it is unknown.
    */
   CompletableFuture<Optional<TeamRef>> resolveTeam(String team);
+
+  /** Returns the team, or fails with 404. */
+  default CompletableFuture<TeamRef> requireTeam(String team) {
+    return resolveTeam(team)
+        .thenApply(
+            found ->
+                found.orElseThrow(
+                    () ->
+                        new ApiException(ErrorCode.NOT_FOUND, "team " + team + " does not exist")));
+  }
 
   /** Returns the team, after placing it on the least loaded partition if it is new. */
   CompletableFuture<TeamRef> createTeam(String team);

@@ -2,11 +2,15 @@ package io.epochsync.cluster.data;
 
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.MemoryGrant;
+import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.QueueStatistics;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ExportService;
+import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
+import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.admin.AuditTrail;
 import io.epochsync.cluster.data.admin.AwaitingWrites;
@@ -16,15 +20,19 @@ import io.epochsync.cluster.data.admin.HeldWriteListing;
 import io.epochsync.cluster.data.admin.HeldWrites;
 import io.epochsync.cluster.data.admin.NodeAdminService;
 import io.epochsync.cluster.data.admin.NodeReportService;
+import io.epochsync.cluster.data.admin.PatientRead;
 import io.epochsync.cluster.data.admin.PurgeListing;
 import io.epochsync.cluster.data.admin.Purges;
 import io.epochsync.cluster.data.admin.ReviewHistory;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
+import io.epochsync.cluster.data.erasure.ShardEraser;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.erasure.SweepPreparation;
+import io.epochsync.cluster.data.export.ExportRead;
 import io.epochsync.cluster.data.export.NodeExportService;
 import io.epochsync.cluster.data.fence.GateRequest;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
+import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.maintenance.CacheWarmer;
 import io.epochsync.cluster.data.maintenance.CheckpointScheduler;
 import io.epochsync.cluster.data.maintenance.MemoryMonitor;
@@ -34,21 +42,39 @@ import io.epochsync.cluster.data.replica.AccessDriver;
 import io.epochsync.cluster.data.replica.DigestChecker;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.replica.StalledDestinations;
 import io.epochsync.cluster.data.replica.StoreJobs;
 import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.routing.PushRouter;
 import io.epochsync.cluster.data.sync.LateNoteCheck;
+import io.epochsync.cluster.data.sync.PullStarter;
+import io.epochsync.cluster.data.sync.ReaderBalancer;
 import io.epochsync.cluster.data.sync.RestoreQueries;
 import io.epochsync.cluster.data.sync.ShardSyncService;
+import io.epochsync.cluster.data.sync.SharedBuilds;
 import io.epochsync.cluster.data.sync.StatusJob;
+import io.epochsync.cluster.data.sync.TeamWatchers;
+import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Shard;
+import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.export.BackupCatalog;
+import io.epochsync.core.memory.NativeMemory;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.PartitionTable;
+import io.epochsync.core.patient.Assignment;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.patient.WriteView;
+import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.store.Store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Assembles the data plane of one shard. Create it on the shard's loop. */
@@ -90,32 +116,162 @@ final class ShardDataPlane implements DataPlane {
           SweepCoordinator.REQUEST_SWEEP,
           SweepCoordinator.LIST_PENDING_NODES);
 
-  final DataContext context;
+  final Shard shard;
+  final ClusterView view;
+  final Directories directories;
   final SyncService localSyncService;
 
-  private final SyncService syncService;
+  private final DataPlanes dataPlanes;
+  private final EventLoop loop;
+  private final RaftHost host;
+  private final PeerRpc rpc;
+  private final DataPlaneConfig config;
+  private final Hashes hashes;
+  private final CursorCodec cursors;
+  private final PartitionRouter router;
+  private final PushRouter pushRouter;
+  private final AdminRouter adminRouter;
+  private final SharedBuilds builds;
+  private final StateCaches caches;
+  private final PageMemory pageMemory;
+  private final BulkLoad bulkLoad;
+  private final ShortageGuard shortages;
+  private final DeviceConfirmations devices;
+  private final ShardEraser eraser;
+  private final ReaderBalancer balancer;
+  private final AdmissionQueues queues;
+  private final PartitionTable<PartitionReplica> replicas = new PartitionTable<>();
+  private final StalledDestinations stalledDestinations = new StalledDestinations();
+  private final TeamWatchers.WaiterTotal shardWaiters = new TeamWatchers.WaiterTotal();
   private final AdminService adminService;
   private final ReportService reportService;
   private final HeldWriteService heldWriteService;
   private final ExportService exportService;
 
   ShardDataPlane(DataPlanes dataPlanes, RaftHost host, ClusterView view, DataPlaneConfig config) {
-    context = new DataContext(dataPlanes, host, view, config);
-    localSyncService = new ShardSyncService(context);
-    syncService = dataPlanes.syncService;
-    adminService = new NodeAdminService(context);
-    reportService = new NodeReportService(context);
-    heldWriteService = new HeldWrites(context);
-    exportService = new NodeExportService(context);
-    CALLS.forEach(context.router::register);
-    GateRequest.registerHandler(context);
-    new CheckpointScheduler(context).schedule();
-    new StateWarmer(context).schedule();
-    new CacheWarmer(context).schedule();
-    new MemoryMonitor(context).schedule();
-    new DigestChecker(context).schedule();
-    Retention.schedule(context);
-    context.shortages.schedule();
+    this.dataPlanes = dataPlanes;
+    this.host = host;
+    this.view = view;
+    this.config = config;
+    shard = host.getShard();
+    loop = shard.getLoop();
+    rpc = host.getRpc();
+    MemoryPool memory = config.memory();
+    hashes = new Hashes(view.getDataId());
+    cursors = new CursorCodec(view.getDataId(), view::getCursorKeys);
+    router = new PartitionRouter(shard, rpc, view, config, replicas);
+    adminRouter = new AdminRouter(loop, router, config.requestTimeoutMillis());
+    directories =
+        new Directories(
+            loop,
+            router,
+            adminRouter,
+            hashes,
+            view.getPartitionCount(),
+            config.requestTimeoutMillis());
+    NativeMemory nativeMemory = new NativeMemory(memory.getGrantedBytes(MemoryGrant.CACHE));
+    builds = new SharedBuilds(nativeMemory, memory.getGrantedBytes(MemoryGrant.BLOCKS));
+    caches =
+        new StateCaches(
+            nativeMemory,
+            memory.getGrantedBytes(MemoryGrant.ROSTERS),
+            Math.min(
+                memory.getGrantedBytes(MemoryGrant.CACHE) / 2,
+                memory.getGrantedBytes(MemoryGrant.INDEXES)
+                    * WriteView.TRIMMED_BYTES
+                    / WriteView.HEAP_BYTES),
+            memory.getGrantedBytes(MemoryGrant.IMAGES));
+    pageMemory =
+        new PageMemory(
+            loop, memory.getGrantedBytes(MemoryGrant.PAGES), config.requestTimeoutMillis());
+    pushRouter =
+        new PushRouter(
+            loop,
+            router,
+            view.getPartitionCount(),
+            config.requestTimeoutMillis(),
+            memory.getGrantedBytes(MemoryGrant.PUSHES) / 16);
+
+    queues = new AdmissionQueues(loop, memory);
+    bulkLoad = new BulkLoad(queues.bulkWrites, queues.changePages, queues.resyncPages);
+    shortages = new ShortageGuard(shard, loop, host, rpc, view, config, replicas);
+    devices = new DeviceConfirmations(loop, router);
+    eraser = new ShardEraser(shard, loop, host, rpc, view, replicas, builds, bulkLoad);
+    balancer =
+        new ReaderBalancer(
+            loop, rpc, view, replicas, builds, queues.bulkWrites, queues.changePages);
+    PullStarter pullStarter =
+        new PullStarter(
+            shard,
+            loop,
+            view,
+            hashes,
+            cursors,
+            router,
+            builds,
+            pageMemory,
+            queues.changePages,
+            queues.resyncPages,
+            devices,
+            balancer,
+            dataPlanes.syncService);
+    localSyncService =
+        new ShardSyncService(
+            loop,
+            view,
+            config,
+            cursors,
+            replicas,
+            router,
+            pushRouter,
+            directories,
+            queues.bulkWrites,
+            queues.pushedPatients,
+            dataPlanes.createdPatientQuota,
+            pullStarter);
+    adminService =
+        new NodeAdminService(
+            loop,
+            view,
+            hashes,
+            router,
+            adminRouter,
+            directories,
+            queues.importedPatients,
+            devices,
+            this::createPatientRead);
+    reportService = new NodeReportService(loop, view, cursors, router, directories, devices);
+    heldWriteService =
+        new HeldWrites(
+            loop, view, hashes, router, adminRouter, directories, this::createPatientRead);
+    exportService =
+        new NodeExportService(
+            loop, view, router, adminRouter, this::createExportRead, this::getOwnerExports);
+    startTasks();
+  }
+
+  /** Registers the handlers of peer requests, and starts the periodic tasks. */
+  private void startTasks() {
+    CALLS.forEach(router::register);
+    GateRequest.registerHandler(rpc, replicas);
+    new CheckpointScheduler(loop, host, config, replicas, caches, bulkLoad, queues.bulkWrites)
+        .schedule();
+    new StateWarmer(loop, host, view, replicas, router, caches, bulkLoad).schedule();
+    new CacheWarmer(loop, host, replicas, builds, bulkLoad).schedule();
+    new MemoryMonitor(
+            loop,
+            host,
+            config,
+            replicas,
+            builds,
+            caches,
+            pageMemory,
+            queues.smallExports,
+            queues.largeExports)
+        .schedule();
+    new DigestChecker(loop, rpc, view, replicas).schedule();
+    Retention.schedule(loop, config, replicas);
+    shortages.schedule();
   }
 
   @Override
@@ -124,10 +280,21 @@ final class ShardDataPlane implements DataPlane {
     CompletableFuture<Replica> opened = new CompletableFuture<>();
     PartitionReplica replica =
         new PartitionReplica(
-            context,
+            loop,
+            view,
+            config,
+            hashes,
+            replicas,
+            router,
+            builds,
+            caches,
+            bulkLoad,
+            eraser,
+            shardWaiters,
+            this::createLeader,
             partition,
             new StoreJobs(
-                context.loop,
+                loop,
                 partition,
                 store,
                 failure -> {
@@ -136,13 +303,13 @@ final class ShardDataPlane implements DataPlane {
                   }
                 }));
     Futures.forwardResult(
-        context.loop, replica.getStateMachine().loadState().thenApply(_ -> replica), opened);
+        loop, replica.getStateMachine().loadState().thenApply(_ -> replica), opened);
     return opened;
   }
 
   @Override
   public SyncService getSyncService() {
-    return syncService;
+    return dataPlanes.syncService;
   }
 
   @Override
@@ -168,31 +335,88 @@ final class ShardDataPlane implements DataPlane {
   @Override
   public long getBackupLagMillis() {
     // A follower can postpone its entries, and a former leader has an old report.
-    PartitionReplica replica = context.replicas.get(BackupCatalog.PARTITION);
+    PartitionReplica replica = replicas.get(BackupCatalog.PARTITION);
     return replica == null || !replica.isLeader()
         ? 0
-        : replica.getState().getBackups().computeLagMillis(context.loop.getWallMillis());
+        : replica.getState().getBackups().computeLagMillis(loop.getWallMillis());
   }
 
   @Override
   public long getMovedReaderCount() {
-    return context.movedReaderCount;
+    return balancer.getMovedReaderCount();
   }
 
   @Override
   public List<QueueStatistics> collectQueueStatistics() {
-    return context.collectQueueStatistics();
+    return queues.collectQueueStatistics();
   }
 
   @Override
   public long getOldestUnerasedPurgeAgeMillis() {
-    return context.replicas.values().stream()
+    return replicas.values().stream()
         .flatMap(
             replica ->
                 replica.getState().getDirectory().getPurgeLedger().getUnerasedPurges().stream()
                     .limit(1))
-        .mapToLong(purge -> context.loop.getWallMillis() - purge.fencedAtMillis())
+        .mapToLong(purge -> loop.getWallMillis() - purge.fencedAtMillis())
         .max()
         .orElse(0);
+  }
+
+  private PartitionLeader createLeader(PartitionReplica replica) {
+    return new PartitionLeader(
+        loop,
+        rpc,
+        view,
+        config,
+        replicas,
+        router,
+        queues.bulkWrites,
+        queues.purges,
+        queues.smallExports,
+        queues.largeExports,
+        dataPlanes.heldWriteQuota,
+        shortages,
+        stalledDestinations,
+        replica);
+  }
+
+  private PatientRead createPatientRead(
+      String patient,
+      ResponseChannel channel,
+      BiFunction<Assignment, PatientImage, GatedResponse> extractor) {
+    return new PatientRead(
+        shard,
+        loop,
+        config,
+        router,
+        directories,
+        pageMemory,
+        this::getOwnerReads,
+        patient,
+        channel,
+        extractor);
+  }
+
+  private ExportRead createExportRead(ExportService.PageEncoder encoder, ResponseChannel channel) {
+    return new ExportRead(
+        shard,
+        loop,
+        view,
+        hashes,
+        router,
+        directories,
+        pageMemory,
+        this::getOwnerExports,
+        encoder,
+        channel);
+  }
+
+  private PatientRead.Factory getOwnerReads(int partition) {
+    return dataPlanes.getPlane(shard.getOwnerIndex(partition))::createPatientRead;
+  }
+
+  private ExportRead.Factory getOwnerExports(int partition) {
+    return dataPlanes.getPlane(shard.getOwnerIndex(partition))::createExportRead;
   }
 }

@@ -2,10 +2,16 @@ package io.epochsync.cluster.data;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.ReplicaStatus;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Shard;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -36,7 +42,13 @@ public final class ShortageGuard {
       RecordCodec.of(Announcement.class);
   private static final RecordCodec<Response> RESPONSE_CODEC = RecordCodec.of(Response.class);
 
-  private final DataContext context;
+  private final Shard shard;
+  private final EventLoop loop;
+  private final RaftHost host;
+  private final PeerRpc rpc;
+  private final ClusterView view;
+  private final DataPlaneConfig config;
+  private final PartitionTable<PartitionReplica> replicas;
   private final Map<Integer, NodeShortage> shortagesByNode = new TreeMap<>();
 
   /** The nodes whose latest response says that a partition which they lead requires this node. */
@@ -65,9 +77,22 @@ public final class ShortageGuard {
     }
   }
 
-  ShortageGuard(DataContext context) {
-    this.context = context;
-    context.rpc.registerHandler(
+  ShortageGuard(
+      Shard shard,
+      EventLoop loop,
+      RaftHost host,
+      PeerRpc rpc,
+      ClusterView view,
+      DataPlaneConfig config,
+      PartitionTable<PartitionReplica> replicas) {
+    this.shard = shard;
+    this.loop = loop;
+    this.host = host;
+    this.rpc = rpc;
+    this.view = view;
+    this.config = config;
+    this.replicas = replicas;
+    rpc.registerHandler(
         RpcTypes.ANNOUNCE_SHORTAGE,
         (node, bytes) -> {
           recordAnnouncement(node, ANNOUNCEMENT_CODEC.decode(bytes));
@@ -80,11 +105,11 @@ public final class ShortageGuard {
     if (shortagesByNode.isEmpty()) {
       return null;
     }
-    List<Integer> voters = context.view.getVoterNodes(partition);
+    List<Integer> voters = view.getVoterNodes(partition);
     List<NodeShortage> causes =
         voters.stream().map(shortagesByNode::get).filter(Objects::nonNull).toList();
     if (2 * causes.size() < voters.size()) {
-      List<Integer> replicaNodes = context.view.getReplicaNodes(partition);
+      List<Integer> replicaNodes = view.getReplicaNodes(partition);
       causes =
           shortagesByNode.values().stream()
               .filter(shortage -> shortage.blocksPartition(replicaNodes))
@@ -101,13 +126,13 @@ public final class ShortageGuard {
   }
 
   void schedule() {
-    context.loop.schedule(
+    loop.schedule(
         INTERVAL_MILLIS,
         () -> {
-          long expiryMillis = context.loop.getMonotonicMillis() - ANNOUNCEMENT_LIFETIME_MILLIS;
+          long expiryMillis = loop.getMonotonicMillis() - ANNOUNCEMENT_LIFETIME_MILLIS;
           shortagesByNode.values().removeIf(latest -> latest.receivedMillis < expiryMillis);
-          Shortage shortage = context.config.shortage().get().orElse(null);
-          if (context.shard.isMain() && (shortage != null || hasAnnouncedShortage)) {
+          Shortage shortage = config.shortage().get().orElse(null);
+          if (shard.isMain() && (shortage != null || hasAnnouncedShortage)) {
             announceShortage(shortage);
           }
           hasAnnouncedShortage = shortage != null;
@@ -122,16 +147,13 @@ public final class ShortageGuard {
       shortagesByNode.put(
           node,
           new NodeShortage(
-              node,
-              announcement.shortage,
-              announcement.isRequired,
-              context.loop.getMonotonicMillis()));
+              node, announcement.shortage, announcement.isRequired, loop.getMonotonicMillis()));
     }
   }
 
   /** Returns whether a partition that this shard leads needs {@code node} for a majority. */
   private boolean requiresNode(int node) {
-    return context.replicas.values().stream()
+    return replicas.values().stream()
         .filter(PartitionReplica::isLeader)
         .map(replica -> replica.getGroup().getStatus())
         .filter(status -> status.voters().stream().anyMatch(voter -> voter.node() == node))
@@ -161,13 +183,13 @@ public final class ShortageGuard {
         shortage != null
             && shortage.kind() != Shortage.Kind.MEMORY
             && !requiringNodes.isEmpty()
-            && !context.host.getLogStatus().isDiskFull();
+            && !host.getLogStatus().isDiskFull();
     byte[] request = ANNOUNCEMENT_CODEC.encode(new Announcement(shortage, isRequired));
-    requiringNodes.retainAll(context.view.getNodes());
-    for (int node : context.view.getNodes()) {
+    requiringNodes.retainAll(view.getNodes());
+    for (int node : view.getNodes()) {
       Futures.onComplete(
-          context.loop,
-          context.rpc.callAllShards(node, RpcTypes.ANNOUNCE_SHORTAGE, request, INTERVAL_MILLIS),
+          loop,
+          rpc.callAllShards(node, RpcTypes.ANNOUNCE_SHORTAGE, request, INTERVAL_MILLIS),
           responses -> {
             if (responses.stream().map(RESPONSE_CODEC::decode).anyMatch(Response::isRequired)) {
               requiringNodes.add(node);

@@ -71,23 +71,23 @@ record SyncDispatcher(DataPlanes dataPlanes) implements SyncService {
 
   /** A team that is not cached goes to the main shard, whose cache this method reads. */
   private SyncService getTeamService(@Nullable String team) {
-    TeamRef cached = team == null ? null : getMainContext().view.findCachedTeam(team);
+    TeamRef cached = team == null ? null : getMainPlane().view.findCachedTeam(team);
     return cached == null ? getMainService() : getPartitionService(cached.partition());
   }
 
   private SyncService getDirectoryService(String id) {
-    return getPartitionService(getMainContext().directories.getPartition(id));
+    return getPartitionService(getMainPlane().directories.getPartition(id));
   }
 
   private SyncService getPartitionService(int partition) {
-    return dataPlanes.getShardService(getMainContext().shard.getOwnerIndex(partition));
+    return dataPlanes.getShardService(getMainPlane().shard.getOwnerIndex(partition));
   }
 
   private SyncService getMainService() {
     return dataPlanes.getShardService(Shard.MAIN_INDEX);
   }
 
-  private DataContext getMainContext() {
-    return dataPlanes.getPlane(Shard.MAIN_INDEX).context;
+  private ShardDataPlane getMainPlane() {
+    return dataPlanes.getPlane(Shard.MAIN_INDEX);
   }
 }

@@ -94,6 +94,11 @@ public final class Shard {
     return result;
   }
 
+  /** As {@link #callShard}, for the shard that owns {@code group}. */
+  public <T> CompletableFuture<T> callOwner(int group, Supplier<CompletableFuture<T>> request) {
+    return callShard(getOwnerIndex(group), request);
+  }
+
   /** Calls every shard with its index, and returns the results by index. */
   public <T> CompletableFuture<List<T>> callAllShards(IntFunction<CompletableFuture<T>> request) {
     return Futures.callAll(

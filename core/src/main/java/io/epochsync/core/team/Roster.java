@@ -50,7 +50,7 @@ final class Roster {
 
     @Override
     protected long estimateBytes() {
-      return 64 + patient.length();
+      return 64L + patient.length();
     }
   }
 

@@ -1,11 +1,12 @@
 package io.epochsync.cluster.data.admin;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ReportService;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.audit.AuditLog;
@@ -48,14 +49,17 @@ public final class AuditTrail {
   private AuditTrail() {}
 
   static CompletableFuture<AdminService.Listing<AuditEvent>> listEvents(
-      DataContext context, ReportService.AuditFilter filter, @Nullable String after, int limit) {
+      ClusterView view,
+      PartitionRouter router,
+      ReportService.AuditFilter filter,
+      @Nullable String after,
+      int limit) {
     Position start =
         after == null
             ? new Position(Math.max(0, filter.sinceMillis()), 0, 0)
             : parseSuccessor(after);
-    MergedListing listing = new MergedListing(limit, context.view.getPartitionCount());
-    return context
-        .router
+    MergedListing listing = new MergedListing(limit, view.getPartitionCount());
+    return router
         .callAllLeaders(LIST, new Query(start, filter.target(), listing.getPartitionLimit()))
         .thenApply(
             answers -> {

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.HeldWriteService.AwaitingList;
 import io.epochsync.cluster.api.HeldWriteService.AwaitingWrite;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.Hashes;
@@ -47,9 +47,8 @@ public final class AwaitingWrites {
   private AwaitingWrites() {}
 
   static CompletableFuture<AwaitingList> listWrites(
-      DataContext context, String patient, String user) {
-    return context
-        .directories
+      Directories directories, String patient, String user) {
+    return directories
         .callHomeLeader(
             patient, LIST, home -> new Query(home, patient, user), answer -> answer.list != null)
         .thenApply(answer -> Objects.requireNonNull(answer.list));

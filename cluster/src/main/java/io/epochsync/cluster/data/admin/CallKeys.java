@@ -3,9 +3,12 @@ package io.epochsync.cluster.data.admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.AdminCall;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.routing.AdminRouter;
+import io.epochsync.cluster.data.routing.Directories;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.model.Hashes;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -16,10 +19,16 @@ import org.jspecify.annotations.Nullable;
  * detected whatever the two requests change. Owned by the event loop.
  */
 final class CallKeys {
-  private final DataContext context;
+  private final EventLoop loop;
+  private final Hashes hashes;
+  private final AdminRouter adminRouter;
+  private final Directories directories;
 
-  CallKeys(DataContext context) {
-    this.context = context;
+  CallKeys(EventLoop loop, Hashes hashes, AdminRouter adminRouter, Directories directories) {
+    this.loop = loop;
+    this.hashes = hashes;
+    this.adminRouter = adminRouter;
+    this.directories = directories;
   }
 
   /** Fails if the key of {@code call} was used with another request. */
@@ -54,13 +63,12 @@ final class CallKeys {
     }
     Command command =
         new Command.RecordCall(
-            call.createId(context.hashes, context.loop),
+            call.createId(hashes, loop),
             call.fingerprint(),
             value,
-            call.getRetentionMillis(context.loop.getWallMillis()));
-    return context
-        .adminRouter
-        .executeCommand(call, context.directories.getPartition(key), command)
+            call.getRetentionMillis(loop.getWallMillis()));
+    return adminRouter
+        .executeCommand(call, directories.getPartition(key), command)
         .thenApply(
             result -> {
               var recorded = (CommandResult.CallRecorded) result;

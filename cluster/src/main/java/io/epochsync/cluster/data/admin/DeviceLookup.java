@@ -3,9 +3,11 @@ package io.epochsync.cluster.data.admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
+import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Lists;
@@ -36,32 +38,30 @@ public final class DeviceLookup {
 
   private DeviceLookup() {}
 
-  static CompletableFuture<Boolean> hasEverPulled(DataContext context, Author device) {
-    return context
-        .directories
+  static CompletableFuture<Boolean> hasEverPulled(
+      EventLoop loop, PartitionRouter router, Directories directories, Author device) {
+    return directories
         .readUser(device.user())
         .thenApply(user -> Lists.union(user.teams(), user.formerTeams()))
         .thenCompose(
             teams ->
-                queryTeams(context, teams, device)
+                queryTeams(router, teams, device)
                     .thenCompose(
                         hasPulled -> {
                           if (hasPulled || teams.isEmpty()) {
                             return completedFuture(hasPulled);
                           }
                           CompletableFuture<Void> delay = new CompletableFuture<>();
-                          context.loop.schedule(
-                              SECOND_QUERY_DELAY_MILLIS, () -> delay.complete(null));
-                          return delay.thenCompose(_ -> queryTeams(context, teams, device));
+                          loop.schedule(SECOND_QUERY_DELAY_MILLIS, () -> delay.complete(null));
+                          return delay.thenCompose(_ -> queryTeams(router, teams, device));
                         }));
   }
 
   private static CompletableFuture<Boolean> queryTeams(
-      DataContext context, List<TeamRef> teams, Author device) {
+      PartitionRouter router, List<TeamRef> teams, Author device) {
     return Futures.callAll(
             teams,
-            team ->
-                context.router.callLeader(team.partition(), FIND, new Query(team.name(), device)))
+            team -> router.callLeader(team.partition(), FIND, new Query(team.name(), device)))
         .thenApply(answers -> answers.stream().anyMatch(Answer::hasPulled));
   }
 }

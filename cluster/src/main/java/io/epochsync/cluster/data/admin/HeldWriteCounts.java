@@ -2,11 +2,12 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.HeldWriteService.QueueSummary;
 import io.epochsync.cluster.api.HeldWriteService.TeamQueue;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.partition.HeldListing;
 import io.epochsync.core.partition.Partition;
@@ -25,7 +26,8 @@ public final class HeldWriteCounts {
       PartitionCall.createQuery(
           RpcTypes.COUNT_HELD_WRITES, Query.class, Answer.class, HeldWriteCounts::countInPartition);
 
-  private final DataContext context;
+  private final ClusterView view;
+  private final PartitionRouter router;
   private final Map<String, TeamQueue> queuesByTeam = new TreeMap<>();
 
   private long total;
@@ -39,8 +41,9 @@ public final class HeldWriteCounts {
 
   record Answer(QueueSummary summary, @Nullable String nextPatient) {}
 
-  HeldWriteCounts(DataContext context) {
-    this.context = context;
+  HeldWriteCounts(ClusterView view, PartitionRouter router) {
+    this.view = view;
+    this.router = router;
   }
 
   /** Returns the queues of {@code reviewerTeams}, or of all teams if that is null. */
@@ -49,8 +52,7 @@ public final class HeldWriteCounts {
         reviewerTeams == null
             ? List.of(new Query(null, null, ""))
             : reviewerTeams.stream().map(team -> new Query(team, reviewerTeams, "")).toList();
-    List<Integer> partitions =
-        IntStream.range(0, context.view.getPartitionCount()).boxed().toList();
+    List<Integer> partitions = IntStream.range(0, view.getPartitionCount()).boxed().toList();
     return Futures.callAll(
             queries,
             query -> Futures.callAll(partitions, partition -> addPartition(partition, query)))
@@ -58,8 +60,7 @@ public final class HeldWriteCounts {
   }
 
   private CompletableFuture<Answer> addPartition(int partition, Query query) {
-    return context
-        .router
+    return router
         .callLeader(partition, COUNT, query)
         .thenCompose(
             answer -> {

@@ -7,9 +7,10 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.HeldWriteService.HeldSummary;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.model.Author;
@@ -60,7 +61,8 @@ public final class HeldWriteListing {
           .thenComparingLong(HeldSummary::heldAtMillis)
           .thenComparing(HeldSummary::key);
 
-  private final DataContext context;
+  private final PartitionRouter router;
+  private final Directories directories;
 
   /** {@code home} is the expected home of the patient of {@code filter}. */
   record Query(
@@ -80,8 +82,9 @@ public final class HeldWriteListing {
   /** The homes of one answer, which ends after {@code endPatient} unless that is null. */
   private record Selection(List<Home> homes, @Nullable String endPatient, boolean isMoving) {}
 
-  HeldWriteListing(DataContext context) {
-    this.context = context;
+  HeldWriteListing(PartitionRouter router, Directories directories) {
+    this.router = router;
+    this.directories = directories;
   }
 
   CompletableFuture<AdminService.Listing<HeldSummary>> listWrites(
@@ -125,8 +128,7 @@ public final class HeldWriteListing {
    * answered before it arrived.
    */
   private CompletableFuture<List<Answer>> listAtAllHomes(Query query) {
-    return context
-        .router
+    return router
         .callAllLeaders(LIST, query)
         .thenCompose(
             answers ->
@@ -138,8 +140,7 @@ public final class HeldWriteListing {
   /** Awaits the end of a handoff. */
   private CompletableFuture<List<Answer>> listAtHome(
       String patient, Function<@Nullable String, Query> createQuery) {
-    return context
-        .directories
+    return directories
         .callHomeLeader(patient, LIST, createQuery, answer -> !answer.isMoving)
         .thenApply(answer -> List.of(answer))
         .exceptionallyCompose(

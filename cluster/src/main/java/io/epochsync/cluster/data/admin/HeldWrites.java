@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.sun.net.httpserver.Filter;
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
@@ -11,8 +12,11 @@ import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ResponseChannel;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.routing.AdminRouter;
+import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.Command.Review.Action;
@@ -21,6 +25,7 @@ import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.HeldReview;
 import io.epochsync.core.partition.Partition;
@@ -45,7 +50,13 @@ public final class HeldWrites implements HeldWriteService {
       PartitionCall.createQuery(
           RpcTypes.READ_REVIEW_ACCESS, Target.class, Access.class, HeldWrites::readAccess);
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final Hashes hashes;
+  private final PartitionRouter router;
+  private final AdminRouter adminRouter;
+  private final Directories directories;
+  private final PatientRead.Factory patientReads;
 
   /**
    * The {@code teams} that review a patient at {@code assignmentEpoch}.
@@ -54,21 +65,35 @@ public final class HeldWrites implements HeldWriteService {
    */
   record Access(List<String> teams, long assignmentEpoch, @Nullable TeamRef admissionTeam) {}
 
-  public HeldWrites(DataContext context) {
-    this.context = context;
+  public HeldWrites(
+      EventLoop loop,
+      ClusterView view,
+      Hashes hashes,
+      PartitionRouter router,
+      AdminRouter adminRouter,
+      Directories directories,
+      PatientRead.Factory patientReads) {
+    this.loop = loop;
+    this.view = view;
+    this.hashes = hashes;
+    this.router = router;
+    this.adminRouter = adminRouter;
+    this.directories = directories;
+    this.patientReads = patientReads;
   }
 
   @Override
   public CompletableFuture<AdminService.Listing<HeldSummary>> listHeldWrites(
       Filter filter, @Nullable List<String> reviewerTeams, @Nullable String after, int limit) {
     return ApiCalls.runOnLoop(
-        context.loop,
+        loop,
         () ->
             checkFilter(filter, reviewerTeams)
                 .thenCompose(
                     isVisible ->
                         isVisible
-                            ? new HeldWriteListing(context).listWrites(filter, after, limit)
+                            ? new HeldWriteListing(router, directories)
+                                .listWrites(filter, after, limit)
                             : completedFuture(
                                 new AdminService.Listing<HeldSummary>(List.of(), null))));
   }
@@ -76,20 +101,20 @@ public final class HeldWrites implements HeldWriteService {
   @Override
   public CompletableFuture<QueueSummary> countHeldWrites(@Nullable List<String> reviewerTeams) {
     return ApiCalls.runOnLoop(
-        context.loop, () -> new HeldWriteCounts(context).countWrites(reviewerTeams));
+        loop, () -> new HeldWriteCounts(view, router).countWrites(reviewerTeams));
   }
 
   @Override
   public void readHeldWrite(
       String patient, String key, @Nullable List<String> reviewerTeams, ResponseChannel channel) {
-    context.loop.execute(
+    loop.execute(
         () ->
             Futures.onComplete(
-                context.loop,
+                loop,
                 requireAccess(patient, key, reviewerTeams),
                 access ->
-                    new PatientRead(
-                            context,
+                    patientReads
+                        .createRead(
                             patient,
                             channel,
                             (assignment, image) -> {
@@ -109,11 +134,11 @@ public final class HeldWrites implements HeldWriteService {
   public CompletableFuture<ReleaseResult> releaseHeldWrites(
       AdminCall call, String patient, Release release, @Nullable List<String> reviewerTeams) {
     return ApiCalls.runOnLoop(
-        context.loop,
+        loop,
         () ->
             (release.overwrittenVersion() == null
                     ? CompletableFuture.allOf()
-                    : ReviewHistory.requireConfirmation(context, release.history()))
+                    : ReviewHistory.requireConfirmation(view, router, release.history()))
                 .thenCompose(_ -> requireAccess(patient, release.keys().getFirst(), reviewerTeams))
                 .thenCompose(
                     access ->
@@ -132,7 +157,7 @@ public final class HeldWrites implements HeldWriteService {
   public CompletableFuture<List<MutationResult>> discardHeldWrites(
       AdminCall call, String patient, List<String> keys, @Nullable List<String> reviewerTeams) {
     return ApiCalls.runOnLoop(
-        context.loop,
+        loop,
         () ->
             requireAccess(patient, keys.getFirst(), reviewerTeams)
                 .thenCompose(
@@ -142,17 +167,17 @@ public final class HeldWrites implements HeldWriteService {
   @Override
   public CompletableFuture<AwaitingList> listAwaitingWrites(Caller caller, String patient) {
     return ApiCalls.runOnLoop(
-        context.loop,
+        loop,
         () ->
             requireSharedTeams(caller, patient)
-                .thenCompose(_ -> AwaitingWrites.listWrites(context, patient, caller.user())));
+                .thenCompose(_ -> AwaitingWrites.listWrites(directories, patient, caller.user())));
   }
 
   @Override
   public CompletableFuture<List<MutationResult>> withdrawWrites(
       Caller caller, String patient, List<String> keys) {
     return ApiCalls.runOnLoop(
-        context.loop,
+        loop,
         () ->
             requireSharedTeams(caller, patient)
                 .thenCompose(
@@ -191,8 +216,7 @@ public final class HeldWrites implements HeldWriteService {
 
   private CompletableFuture<List<WriteOutcome>> commitRelease(
       AdminCall call, String patient, Release release, @Nullable List<String> reviewerTeams) {
-    long callId =
-        context.hashes.hashPair(call.createId(context.hashes, context.loop), call.fingerprint());
+    long callId = hashes.hashPair(call.createId(hashes, loop), call.fingerprint());
     Action action = release.isCopy() ? Action.COPY : Action.RELEASE;
     return executeAtHome(
         call,
@@ -211,11 +235,10 @@ public final class HeldWrites implements HeldWriteService {
 
   private CompletableFuture<List<WriteOutcome>> executeAtHome(
       AdminCall call, String patient, Function<String, Command> createCommand) {
-    return context.directories.callHome(
+    return directories.callHome(
         patient,
         home ->
-            context
-                .adminRouter
+            adminRouter
                 .executeCommand(call, home.partition(), createCommand.apply(home.name()))
                 .thenApply(
                     result ->
@@ -227,7 +250,7 @@ public final class HeldWrites implements HeldWriteService {
 
   /** The release has started the assignment, and this operation is queued behind it. */
   private CompletableFuture<?> awaitAdmission(AdminCall call, String patient, TeamRef team) {
-    return context.directories.runCall(
+    return directories.runCall(
         call, Target.ofPatient(patient), AccessOperation.CreatePatient.createEmpty(team));
   }
 
@@ -237,7 +260,7 @@ public final class HeldWrites implements HeldWriteService {
     String team = filter.team();
     String patient = filter.patient();
     if (team != null && (reviewerTeams == null || reviewerTeams.contains(team))) {
-      return context.requireTeam(team).thenApply(_ -> true);
+      return view.requireTeam(team).thenApply(_ -> true);
     }
     if (reviewerTeams == null) {
       return completedFuture(true);
@@ -253,8 +276,8 @@ public final class HeldWrites implements HeldWriteService {
   }
 
   private CompletableFuture<Access> fetchAccess(String patient) {
-    return context.router.callLeader(
-        context.directories.getPartition(patient), READ_ACCESS, Target.ofPatient(patient));
+    return router.callLeader(
+        directories.getPartition(patient), READ_ACCESS, Target.ofPatient(patient));
   }
 
   /** The refusal does not say whether a patient of another team exists. */
@@ -272,11 +295,10 @@ public final class HeldWrites implements HeldWriteService {
 
   /** Returns the teams through which the tablet of {@code caller} has {@code patient}. */
   private CompletableFuture<List<String>> requireSharedTeams(Caller caller, String patient) {
-    return context
-        .directories
+    return directories
         .readPatients(List.of(patient))
         .thenCombine(
-            context.directories.readUser(caller.user()),
+            directories.readUser(caller.user()),
             (entries, user) -> {
               PatientEntry entry = entries.get(patient);
               List<String> teams =
@@ -315,7 +337,7 @@ public final class HeldWrites implements HeldWriteService {
     }
     return new GatedResponse.HeldWrite(
         HeldWriteListing.summarizeWrite(patient, held.write(), admissionTeam),
-        HeldReview.create(image, held, context.hashes),
+        HeldReview.create(image, held, hashes),
         "");
   }
 

@@ -2,14 +2,20 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.maintenance.Retention;
+import io.epochsync.cluster.data.routing.AdminRouter;
+import io.epochsync.cluster.data.routing.Directories;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.sync.LateNoteCheck;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
@@ -17,6 +23,7 @@ import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -28,14 +35,37 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves the calls of administrators onto the event loop, and turns them into access operations. */
 public final class NodeAdminService implements AdminService {
-  private final DataContext context;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final Hashes hashes;
+  private final PartitionRouter router;
+  private final AdminRouter adminRouter;
+  private final Directories directories;
+  private final AdmissionQueue importedPatients;
+  private final PatientRead.Factory patientReads;
   private final Purges purges;
   private final CallKeys keys;
 
-  public NodeAdminService(DataContext context) {
-    this.context = context;
-    purges = new Purges(context);
-    keys = new CallKeys(context);
+  public NodeAdminService(
+      EventLoop loop,
+      ClusterView view,
+      Hashes hashes,
+      PartitionRouter router,
+      AdminRouter adminRouter,
+      Directories directories,
+      AdmissionQueue importedPatients,
+      DeviceConfirmations devices,
+      PatientRead.Factory patientReads) {
+    this.loop = loop;
+    this.view = view;
+    this.hashes = hashes;
+    this.router = router;
+    this.adminRouter = adminRouter;
+    this.directories = directories;
+    this.importedPatients = importedPatients;
+    this.patientReads = patientReads;
+    purges = new Purges(view, hashes, router, directories, devices);
+    keys = new CallKeys(loop, hashes, adminRouter, directories);
   }
 
   @Override
@@ -53,8 +83,7 @@ public final class NodeAdminService implements AdminService {
     Command command = new Command.SetLateNotes(team, isEnabled, call.actor());
     return runOnLoop(
         () ->
-            context
-                .requireTeam(team)
+            view.requireTeam(team)
                 .thenCompose(
                     found ->
                         keys.decideOnce(
@@ -63,15 +92,14 @@ public final class NodeAdminService implements AdminService {
                                 readLateNoteSetting(found)
                                     .thenCompose(
                                         wasEnabled ->
-                                            context
-                                                .adminRouter
+                                            adminRouter
                                                 .executeCommand(call, found.partition(), command)
                                                 .thenApply(_ -> wasEnabled != isEnabled)))));
   }
 
   @Override
   public CompletableFuture<Boolean> readLateNotes(String team) {
-    return runOnLoop(() -> context.requireTeam(team).thenCompose(this::readLateNoteSetting));
+    return runOnLoop(() -> view.requireTeam(team).thenCompose(this::readLateNoteSetting));
   }
 
   @Override
@@ -79,11 +107,10 @@ public final class NodeAdminService implements AdminService {
       AdminCall call, String team, String user, boolean isMember, @Nullable Long sourceVersion) {
     return runOnLoop(
         () ->
-            context
-                .requireTeam(team)
+            view.requireTeam(team)
                 .thenCompose(
                     found ->
-                        context.directories.runCall(
+                        directories.runCall(
                             call,
                             Target.ofUser(user),
                             new AccessOperation.SetMembership(found, isMember, sourceVersion))));
@@ -94,12 +121,14 @@ public final class NodeAdminService implements AdminService {
       AdminCall call, String user, String device) {
     return runOnLoop(
         () ->
-            context
-                .directories
+            directories
                 .runCall(call, Target.ofUser(user), new AccessOperation.RevokeDevice(device))
                 .thenCombine(
                     keys.decideOnce(
-                        call, () -> DeviceLookup.hasEverPulled(context, new Author(user, device))),
+                        call,
+                        () ->
+                            DeviceLookup.hasEverPulled(
+                                loop, router, directories, new Author(user, device))),
                     (result, wasSeen) ->
                         new DeviceRevocation(
                             result.outcome().status() == AccessOutcome.Status.CHANGED, wasSeen)));
@@ -110,10 +139,10 @@ public final class NodeAdminService implements AdminService {
       AdminCall call, String patient, List<String> teams, @Nullable Long sourceVersion) {
     return runOnLoop(
         () ->
-            Futures.callAll(teams, context::requireTeam)
+            Futures.callAll(teams, view::requireTeam)
                 .thenCompose(
                     found ->
-                        context.directories.runCall(
+                        directories.runCall(
                             call,
                             Target.ofPatient(patient),
                             new AccessOperation.AssignPatient(found, sourceVersion)))
@@ -130,13 +159,17 @@ public final class NodeAdminService implements AdminService {
   @Override
   public CompletableFuture<List<ImportOutcome>> importPatients(
       AdminCall call, List<ImportedPatient> patients) {
-    return runOnLoop(() -> new PatientImport(context, call, patients).run());
+    return runOnLoop(
+        () ->
+            new PatientImport(
+                    loop, view, hashes, adminRouter, directories, importedPatients, call, patients)
+                .run());
   }
 
   @Override
   public void readPatient(String patient, ResponseChannel channel) {
-    new PatientRead(
-            context,
+    patientReads
+        .createRead(
             patient,
             channel,
             (assignment, image) ->
@@ -171,40 +204,37 @@ public final class NodeAdminService implements AdminService {
 
   @Override
   public int getDirectoryPartition(Target target) {
-    return context.directories.getPartition(target.id());
+    return directories.getPartition(target.id());
   }
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> call) {
-    return ApiCalls.runOnLoop(context.loop, call);
+    return ApiCalls.runOnLoop(loop, call);
   }
 
   /** A team is never deleted, so a delayed copy of its creation cannot undo a later call. */
   private CompletableFuture<Boolean> createUnknownTeam(AdminCall call, String team) {
-    return context
-        .view
-        .resolveTeam(team)
+    return view.resolveTeam(team)
         .thenCompose(
             found -> {
               if (found.isPresent()) {
                 return completedFuture(false);
               }
-              call.requireRemainingMillis(context.loop.getWallMillis());
-              return context.view.createTeam(team).thenApply(_ -> true);
+              call.requireRemainingMillis(loop.getWallMillis());
+              return view.createTeam(team).thenApply(_ -> true);
             });
   }
 
   private CompletableFuture<Boolean> readLateNoteSetting(TeamRef team) {
-    return context
-        .router
+    return router
         .callLeader(team.partition(), LateNoteCheck.READ_SETTING, team)
         .thenApply(LateNoteCheck.Setting::isEnabled);
   }
 
   private CompletableFuture<Boolean> truncatePartitions(AdminCall call, long beforeMillis) {
     return Futures.callAll(
-            IntStream.range(0, context.view.getPartitionCount()).boxed().toList(),
+            IntStream.range(0, view.getPartitionCount()).boxed().toList(),
             partition ->
-                context.adminRouter.callLeader(
+                adminRouter.callLeader(
                     call,
                     partition,
                     Retention.TRUNCATE,

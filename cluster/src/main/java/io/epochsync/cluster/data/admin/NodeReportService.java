@@ -1,13 +1,17 @@
 package io.epochsync.cluster.data.admin;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ReportService;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.cursor.CursorExplanation;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
@@ -33,7 +37,11 @@ public final class NodeReportService implements ReportService {
       PartitionCall.createQuery(
           RpcTypes.LIST_DEVICES, TeamQuery.class, Devices.class, NodeReportService::readDevices);
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final PartitionRouter router;
+  private final Directories directories;
+  private final DeviceConfirmations devices;
   private final PartitionCall<CursorQuery, CursorExplanation> explainCall;
 
   private record TeamQuery(String team, String after, int limit) {}
@@ -44,8 +52,18 @@ public final class NodeReportService implements ReportService {
 
   private record Patients(List<PatientSummary> items) {}
 
-  public NodeReportService(DataContext context) {
-    this.context = context;
+  public NodeReportService(
+      EventLoop loop,
+      ClusterView view,
+      CursorCodec cursors,
+      PartitionRouter router,
+      Directories directories,
+      DeviceConfirmations devices) {
+    this.loop = loop;
+    this.view = view;
+    this.router = router;
+    this.directories = directories;
+    this.devices = devices;
     explainCall =
         PartitionCall.createQuery(
             RpcTypes.EXPLAIN_CURSOR,
@@ -56,9 +74,8 @@ public final class NodeReportService implements ReportService {
                     state,
                     query.team(),
                     query.reader(),
-                    context.cursors.decode(query.cursor(), query.team(), query.reader().user())));
-    List.of(LIST_MEMBERS, LIST_PATIENTS, LIST_DEVICES, explainCall)
-        .forEach(context.router::register);
+                    cursors.decode(query.cursor(), query.team(), query.reader().user())));
+    List.of(LIST_MEMBERS, LIST_PATIENTS, LIST_DEVICES, explainCall).forEach(router::register);
   }
 
   @Override
@@ -103,21 +120,20 @@ public final class NodeReportService implements ReportService {
   @Override
   public CompletableFuture<AdminService.Listing<Purge>> listPurges(
       @Nullable String after, int limit) {
-    return runOnLoop(() -> PurgeListing.listPurges(context, after, limit));
+    return runOnLoop(() -> PurgeListing.listPurges(view, router, after, limit));
   }
 
   @Override
   public CompletableFuture<AdminService.Listing<AuditEvent>> listAuditEvents(
       AuditFilter filter, @Nullable String after, int limit) {
-    return runOnLoop(() -> AuditTrail.listEvents(context, filter, after, limit));
+    return runOnLoop(() -> AuditTrail.listEvents(view, router, filter, after, limit));
   }
 
   @Override
   public CompletableFuture<List<DeviceSync>> listPendingDevices(String patient) {
     return runOnLoop(
         () ->
-            context
-                .directories
+            directories
                 .readPatients(List.of(patient))
                 .thenCompose(
                     entries -> {
@@ -125,7 +141,7 @@ public final class NodeReportService implements ReportService {
                       if (entry == null) {
                         throw Directories.createUnknownPatientError(patient);
                       }
-                      return context.devices.listPendingDevices(
+                      return devices.listPendingDevices(
                           entry.getCurrentAndFormerTeams(), patient, List.of());
                     }));
   }
@@ -136,13 +152,12 @@ public final class NodeReportService implements ReportService {
   }
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> call) {
-    return ApiCalls.runOnLoop(context.loop, call);
+    return ApiCalls.runOnLoop(loop, call);
   }
 
   private <Q, R> CompletableFuture<R> callTeam(String team, PartitionCall<Q, R> call, Q request) {
-    return context
-        .requireTeam(team)
-        .thenCompose(found -> context.router.callLeader(found.partition(), call, request));
+    return view.requireTeam(team)
+        .thenCompose(found -> router.callLeader(found.partition(), call, request));
   }
 
   /** One item more than {@code limit} shows whether the list goes on. */

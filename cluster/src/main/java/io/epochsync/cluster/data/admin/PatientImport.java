@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.AdminService.ImportOutcome;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.routing.AdminRouter;
+import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
@@ -18,6 +21,7 @@ import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.SizeCheck;
@@ -44,7 +48,12 @@ final class PatientImport {
   /** A batch starts in one task of the event loop, and must finish within one request timeout. */
   private static final int MAX_BATCH_PATIENTS = 2_000;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final Hashes hashes;
+  private final AdminRouter adminRouter;
+  private final Directories directories;
+  private final AdmissionQueue importedPatients;
   private final AdminCall call;
   private final List<AdminService.ImportedPatient> patients;
   private final Map<String, TeamRef> teams = new HashMap<>();
@@ -53,21 +62,34 @@ final class PatientImport {
   /** {@code image} is null if the patient exceeds a size limit. */
   private record Encoded(AdminService.ImportedPatient source, byte @Nullable [] image) {}
 
-  PatientImport(DataContext context, AdminCall call, List<AdminService.ImportedPatient> patients) {
-    this.context = context;
+  PatientImport(
+      EventLoop loop,
+      ClusterView view,
+      Hashes hashes,
+      AdminRouter adminRouter,
+      Directories directories,
+      AdmissionQueue importedPatients,
+      AdminCall call,
+      List<AdminService.ImportedPatient> patients) {
+    this.loop = loop;
+    this.view = view;
+    this.hashes = hashes;
+    this.adminRouter = adminRouter;
+    this.directories = directories;
+    this.importedPatients = importedPatients;
     this.call = call;
     this.patients = patients;
   }
 
   CompletableFuture<List<ImportOutcome>> run() {
     CompletableFuture<List<Encoded>> encoding = new CompletableFuture<>();
-    context.loop.runInBackground(
+    loop.runInBackground(
         EventLoop.Priority.BULK_READ,
         () -> patients.stream().map(PatientImport::encode).toList(),
         encoding::complete);
     return Futures.callAll(
             patients.stream().flatMap(patient -> patient.teams().stream()).distinct().toList(),
-            context.view::resolveTeam)
+            view::resolveTeam)
         .thenAccept(
             found ->
                 found.stream()
@@ -122,9 +144,8 @@ final class PatientImport {
             patient.image);
     Target target = Target.ofPatient(patient.source.patient());
     CompletableFuture<ImportOutcome> result =
-        context
-            .importedPatients
-            .submit(1, () -> context.directories.runCall(part, target, creation))
+        importedPatients
+            .submit(1, () -> directories.runCall(part, target, creation))
             .thenCompose(
                 created ->
                     switch (created.outcome().status()) {
@@ -148,10 +169,9 @@ final class PatientImport {
     if (patient.records().isEmpty()) {
       return completedFuture(ImportOutcome.EXISTING);
     }
-    String key = "import-" + Long.toHexString(part.createId(context.hashes, context.loop));
+    String key = "import-" + Long.toHexString(part.createId(hashes, loop));
     Mutation mutation = Mutation.of(key, patient.patient(), patient.records());
-    return context
-        .directories
+    return directories
         .callHome(patient.patient(), home -> pushRecords(part, home, mutation))
         .exceptionallyCompose(
             failure ->
@@ -170,8 +190,7 @@ final class PatientImport {
             new Author(part.actor(), ""),
             new Authority.AsImporter(),
             List.of(mutation));
-    return context
-        .adminRouter
+    return adminRouter
         .executeCommand(part, home.partition(), push)
         .thenApply(
             result ->

@@ -5,12 +5,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.Directories;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.core.cursor.PageScope;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
@@ -27,26 +30,54 @@ import io.epochsync.protocol.Limits;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 
 /**
  * An administrator's read of record data, from a replica of the patient's home through its gate.
  */
-final class PatientRead implements GatedTransmission.Sender {
+public final class PatientRead implements GatedTransmission.Sender {
   /** A read holds about three copies of the patient, which must fit a third of the pool. */
   private static final int POOL_TO_PATIENT_RATIO = 9;
 
-  private final DataContext context;
+  private final Shard shard;
+  private final EventLoop loop;
+  private final DataPlaneConfig config;
+  private final PartitionRouter router;
+  private final Directories directories;
+  private final PageMemory pageMemory;
+  private final IntFunction<PatientRead.Factory> ownerReads;
   private final String patient;
   private final ResponseChannel channel;
   private final BiFunction<Assignment, PatientImage, GatedResponse> extractor;
 
-  /** {@code extractor} runs on a worker, and can throw {@link ApiException}. */
-  PatientRead(
-      DataContext context,
+  /** Creates the reads of one shard. Any thread may call it. */
+  public interface Factory {
+    /** {@code extractor} runs on a worker, and can throw {@link ApiException}. */
+    PatientRead createRead(
+        String patient,
+        ResponseChannel channel,
+        BiFunction<Assignment, PatientImage, GatedResponse> extractor);
+  }
+
+  /** {@code ownerReads} returns the factory of the shard that owns a partition. */
+  public PatientRead(
+      Shard shard,
+      EventLoop loop,
+      DataPlaneConfig config,
+      PartitionRouter router,
+      Directories directories,
+      PageMemory pageMemory,
+      IntFunction<PatientRead.Factory> ownerReads,
       String patient,
       ResponseChannel channel,
       BiFunction<Assignment, PatientImage, GatedResponse> extractor) {
-    this.context = context;
+    this.shard = shard;
+    this.loop = loop;
+    this.config = config;
+    this.router = router;
+    this.directories = directories;
+    this.pageMemory = pageMemory;
+    this.ownerReads = ownerReads;
     this.patient = patient;
     this.channel = channel;
     this.extractor = extractor;
@@ -54,11 +85,11 @@ final class PatientRead implements GatedTransmission.Sender {
 
   /** Any thread may call this method. */
   void start() {
-    context.loop.execute(
+    loop.execute(
         () ->
             Futures.onComplete(
-                context.loop,
-                context.directories.callHome(patient, this::readOnOwner),
+                loop,
+                directories.callHome(patient, this::readOnOwner),
                 _ -> {},
                 failure -> channel.fail(ApiCalls.toApiException(failure))));
   }
@@ -72,14 +103,18 @@ final class PatientRead implements GatedTransmission.Sender {
   }
 
   private CompletableFuture<Optional<GatedResponse>> readOnOwner(TeamRef home) {
-    return context.callOwner(
+    return shard.callOwner(
         home.partition(),
-        owner -> new PatientRead(owner, patient, channel, extractor).readAt(home));
+        () ->
+            ownerReads
+                .apply(home.partition())
+                .createRead(patient, channel, extractor)
+                .readAt(home));
   }
 
   /** Returns the response that has entered the gate, or empty if the read must be repeated. */
   private CompletableFuture<Optional<GatedResponse>> readAt(TeamRef home) {
-    PartitionReplica replica = context.getReadableReplica(home.partition());
+    PartitionReplica replica = router.getReadableReplica(home.partition());
     Partition state = replica.getState();
     return replica
         .leases
@@ -143,9 +178,9 @@ final class PatientRead implements GatedTransmission.Sender {
   private CompletableFuture<PageMemory.Reservation> reserveMemory(PatientCopy copy) {
     long byteCount =
         Math.min(copy.getRecordBytesBound(), Limits.MAX_PATIENT_BYTES) + copy.getHeldBytes();
-    long maxBytes = context.config.memory().getTotalBytes() / POOL_TO_PATIENT_RATIO;
+    long maxBytes = config.memory().getTotalBytes() / POOL_TO_PATIENT_RATIO;
     if (byteCount <= Math.max(maxBytes, Limits.DEFAULT_PAGE_BYTES)) {
-      return context.pageMemory.reserve(
+      return pageMemory.reserve(
           new PageMemory.Demand(byteCount, SizeEstimator.JSON.estimateBytes(byteCount, 1)));
     }
     return CompletableFuture.failedFuture(

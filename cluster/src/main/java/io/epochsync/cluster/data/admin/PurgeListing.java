@@ -1,10 +1,11 @@
 package io.epochsync.cluster.data.admin;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.PurgeLedger;
@@ -40,11 +41,10 @@ public final class PurgeListing {
   private PurgeListing() {}
 
   static CompletableFuture<AdminService.Listing<Purge>> listPurges(
-      DataContext context, @Nullable String after, int limit) {
+      ClusterView view, PartitionRouter router, @Nullable String after, int limit) {
     Position position = after == null ? new Position(Long.MAX_VALUE, "") : parsePosition(after);
-    MergedListing listing = new MergedListing(limit, context.view.getPartitionCount());
-    return context
-        .router
+    MergedListing listing = new MergedListing(limit, view.getPartitionCount());
+    return router
         .callAllLeaders(LIST, new Query(position, listing.getPartitionLimit()))
         .thenApply(
             answers ->

@@ -2,21 +2,24 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.erasure.SweepPreparation;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.BackupCatalog;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientCopy;
@@ -46,7 +49,11 @@ public final class Purges {
           Expiry.class,
           (state, purge) -> new Expiry(state.getBackups().findLastExpiry(purge.millis)));
 
-  private final DataContext context;
+  private final ClusterView view;
+  private final Hashes hashes;
+  private final PartitionRouter router;
+  private final Directories directories;
+  private final DeviceConfirmations devices;
 
   record Time(long millis) {}
 
@@ -60,15 +67,23 @@ public final class Purges {
 
   record WriteAnswer(boolean isAtHome, boolean wasDiscarded) {}
 
-  Purges(DataContext context) {
-    this.context = context;
+  Purges(
+      ClusterView view,
+      Hashes hashes,
+      PartitionRouter router,
+      Directories directories,
+      DeviceConfirmations devices) {
+    this.view = view;
+    this.hashes = hashes;
+    this.router = router;
+    this.directories = directories;
+    this.devices = devices;
   }
 
   CompletableFuture<AccessResult> purge(AdminCall call, AdminService.PurgeRequest request) {
-    if (context.view.getHistory().isClosed()) {
+    if (view.getHistory().isClosed()) {
       // The restore can have lost the patient or the discard, which a tablet would then replay.
-      return context
-          .directories
+      return directories
           .runOperation(
               Target.ofPatient(request.patient()),
               call.actor(),
@@ -85,8 +100,7 @@ public final class Purges {
 
   /** A discard is final, so the answer still holds when the purge runs. */
   private CompletableFuture<Void> requireDiscardedWrite(String patient, String key) {
-    return context
-        .directories
+    return directories
         .callHomeLeader(
             patient,
             FIND_DISCARDED_WRITE,
@@ -123,11 +137,8 @@ public final class Purges {
             + String.join(" ", records)
             + (request.reference() == null ? "" : "\n" + request.reference());
     String id =
-        Purge.formatId(
-            context.directories.getPartition(request.patient()),
-            context.hashes.hashText(description));
-    return context
-        .directories
+        Purge.formatId(directories.getPartition(request.patient()), hashes.hashText(description));
+    return directories
         .runCall(
             call,
             Target.ofPatient(request.patient()),
@@ -146,31 +157,28 @@ public final class Purges {
         .thenCompose(
             purge -> {
               var nodes = listPendingNodes(purge);
-              var devices =
-                  context.devices.listPendingDevices(
-                      purge.teams(), purge.patient(), purge.records());
+              var pendingDevices =
+                  devices.listPendingDevices(purge.teams(), purge.patient(), purge.records());
               var expiry =
-                  context.router.callLeader(
+                  router.callLeader(
                       BackupCatalog.PARTITION,
                       FIND_BACKUP_EXPIRY,
                       new Time(purge.fencedAtMillis()));
-              return CompletableFuture.allOf(nodes, devices, expiry)
+              return CompletableFuture.allOf(nodes, pendingDevices, expiry)
                   .thenApply(
                       _ ->
                           new AdminService.PurgeStatus(
-                              purge, nodes.join(), devices.join(), expiry.join().millis));
+                              purge, nodes.join(), pendingDevices.join(), expiry.join().millis));
             });
   }
 
   /** Marks the purges first, so that a coordinator that takes over resumes the sweep. */
   CompletableFuture<Long> startSweep() {
-    return context
-        .router
+    return router
         .callAllLeaders(SweepPreparation.SELECT_PURGES, PartitionCall.EMPTY)
         .thenCompose(
             selections ->
-                context
-                    .router
+                router
                     .callLeader(
                         SweepCoordinator.PARTITION,
                         SweepCoordinator.REQUEST_SWEEP,
@@ -188,18 +196,17 @@ public final class Purges {
     }
     var position =
         new SweepCoordinator.PurgePosition(
-            context.directories.getPartition(purge.patient()), purge.sequence());
-    return context
-        .router
+            directories.getPartition(purge.patient()), purge.sequence());
+    return router
         .callLeader(SweepCoordinator.PARTITION, SweepCoordinator.LIST_PENDING_NODES, position)
         .thenApply(SweepCoordinator.PendingNodes::nodes);
   }
 
   private CompletableFuture<Purge> readPurge(String id) {
-    OptionalInt partition = Purge.findPartition(id, context.view.getPartitionCount());
+    OptionalInt partition = Purge.findPartition(id, view.getPartitionCount());
     CompletableFuture<Answer> lookup =
         partition.isPresent()
-            ? context.router.callLeader(partition.getAsInt(), READ, new Query(id))
+            ? router.callLeader(partition.getAsInt(), READ, new Query(id))
             : completedFuture(new Answer(null));
     return lookup.thenApply(
         answer -> {

@@ -2,9 +2,10 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.core.partition.Timeline;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -38,9 +39,9 @@ public final class ReviewHistory {
 
   /** Fails unless the versions of the review with {@code history} are still the same changes. */
   static CompletableFuture<Void> requireConfirmation(
-      DataContext context, @Nullable String history) {
+      ClusterView view, PartitionRouter router, @Nullable String history) {
     if (history == null) {
-      return context.view.getHistory().restores().isEmpty()
+      return view.getHistory().restores().isEmpty()
           ? CompletableFuture.allOf()
           : CompletableFuture.failedFuture(
               new ApiException(
@@ -59,8 +60,8 @@ public final class ReviewHistory {
             Long.parseUnsignedLong(matcher.group(3), 16) & Long.MAX_VALUE,
             Long.parseLong(matcher.group(2)));
     CompletableFuture<Answer> answer =
-        partition < context.view.getPartitionCount()
-            ? context.router.callLeader(partition, CONFIRM, position)
+        partition < view.getPartitionCount()
+            ? router.callLeader(partition, CONFIRM, position)
             : completedFuture(new Answer(false));
     return answer.thenAccept(
         result -> {

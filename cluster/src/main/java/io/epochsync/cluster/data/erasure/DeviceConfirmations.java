@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
@@ -48,7 +48,8 @@ public final class DeviceConfirmations {
   private static final int MAX_BUFFERED_SYNCS = 200_000;
   private static final int MAX_VISITED_DEVICES = 1_000;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final PartitionRouter router;
 
   /** A partition has an entry exactly while its flush is scheduled or running. */
   private final Map<Integer, List<DeviceSync>> buffers = new HashMap<>();
@@ -70,8 +71,9 @@ public final class DeviceConfirmations {
   /** {@code next} is the {@code after} of the following query, or null at the end. */
   record Answer(List<DeviceSync> devices, @Nullable String next) {}
 
-  public DeviceConfirmations(DataContext context) {
-    this.context = context;
+  public DeviceConfirmations(EventLoop loop, PartitionRouter router) {
+    this.loop = loop;
+    this.router = router;
   }
 
   /** Notes that {@code sender} pulls from {@code position}. The replica must be current. */
@@ -82,7 +84,7 @@ public final class DeviceConfirmations {
       return;
     }
     DeviceSync sync =
-        DeviceSync.ofPull(replica.getState(), team, sender, position, context.loop.getWallMillis());
+        DeviceSync.ofPull(replica.getState(), team, sender, position, loop.getWallMillis());
     // A removal can follow a first pull that the registry does not have yet.
     if (sync != null && (!sync.hasCopy() || mayBeSignificant(replica.getState(), team, sync))) {
       if (!buffers.containsKey(replica.partition)) {
@@ -114,8 +116,7 @@ public final class DeviceConfirmations {
 
   private CompletableFuture<List<DeviceSync>> collectDevices(
       int partition, Query query, List<DeviceSync> devices) {
-    return context
-        .router
+    return router
         .callLeader(partition, LIST_PENDING, query)
         .thenCompose(
             answer -> {
@@ -146,8 +147,7 @@ public final class DeviceConfirmations {
   }
 
   private void delayFlush(int partition) {
-    delayedFlushes.put(
-        partition, context.loop.schedule(FLUSH_DELAY_MILLIS, () -> flushBuffer(partition)));
+    delayedFlushes.put(partition, loop.schedule(FLUSH_DELAY_MILLIS, () -> flushBuffer(partition)));
   }
 
   private void flushBuffer(int partition) {
@@ -156,8 +156,8 @@ public final class DeviceConfirmations {
     List<DeviceSync> buffer = requireNonNull(buffers.get(partition));
     int count = Math.min(buffer.size(), MAX_COMMAND_SYNCS);
     Futures.onComplete(
-        context.loop,
-        context.router.callLeader(
+        loop,
+        router.callLeader(
             partition,
             PartitionLeader.EXECUTE,
             new Command.RecordPulls(List.copyOf(buffer.subList(0, count)))),

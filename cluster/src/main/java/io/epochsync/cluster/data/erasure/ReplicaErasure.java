@@ -2,9 +2,9 @@ package io.epochsync.cluster.data.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
+import io.epochsync.cluster.data.sync.SharedBuilds;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.partition.Partition;
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * is not repeated. Owned by the event loop.
  */
 final class ReplicaErasure {
-  private final DataContext context;
+  private final EventLoop loop;
+  private final SharedBuilds builds;
   private final SweepThrottle throttle;
   private final PartitionReplica replica;
   private final PartitionStateMachine stateMachine;
@@ -35,8 +36,13 @@ final class ReplicaErasure {
   private boolean isErased;
 
   ReplicaErasure(
-      DataContext context, SweepThrottle throttle, PartitionReplica replica, Sweep.Task task) {
-    this.context = context;
+      EventLoop loop,
+      SharedBuilds builds,
+      SweepThrottle throttle,
+      PartitionReplica replica,
+      Sweep.Task task) {
+    this.loop = loop;
+    this.builds = builds;
     this.replica = replica;
     this.task = task;
     this.throttle = throttle;
@@ -64,7 +70,7 @@ final class ReplicaErasure {
     }
     CompletableFuture<Void> completion = new CompletableFuture<>();
     Futures.onComplete(
-        context.loop,
+        loop,
         throttle.runJob(stateMachine::checkpoint),
         _ -> rewriteBlocks(state, scrubs, completion),
         completion::completeExceptionally);
@@ -86,7 +92,7 @@ final class ReplicaErasure {
       return completedFuture(null);
     }
     Runnable erasure = Objects.requireNonNull(fileErasure);
-    context.builds.discardPartition(replica.partition);
+    builds.discardPartition(replica.partition);
     return throttle
         .runCompaction(() -> replica.store.runTask(_ -> erasure.run()))
         .thenRun(() -> isErased = true);
@@ -101,7 +107,7 @@ final class ReplicaErasure {
       return;
     }
     Futures.onComplete(
-        context.loop,
+        loop,
         throttle.runJob(() -> stateMachine.rewriteRows(state, () -> captureBatch(scrubs))),
         _ -> rewriteBlocks(state, scrubs, completion),
         completion::completeExceptionally);

@@ -2,13 +2,20 @@ package io.epochsync.cluster.data.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ApiCalls;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.BulkLoad;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
+import io.epochsync.cluster.data.sync.SharedBuilds;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Shard;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.RecordCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +40,12 @@ public final class ShardEraser {
   private static final Logger LOG = LoggerFactory.getLogger(ShardEraser.class);
   private static final long WAIT_LOG_INTERVAL_MILLIS = 30_000;
 
-  private final DataContext context;
+  private final Shard shard;
+  private final EventLoop loop;
+  private final RaftHost host;
+  private final ClusterView view;
+  private final PartitionTable<PartitionReplica> replicas;
+  private final SharedBuilds builds;
   private final SweepThrottle throttle;
   private final Map<Integer, ReplicaErasure> erasures = new HashMap<>();
   private @Nullable Sweep receivedSweep;
@@ -72,11 +84,24 @@ public final class ShardEraser {
     }
   }
 
-  public ShardEraser(DataContext context) {
-    this.context = context;
-    throttle = new SweepThrottle(context);
-    generation = context.loop.getRandom().nextLong(Long.MAX_VALUE / 2);
-    context.rpc.registerHandler(
+  public ShardEraser(
+      Shard shard,
+      EventLoop loop,
+      RaftHost host,
+      PeerRpc rpc,
+      ClusterView view,
+      PartitionTable<PartitionReplica> replicas,
+      SharedBuilds builds,
+      BulkLoad bulkLoad) {
+    this.shard = shard;
+    this.loop = loop;
+    this.host = host;
+    this.view = view;
+    this.replicas = replicas;
+    this.builds = builds;
+    throttle = new SweepThrottle(loop, bulkLoad);
+    generation = loop.getRandom().nextLong(Long.MAX_VALUE / 2);
+    rpc.registerHandler(
         RpcTypes.POLL_SWEEP,
         (_, request) ->
             completedFuture(REPORT_CODEC.encode(handlePoll(POLL_CODEC.decode(request)))));
@@ -109,13 +134,10 @@ public final class ShardEraser {
     throttle.startSweep();
     long startGeneration = generation;
     List<Integer> partitions =
-        IntStream.range(0, sweep.partitions().size())
-            .filter(context.shard::ownsGroup)
-            .boxed()
-            .toList();
+        IntStream.range(0, sweep.partitions().size()).filter(shard::ownsGroup).boxed().toList();
     List<ReplicaErasure> affected = listErasures(sweep);
     Futures.onComplete(
-        context.loop,
+        loop,
         Futures.callAll(
                 partitions,
                 partition -> awaitReplica(partition, sweep.partitions().get(partition).logIndex()))
@@ -126,8 +148,7 @@ public final class ShardEraser {
                     Futures.callAll(
                         partitions,
                         partition ->
-                            context.host.eraseLog(
-                                partition, sweep.partitions().get(partition).logIndex())))
+                            host.eraseLog(partition, sweep.partitions().get(partition).logIndex())))
             .thenCompose(_ -> runInSequence(affected, ReplicaErasure::eraseFiles)),
         _ -> {
           isRunning = false;
@@ -145,12 +166,12 @@ public final class ShardEraser {
         .entrySet()
         .removeIf(entry -> !entry.getValue().isFor(sweep.partitions().get(entry.getKey())));
     List<ReplicaErasure> affected = new ArrayList<>();
-    for (PartitionReplica replica : context.replicas.values()) {
+    for (PartitionReplica replica : replicas.values()) {
       Sweep.Task task = sweep.partitions().get(replica.partition);
       if (!task.teams().isEmpty()) {
         affected.add(
             erasures.computeIfAbsent(
-                replica.partition, _ -> new ReplicaErasure(context, throttle, replica, task)));
+                replica.partition, _ -> new ReplicaErasure(loop, builds, throttle, replica, task)));
       }
     }
     return affected;
@@ -160,9 +181,9 @@ public final class ShardEraser {
    * A deleted replica needs no check: its log outlives its store, and makes the log erasure fail.
    */
   private CompletableFuture<Long> awaitReplica(int partition, long logIndex) {
-    PartitionReplica replica = context.replicas.get(partition);
+    PartitionReplica replica = replicas.get(partition);
     if (replica == null) {
-      return context.view.getReplicaNodes(partition).contains(context.view.getLocalNode())
+      return view.getReplicaNodes(partition).contains(view.getLocalNode())
           ? Failures.createUnavailable("the replica of partition " + partition + " is not running")
           : completedFuture(logIndex);
     }
@@ -178,14 +199,14 @@ public final class ShardEraser {
     }
     checkpointedSweepId = sweep.id();
     List<PartitionStateMachine> machines =
-        context.replicas.values().stream().map(PartitionReplica::getStateMachine).toList();
+        replicas.values().stream().map(PartitionReplica::getStateMachine).toList();
     return runInSequence(machines, machine -> throttle.runJob(machine::checkpoint))
         .thenCompose(_ -> runInSequence(machines, PartitionStateMachine::syncCheckpoints));
   }
 
   private void logWait(Sweep sweep, Throwable failure) {
-    if (context.loop.getMonotonicMillis() >= nextWaitLogMillis) {
-      nextWaitLogMillis = context.loop.getMonotonicMillis() + WAIT_LOG_INTERVAL_MILLIS;
+    if (loop.getMonotonicMillis() >= nextWaitLogMillis) {
+      nextWaitLogMillis = loop.getMonotonicMillis() + WAIT_LOG_INTERVAL_MILLIS;
       LOG.info(
           "Erasure sweep {} is waiting on this node: {}",
           sweep.id(),

@@ -3,11 +3,13 @@ package io.epochsync.cluster.data.erasure;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ApiCalls;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
@@ -64,7 +66,10 @@ public final class SweepCoordinator {
   private static final long MIN_POLL_INTERVAL_MILLIS = 200;
   private static final long MAX_POLL_INTERVAL_MILLIS = 3_000;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final PeerRpc rpc;
+  private final ClusterView view;
+  private final PartitionRouter router;
   private final long[] erasedPurgeCounts;
   private @Nullable Sweep sweep;
   private long sweepStartMillis;
@@ -83,10 +88,13 @@ public final class SweepCoordinator {
 
   public record PendingNodes(List<Integer> nodes) {}
 
-  public SweepCoordinator(DataContext context) {
-    this.context = context;
-    erasedPurgeCounts = new long[context.view.getPartitionCount()];
-    nextBacklogCheckMillis = context.loop.getMonotonicMillis();
+  public SweepCoordinator(EventLoop loop, PeerRpc rpc, ClusterView view, PartitionRouter router) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.view = view;
+    this.router = router;
+    erasedPurgeCounts = new long[view.getPartitionCount()];
+    nextBacklogCheckMillis = loop.getMonotonicMillis();
     scheduleStep(RETRY_DELAY_MILLIS);
   }
 
@@ -107,7 +115,7 @@ public final class SweepCoordinator {
 
   private PendingNodes listPendingNodes(PurgePosition purge) {
     return new PendingNodes(
-        context.view.getNodes().stream()
+        view.getNodes().stream()
             .filter(
                 node ->
                     !reports.containsKey(node)
@@ -117,14 +125,14 @@ public final class SweepCoordinator {
 
   private void scheduleStep(long delayMillis) {
     if (!isClosed) {
-      timer = context.loop.schedule(delayMillis, this::runStep);
+      timer = loop.schedule(delayMillis, this::runStep);
     }
   }
 
   private void runStep() {
     timer = null;
     Futures.onComplete(
-        context.loop,
+        loop,
         checkBacklog().thenCompose(_ -> startRequestedSweep()).thenCompose(_ -> pollNodes()),
         _ -> scheduleStep(computeStepDelay()),
         failure -> {
@@ -137,17 +145,16 @@ public final class SweepCoordinator {
     if (sweep == null && !isSweepRequested) {
       return BACKLOG_INTERVAL_MILLIS;
     }
-    long elapsedMillis = context.loop.getMonotonicMillis() - sweepStartMillis;
+    long elapsedMillis = loop.getMonotonicMillis() - sweepStartMillis;
     return Math.clamp(elapsedMillis / 20, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
   }
 
   private CompletableFuture<Void> checkBacklog() {
-    long nowMillis = context.loop.getMonotonicMillis();
+    long nowMillis = loop.getMonotonicMillis();
     if (isSweepRequested || nowMillis < nextBacklogCheckMillis) {
       return completedFuture(null);
     }
-    return context
-        .router
+    return router
         .callAllLeaders(SweepPreparation.READ_BACKLOG, PartitionCall.EMPTY)
         .thenAccept(
             backlogs -> {
@@ -161,7 +168,7 @@ public final class SweepCoordinator {
     Long fencedMillis = backlog.oldestFencedMillis();
     return (backlog.isSweeping() && sweep == null)
         || (fencedMillis != null
-            && Math.abs(context.loop.getWallMillis() - fencedMillis) >= SWEEP_DELAY_MILLIS);
+            && Math.abs(loop.getWallMillis() - fencedMillis) >= SWEEP_DELAY_MILLIS);
   }
 
   private CompletableFuture<Void> startRequestedSweep() {
@@ -169,13 +176,13 @@ public final class SweepCoordinator {
       return completedFuture(null);
     }
     isSweepRequested = false;
-    return SweepPreparation.prepareSweep(context, sweep)
+    return SweepPreparation.prepareSweep(loop, router, sweep)
         .whenComplete((_, failure) -> isSweepRequested |= failure != null)
         .thenAccept(
             prepared -> {
               LOG.info("Erasure sweep {} has started", prepared.id());
               sweep = prepared;
-              sweepStartMillis = context.loop.getMonotonicMillis();
+              sweepStartMillis = loop.getMonotonicMillis();
             });
   }
 
@@ -184,12 +191,10 @@ public final class SweepCoordinator {
     if (current == null) {
       return completedFuture(null);
     }
-    return context
-        .view
-        .synchronize()
+    return view.synchronize()
         .thenCompose(
             _ -> {
-              List<Integer> nodes = context.view.getNodes();
+              List<Integer> nodes = view.getNodes();
               Map<Integer, ShardEraser.Report> answers = new HashMap<>();
               return Futures.callAll(
                       nodes,
@@ -204,9 +209,7 @@ public final class SweepCoordinator {
   private CompletableFuture<ShardEraser.Report> pollNode(int node, Sweep current) {
     ShardEraser.Report last = reports.get(node);
     boolean hasSweep = last != null && last.receivedSweepId() == current.id();
-    return context
-        .rpc
-        .callAllShards(
+    return rpc.callAllShards(
             node,
             RpcTypes.POLL_SWEEP,
             ShardEraser.POLL_CODEC.encode(new ShardEraser.Poll(hasSweep ? null : current)),
@@ -242,7 +245,7 @@ public final class SweepCoordinator {
                 LOG.info(
                     "Erasure sweep {} has finished after {} ms",
                     current.id(),
-                    context.loop.getMonotonicMillis() - sweepStartMillis);
+                    loop.getMonotonicMillis() - sweepStartMillis);
                 sweep = null;
               }
             });
@@ -254,8 +257,7 @@ public final class SweepCoordinator {
     if (purgeCount <= erasedPurgeCounts[partition]) {
       return completedFuture(null);
     }
-    return context
-        .router
+    return router
         .callLeader(
             partition,
             PartitionLeader.EXECUTE,

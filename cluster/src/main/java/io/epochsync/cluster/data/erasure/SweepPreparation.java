@@ -1,10 +1,11 @@
 package io.epochsync.cluster.data.erasure;
 
 import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.Purge;
@@ -68,15 +69,14 @@ public final class SweepPreparation {
   private SweepPreparation() {}
 
   /** Returns a new sweep, which lets nodes keep the work that they did for {@code previous}. */
-  static CompletableFuture<Sweep> prepareSweep(DataContext context, @Nullable Sweep previous) {
-    long id = context.loop.getRandom().nextLong(1, Long.MAX_VALUE);
-    return context
-        .router
+  static CompletableFuture<Sweep> prepareSweep(
+      EventLoop loop, PartitionRouter router, @Nullable Sweep previous) {
+    long id = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+    return router
         .callAllLeaders(SELECT_PURGES, PartitionCall.EMPTY)
         .thenCompose(
             selections ->
-                context
-                    .router
+                router
                     .callAllLeaders(DRAIN_OUTBOXES, PartitionCall.EMPTY)
                     .thenApply(logIndexes -> assembleSweep(id, selections, logIndexes, previous)));
   }

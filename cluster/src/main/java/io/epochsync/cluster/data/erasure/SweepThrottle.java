@@ -1,6 +1,7 @@
 package io.epochsync.cluster.data.erasure;
 
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.BulkLoad;
+import io.epochsync.consensus.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -19,17 +20,19 @@ final class SweepThrottle {
 
   private static final long NO_SWEEP = Long.MAX_VALUE;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final BulkLoad bulkLoad;
   private long throttleEndMillis = NO_SWEEP;
 
-  SweepThrottle(DataContext context) {
-    this.context = context;
+  SweepThrottle(EventLoop loop, BulkLoad bulkLoad) {
+    this.loop = loop;
+    this.bulkLoad = bulkLoad;
   }
 
   /** A repeat after a failure keeps the start time of the first attempt. */
   void startSweep() {
     throttleEndMillis =
-        Math.min(throttleEndMillis, context.loop.getMonotonicMillis() + MAX_THROTTLED_MILLIS);
+        Math.min(throttleEndMillis, loop.getMonotonicMillis() + MAX_THROTTLED_MILLIS);
   }
 
   void finishSweep() {
@@ -37,8 +40,7 @@ final class SweepThrottle {
   }
 
   CompletableFuture<Void> runJob(Supplier<CompletableFuture<?>> job) {
-    return runAndPause(
-        job, context.loop.getMonotonicMillis() < throttleEndMillis ? PAUSE_FACTOR : 0);
+    return runAndPause(job, loop.getMonotonicMillis() < throttleEndMillis ? PAUSE_FACTOR : 0);
   }
 
   /** The store limits the rate of a compaction, so only overload adds a pause. */
@@ -47,16 +49,15 @@ final class SweepThrottle {
   }
 
   private CompletableFuture<Void> runAndPause(Supplier<CompletableFuture<?>> job, int pauseFactor) {
-    long startMillis = context.loop.getMonotonicMillis();
+    long startMillis = loop.getMonotonicMillis();
     return job.get()
         .thenCompose(
             _ -> {
               long pauseMillis =
-                  (context.loop.getMonotonicMillis() - startMillis)
-                      * (context.isUnderBulkLoad() ? OVERLOAD_PAUSE_FACTOR : pauseFactor);
+                  (loop.getMonotonicMillis() - startMillis)
+                      * (bulkLoad.isUnderBulkLoad() ? OVERLOAD_PAUSE_FACTOR : pauseFactor);
               CompletableFuture<Void> pause = new CompletableFuture<>();
-              context.loop.schedule(
-                  Math.min(pauseMillis, MAX_PAUSE_MILLIS), () -> pause.complete(null));
+              loop.schedule(Math.min(pauseMillis, MAX_PAUSE_MILLIS), () -> pause.complete(null));
               return pause;
             });
   }

@@ -2,17 +2,21 @@ package io.epochsync.cluster.data.export;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.Directories;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.core.cursor.PageScope;
 import io.epochsync.core.export.ExportLog;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.PatientCopy;
@@ -29,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +41,18 @@ import org.jspecify.annotations.Nullable;
  * One request for a page of the export, which a local replica sends through its gate. Any thread
  * may start it, and it then runs on the event loop.
  */
-final class ExportRead implements GatedTransmission.Sender {
+public final class ExportRead implements GatedTransmission.Sender {
   /** A waiting reader polls, so that a write notifies nobody. */
   private static final long POLL_MILLIS = 100;
 
-  private final DataContext context;
+  private final Shard shard;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final Hashes hashes;
+  private final PartitionRouter router;
+  private final Directories directories;
+  private final PageMemory pageMemory;
+  private final IntFunction<ExportRead.Factory> ownerExports;
   private final ExportService.PageEncoder encoder;
   private final ResponseChannel channel;
 
@@ -53,24 +65,44 @@ final class ExportRead implements GatedTransmission.Sender {
   /** A plan, and the {@link Team#getReadEpoch} of {@code gateTeam} when it was made. */
   private record Planned(ExportPlanner.Plan plan, Team gateTeam, long purgeCount) {}
 
-  ExportRead(DataContext context, ExportService.PageEncoder encoder, ResponseChannel channel) {
-    this.context = context;
+  /** Creates the reads of one shard. Any thread may call it. */
+  public interface Factory {
+    ExportRead createRead(ExportService.PageEncoder encoder, ResponseChannel channel);
+  }
+
+  /** {@code ownerExports} returns the factory of the shard that owns a partition. */
+  public ExportRead(
+      Shard shard,
+      EventLoop loop,
+      ClusterView view,
+      Hashes hashes,
+      PartitionRouter router,
+      Directories directories,
+      PageMemory pageMemory,
+      IntFunction<ExportRead.Factory> ownerExports,
+      ExportService.PageEncoder encoder,
+      ResponseChannel channel) {
+    this.shard = shard;
+    this.loop = loop;
+    this.view = view;
+    this.hashes = hashes;
+    this.router = router;
+    this.directories = directories;
+    this.pageMemory = pageMemory;
+    this.ownerExports = ownerExports;
     this.encoder = encoder;
     this.channel = channel;
   }
 
   void startPage(ExportCursor cursor, int maxBytes, long waitMillis) {
-    long deadlineMillis = context.loop.getMonotonicMillis() + waitMillis;
+    long deadlineMillis = loop.getMonotonicMillis() + waitMillis;
     start(() -> readPage(cursor, maxBytes, deadlineMillis));
   }
 
   void startPatient(String patient) {
     start(
         () ->
-            context
-                .directories
-                .callHome(patient, home -> readOnOwner(home, patient))
-                .thenApply(_ -> true));
+            directories.callHome(patient, home -> readOnOwner(home, patient)).thenApply(_ -> true));
   }
 
   @Override
@@ -85,7 +117,7 @@ final class ExportRead implements GatedTransmission.Sender {
   private void start(Supplier<CompletableFuture<Boolean>> read) {
     attempt =
         () ->
-            ApiCalls.runOnLoop(context.loop, read)
+            ApiCalls.runOnLoop(loop, read)
                 .whenComplete(
                     (isSent, failure) -> {
                       if (failure != null) {
@@ -99,21 +131,21 @@ final class ExportRead implements GatedTransmission.Sender {
 
   private CompletableFuture<Boolean> readPage(
       ExportCursor cursor, int maxBytes, long deadlineMillis) {
-    if (cursor.stream() >= context.view.getPartitionCount()) {
+    if (cursor.stream() >= view.getPartitionCount()) {
       throw new ApiException(
           ErrorCode.EXPORT_CURSOR_EXPIRED,
           "the cursor of stream " + cursor.stream() + " is from another cluster");
     }
-    PartitionReplica replica = context.getReadableReplica(cursor.stream());
+    PartitionReplica replica = router.getReadableReplica(cursor.stream());
     ExportLog log = replica.getState().getExportLog();
     if (!cursor.isInSnapshot()
         && cursor.offset() == log.getHead()
-        && context.loop.getMonotonicMillis() < deadlineMillis) {
+        && loop.getMonotonicMillis() < deadlineMillis) {
       CompletableFuture<Boolean> delay = new CompletableFuture<>();
-      context.loop.schedule(POLL_MILLIS, () -> delay.complete(false));
+      loop.schedule(POLL_MILLIS, () -> delay.complete(false));
       return delay;
     }
-    long heartbeatMillis = context.loop.getWallMillis();
+    long heartbeatMillis = loop.getWallMillis();
     return sendPage(
         replica,
         cursor::checkAgainst,
@@ -121,10 +153,10 @@ final class ExportRead implements GatedTransmission.Sender {
   }
 
   private CompletableFuture<Optional<Boolean>> readOnOwner(TeamRef home, String patient) {
-    return context.callOwner(
+    return shard.callOwner(
         home.partition(),
-        owner -> {
-          ExportRead read = new ExportRead(owner, encoder, channel);
+        () -> {
+          ExportRead read = ownerExports.apply(home.partition()).createRead(encoder, channel);
           read.attempt = attempt;
           return read.readPatient(home, patient);
         });
@@ -133,7 +165,7 @@ final class ExportRead implements GatedTransmission.Sender {
   /** Returns empty if the home is moving. */
   private CompletableFuture<Optional<Boolean>> readPatient(TeamRef home, String patient) {
     return sendPage(
-            context.getReadableReplica(home.partition()),
+            router.getReadableReplica(home.partition()),
             _ -> {},
             state -> {
               PatientCopy copy = state.findCopy(home.name(), patient);
@@ -176,10 +208,9 @@ final class ExportRead implements GatedTransmission.Sender {
   private CompletableFuture<Boolean> sendPlanned(
       PartitionReplica replica, Partition state, Planned planned, Consumer<Partition> check) {
     long byteCount = planned.plan.estimatedBytes();
-    List<String> replicas = context.getReplicaUrls(replica.partition);
+    List<String> replicas = router.getReplicaUrls(replica.partition);
     Team team = planned.gateTeam;
-    return context
-        .pageMemory
+    return pageMemory
         .reserve(new PageMemory.Demand(byteCount, SizeEstimator.JSON.estimateBytes(byteCount, 1)))
         .thenCompose(
             memory ->
@@ -216,7 +247,7 @@ final class ExportRead implements GatedTransmission.Sender {
   private Optional<Result> encodePage(ExportPage page) {
     return page.cursor() == null && page.records().isEmpty()
         ? Optional.empty()
-        : Optional.of(new Result(encoder.encodePage(page, context.hashes), page.collectPatients()));
+        : Optional.of(new Result(encoder.encodePage(page, hashes), page.collectPatients()));
   }
 
   private static Team requireGateTeam(Partition state) {

@@ -1,14 +1,17 @@
 package io.epochsync.cluster.data.export;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.control.state.OriginRecord;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionLeader;
+import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.export.BackupCatalog;
@@ -18,6 +21,7 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -36,28 +40,42 @@ public final class NodeExportService implements ExportService {
                   .thenApply(
                       _ -> ExportCursor.startSnapshot(replica.partition, replica.getState())));
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final PartitionRouter router;
+  private final AdminRouter adminRouter;
+  private final ExportRead.Factory exportReads;
+  private final IntFunction<ExportRead.Factory> ownerExports;
 
-  public NodeExportService(DataContext context) {
-    this.context = context;
+  public NodeExportService(
+      EventLoop loop,
+      ClusterView view,
+      PartitionRouter router,
+      AdminRouter adminRouter,
+      ExportRead.Factory exportReads,
+      IntFunction<ExportRead.Factory> ownerExports) {
+    this.loop = loop;
+    this.view = view;
+    this.router = router;
+    this.adminRouter = adminRouter;
+    this.exportReads = exportReads;
+    this.ownerExports = ownerExports;
   }
 
   @Override
   public CompletableFuture<List<StreamStart>> startExport(AdminCall call) {
     // No snapshot starts before every partition records, so no state precedes a missing event.
     return ApiCalls.runOnLoop(
-        context.loop,
+        loop,
         () ->
             commitEverywhere(call, new Command.SetExport(true))
-                .thenCompose(
-                    _ -> context.router.callAllLeaders(START_SNAPSHOT, PartitionCall.EMPTY))
+                .thenCompose(_ -> router.callAllLeaders(START_SNAPSHOT, PartitionCall.EMPTY))
                 .thenApply(cursors -> cursors.stream().map(this::describeStart).toList()));
   }
 
   @Override
   public CompletableFuture<Void> stopExport(AdminCall call) {
-    return ApiCalls.runOnLoop(
-        context.loop, () -> commitEverywhere(call, new Command.SetExport(false)));
+    return ApiCalls.runOnLoop(loop, () -> commitEverywhere(call, new Command.SetExport(false)));
   }
 
   @Override
@@ -67,22 +85,23 @@ public final class NodeExportService implements ExportService {
       long waitMillis,
       PageEncoder encoder,
       ResponseChannel channel) {
-    new ExportRead(context.getOwner(cursor.stream()), encoder, channel)
+    ownerExports
+        .apply(cursor.stream())
+        .createRead(encoder, channel)
         .startPage(cursor, maxBytes, waitMillis);
   }
 
   @Override
   public void readPatient(String patient, PageEncoder encoder, ResponseChannel channel) {
-    new ExportRead(context, encoder, channel).startPatient(patient);
+    exportReads.createRead(encoder, channel).startPatient(patient);
   }
 
   @Override
   public CompletableFuture<Void> reportBackups(AdminCall call, BackupCatalog.Report report) {
     return ApiCalls.runOnLoop(
-        context.loop,
+        loop,
         () ->
-            context
-                .adminRouter
+            adminRouter
                 .executeCommand(call, BackupCatalog.PARTITION, new Command.ReportBackups(report))
                 .thenAccept(_ -> {}));
   }
@@ -90,17 +109,16 @@ public final class NodeExportService implements ExportService {
   @Override
   public CompletableFuture<Void> writeRestoreBatch(RestoreBatch batch) {
     return ApiCalls.runOnLoop(
-        context.loop,
+        loop,
         () -> {
-          if (!context.view.isAwaitingRestore()) {
+          if (!view.isAwaitingRestore()) {
             throw new ApiException(ErrorCode.CONFLICT, "the cluster does not await a restore");
           }
-          if (batch.partition() >= context.view.getPartitionCount()) {
+          if (batch.partition() >= view.getPartitionCount()) {
             throw new ApiException(
                 ErrorCode.INVALID_REQUEST, "partition " + batch.partition() + " does not exist");
           }
-          return context
-              .router
+          return router
               .callLeader(
                   batch.partition(), PartitionLeader.EXECUTE, new Command.Restore(batch.items()))
               .thenAccept(_ -> {});
@@ -108,16 +126,16 @@ public final class NodeExportService implements ExportService {
   }
 
   private StreamStart describeStart(ExportCursor cursor) {
-    return new StreamStart(cursor.encode(), context.getReplicaUrls(cursor.stream()));
+    return new StreamStart(cursor.encode(), router.getReplicaUrls(cursor.stream()));
   }
 
   private CompletableFuture<Void> commitEverywhere(AdminCall call, Command command) {
-    if (context.view.isAwaitingRestore()) {
+    if (view.isAwaitingRestore()) {
       throw OriginRecord.createUnfinishedError();
     }
     return Futures.callAll(
-            IntStream.range(0, context.view.getPartitionCount()).boxed().toList(),
-            partition -> context.adminRouter.executeCommand(call, partition, command))
+            IntStream.range(0, view.getPartitionCount()).boxed().toList(),
+            partition -> adminRouter.executeCommand(call, partition, command))
         .thenAccept(_ -> {});
   }
 }

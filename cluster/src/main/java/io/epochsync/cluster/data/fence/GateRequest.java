@@ -3,9 +3,10 @@ package io.epochsync.cluster.data.fence;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.RecordCodec;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,20 +14,19 @@ import java.util.concurrent.CompletableFuture;
 public record GateRequest(int partition, long index) {
   private static final RecordCodec<GateRequest> CODEC = RecordCodec.of(GateRequest.class);
 
-  public static void registerHandler(DataContext context) {
-    context.rpc.registerHandler(
+  public static void registerHandler(PeerRpc rpc, PartitionTable<PartitionReplica> replicas) {
+    rpc.registerHandler(
         RpcTypes.AWAIT_GATE,
-        (_, bytes) -> CODEC.decode(bytes).serve(context).thenApply(_ -> new byte[0]));
+        (_, bytes) -> CODEC.decode(bytes).serve(replicas).thenApply(_ -> new byte[0]));
   }
 
-  CompletableFuture<?> send(DataContext context, int node, long timeoutMillis) {
-    return context.rpc.call(
-        node, partition, RpcTypes.AWAIT_GATE, CODEC.encode(this), timeoutMillis);
+  CompletableFuture<?> send(PeerRpc rpc, int node, long timeoutMillis) {
+    return rpc.call(node, partition, RpcTypes.AWAIT_GATE, CODEC.encode(this), timeoutMillis);
   }
 
   /** A replica that opens later needs a new lease, whose grant includes {@code index}. */
-  private CompletableFuture<?> serve(DataContext context) {
-    PartitionReplica replica = context.replicas.get(partition);
+  private CompletableFuture<?> serve(PartitionTable<PartitionReplica> replicas) {
+    PartitionReplica replica = replicas.get(partition);
     return replica == null ? completedFuture(PartitionCall.EMPTY) : replica.gate.awaitClear(index);
   }
 }

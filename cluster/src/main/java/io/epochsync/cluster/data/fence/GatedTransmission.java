@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.cursor.PageScope;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * thread; everything else runs on the event loop.
  */
 public final class GatedTransmission implements Transmission {
-  private final DataContext context;
+  private final EventLoop loop;
   private final @Nullable Permit permit;
   private final ResponseChannel channel;
   private final Sender sender;
@@ -41,12 +41,12 @@ public final class GatedTransmission implements Transmission {
 
   /** {@code permit} is null exactly if {@code response} has no record data. */
   public GatedTransmission(
-      DataContext context,
+      EventLoop loop,
       GatedResponse response,
       @Nullable Permit permit,
       ResponseChannel channel,
       Sender sender) {
-    this.context = context;
+    this.loop = loop;
     this.response = response;
     this.permit = permit;
     this.channel = channel;
@@ -65,12 +65,12 @@ public final class GatedTransmission implements Transmission {
     }
     // An abort precedes the lease that follows it, so the lease must be read first.
     Lease current = permit.leases.getLease();
-    return Objects.requireNonNullElse(finalLease, current).getRemainingMillis(context.loop) > 0;
+    return Objects.requireNonNullElse(finalLease, current).getRemainingMillis(loop) > 0;
   }
 
   @Override
   public void onWritten() {
-    context.loop.execute(
+    loop.execute(
         () -> {
           releaseResponse();
           sender.onWritten();
@@ -81,7 +81,7 @@ public final class GatedTransmission implements Transmission {
   public void onFinished(Outcome outcome) {
     if (permit != null) {
       SendGate gate = permit.gate;
-      context.loop.execute(
+      loop.execute(
           () -> {
             releaseResponse();
             gate.finish(this, outcome);

@@ -3,14 +3,16 @@ package io.epochsync.cluster.data.fence;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.model.PartitionTable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -45,7 +47,8 @@ public final class LeaseGrantor {
 
   private static final long RETRY_DELAY_MILLIS = 100;
 
-  private final DataContext context;
+  private final PeerRpc rpc;
+  private final PartitionTable<PartitionReplica> replicas;
   private final EventLoop loop;
   private final int partition;
   private final RaftGroup group;
@@ -65,13 +68,19 @@ public final class LeaseGrantor {
   /** The holder must apply {@code index} before it uses the lease. */
   record Grant(long index) {}
 
-  public LeaseGrantor(DataContext context, PartitionReplica replica) {
-    this.context = context;
-    loop = context.loop;
+  public LeaseGrantor(
+      EventLoop loop,
+      PeerRpc rpc,
+      DataPlaneConfig config,
+      PartitionTable<PartitionReplica> replicas,
+      PartitionReplica replica) {
+    this.rpc = rpc;
+    this.replicas = replicas;
+    this.loop = loop;
     partition = replica.partition;
     group = replica.getGroup();
     writeLevel = replica::getWriteLevel;
-    holdMillis = context.config.leaseMillis() * (100 + DRIFT_MARGIN_PERCENT) / 100;
+    holdMillis = config.leaseMillis() * (100 + DRIFT_MARGIN_PERCENT) / 100;
     committedMembers = group.getMemberNodes();
     committedConfigurationMillis = group.getConfigurationChangeMillis();
     formerMemberExpiry = committedConfigurationMillis + holdMillis;
@@ -139,7 +148,7 @@ public final class LeaseGrantor {
     if (!clearance.isDone()) {
       Futures.onComplete(
           loop,
-          request.send(context, node, holdMillis),
+          request.send(rpc, node, holdMillis),
           _ -> clearance.complete(PartitionCall.EMPTY),
           _ -> loop.schedule(RETRY_DELAY_MILLIS, () -> requestClearance(node, request, clearance)));
     }
@@ -156,7 +165,7 @@ public final class LeaseGrantor {
   }
 
   private long getAppliedIndex() {
-    PartitionReplica replica = context.replicas.get(partition);
+    PartitionReplica replica = replicas.get(partition);
     if (isClosed || replica == null) {
       throw new UnavailableException("the leader of partition " + partition + " has changed");
     }

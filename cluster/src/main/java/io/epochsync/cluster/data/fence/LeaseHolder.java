@@ -1,7 +1,10 @@
 package io.epochsync.cluster.data.fence;
 
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.replica.AppliedIndexWaiters;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -11,15 +14,27 @@ import org.jspecify.annotations.Nullable;
  * share the next one. Owned by the event loop.
  */
 public final class LeaseHolder {
-  private final DataContext context;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final DataPlaneConfig config;
+  private final PartitionRouter router;
   private final int partition;
   private final AppliedIndexWaiters appliedIndex;
   private volatile Lease lease = Lease.NONE;
   private @Nullable CompletableFuture<Lease> nextRequest;
   private boolean isRequesting;
 
-  public LeaseHolder(DataContext context, int partition, AppliedIndexWaiters appliedIndex) {
-    this.context = context;
+  public LeaseHolder(
+      EventLoop loop,
+      ClusterView view,
+      DataPlaneConfig config,
+      PartitionRouter router,
+      int partition,
+      AppliedIndexWaiters appliedIndex) {
+    this.loop = loop;
+    this.view = view;
+    this.config = config;
+    this.router = router;
     this.partition = partition;
     this.appliedIndex = appliedIndex;
   }
@@ -39,7 +54,7 @@ public final class LeaseHolder {
       nextRequest = request;
       if (!isRequesting) {
         isRequesting = true;
-        context.loop.executeAfterBatch(this::sendNextRequest);
+        loop.executeAfterBatch(this::sendNextRequest);
       }
     }
     return request;
@@ -54,8 +69,8 @@ public final class LeaseHolder {
    * lease that is missing or half used, so that later calls succeed.
    */
   public boolean checkAndRenew() {
-    long remainingMillis = lease.getRemainingMillis(context.loop);
-    if (remainingMillis < context.config.leaseMillis() / 2) {
+    long remainingMillis = lease.getRemainingMillis(loop);
+    if (remainingMillis < config.leaseMillis() / 2) {
       renew();
     }
     return remainingMillis > 0;
@@ -64,7 +79,7 @@ public final class LeaseHolder {
   /** Requests a new lease unless a request is in flight. */
   void renew() {
     if (!isRequesting) {
-      Futures.onComplete(context.loop, acquire(), _ -> {}, _ -> {});
+      Futures.onComplete(loop, acquire(), _ -> {}, _ -> {});
     }
   }
 
@@ -76,15 +91,14 @@ public final class LeaseHolder {
       return;
     }
     // The lease counts from before the request, so it ends before the leader's record of it does.
-    Lease requested = Lease.startNow(context.loop, context.config.leaseMillis());
+    Lease requested = Lease.startNow(loop, config.leaseMillis());
     Futures.onComplete(
-        context.loop,
-        context
-            .router
+        loop,
+        router
             .callLeader(
                 partition,
                 LeaseGrantor.REQUEST_LEASE,
-                new LeaseGrantor.Request(context.view.getLocalNode()))
+                new LeaseGrantor.Request(view.getLocalNode()))
             .thenCompose(grant -> appliedIndex.awaitIndex(grant.index())),
         _ -> {
           lease = requested;

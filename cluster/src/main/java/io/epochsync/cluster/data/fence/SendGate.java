@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.replica.AppliedIndexWaiters;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.PageScope;
 import io.epochsync.core.team.Team;
@@ -32,7 +33,8 @@ public final class SendGate {
   /** The rest of a lease that is kept for aborting its transmissions. */
   private static final long RESERVED_LEASE_MILLIS = DRAIN_MILLIS + LEASE_CHECK_MILLIS;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final DataPlaneConfig config;
   private final LeaseHolder leases;
   private final AppliedIndexWaiters appliedIndex;
   private final Map<String, Set<GatedTransmission>> activeByTeam = new LinkedHashMap<>();
@@ -41,8 +43,13 @@ public final class SendGate {
   private long fencedIndex;
   private boolean isLeaseCheckScheduled;
 
-  public SendGate(DataContext context, LeaseHolder leases, AppliedIndexWaiters appliedIndex) {
-    this.context = context;
+  public SendGate(
+      EventLoop loop,
+      DataPlaneConfig config,
+      LeaseHolder leases,
+      AppliedIndexWaiters appliedIndex) {
+    this.loop = loop;
+    this.config = config;
     this.leases = leases;
     this.appliedIndex = appliedIndex;
   }
@@ -72,7 +79,7 @@ public final class SendGate {
     }
     GatedTransmission transmission =
         new GatedTransmission(
-            context,
+            loop,
             response,
             new GatedTransmission.Permit(this, leases, scope, memory),
             channel,
@@ -137,14 +144,14 @@ public final class SendGate {
   }
 
   private long getRemainingLeaseMillis() {
-    return leases.getLease().getRemainingMillis(context.loop);
+    return leases.getLease().getRemainingMillis(loop);
   }
 
   private void scheduleLeaseCheck() {
     if (!isLeaseCheckScheduled) {
       isLeaseCheckScheduled = true;
-      context.loop.schedule(LEASE_CHECK_MILLIS, this::checkLease);
-      if (getRemainingLeaseMillis() < context.config.leaseMillis() * 3 / 4) {
+      loop.schedule(LEASE_CHECK_MILLIS, this::checkLease);
+      if (getRemainingLeaseMillis() < config.leaseMillis() * 3 / 4) {
         leases.renew();
       }
     }
@@ -153,7 +160,7 @@ public final class SendGate {
   private void checkLease() {
     isLeaseCheckScheduled = false;
     if (getRemainingLeaseMillis() <= RESERVED_LEASE_MILLIS) {
-      Futures.onComplete(context.loop, abortAll(), _ -> {}, context.loop::halt);
+      Futures.onComplete(loop, abortAll(), _ -> {}, loop::halt);
     } else if (!activeByTeam.isEmpty()) {
       scheduleLeaseCheck();
     }

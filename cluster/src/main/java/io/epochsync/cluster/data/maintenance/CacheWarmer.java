@@ -1,11 +1,14 @@
 package io.epochsync.cluster.data.maintenance;
 
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.BulkLoad;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.sync.SharedBuilds;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.PagePlanner;
 import io.epochsync.core.memory.Payload;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.Team;
@@ -37,7 +40,11 @@ public final class CacheWarmer {
   /** A wave lasts while access changes in more than this part of the teams per second. */
   private static final double WAVE_TEAM_FRACTION_PER_SECOND = 0.15;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final RaftHost host;
+  private final PartitionTable<PartitionReplica> replicas;
+  private final SharedBuilds builds;
+  private final BulkLoad bulkLoad;
   private final Deque<Target> remainingTeams = new ArrayDeque<>();
   private final Deque<SharedBuild<Payload>> remainingBuilds = new ArrayDeque<>();
   private Map<Team, Target> targets = new LinkedHashMap<>();
@@ -70,17 +77,26 @@ public final class CacheWarmer {
     }
   }
 
-  public CacheWarmer(DataContext context) {
-    this.context = context;
+  public CacheWarmer(
+      EventLoop loop,
+      RaftHost host,
+      PartitionTable<PartitionReplica> replicas,
+      SharedBuilds builds,
+      BulkLoad bulkLoad) {
+    this.loop = loop;
+    this.host = host;
+    this.replicas = replicas;
+    this.builds = builds;
+    this.bulkLoad = bulkLoad;
   }
 
   public void schedule() {
-    context.loop.schedule(PASS_INTERVAL_MILLIS, this::startPass);
+    loop.schedule(PASS_INTERVAL_MILLIS, this::startPass);
   }
 
   private void startPass() {
     updateTargets();
-    long nowMillis = context.loop.getMonotonicMillis();
+    long nowMillis = loop.getMonotonicMillis();
     int changedCount = 0;
     for (Target target : targets.values()) {
       changedCount += target.observedEpoch == target.team.getAccessEpoch() ? 0 : 1;
@@ -103,7 +119,7 @@ public final class CacheWarmer {
   private void updateTargets() {
     Map<Team, Target> previous = targets;
     targets = new LinkedHashMap<>();
-    for (PartitionReplica replica : context.replicas.values()) {
+    for (PartitionReplica replica : replicas.values()) {
       if (replica.isLeader()) {
         for (Team team : replica.getState().getTeams()) {
           targets.put(team, previous.computeIfAbsent(team, _ -> new Target(replica, team)));
@@ -128,7 +144,7 @@ public final class CacheWarmer {
       remainingBuilds.addAll(
           target.defersOldBlocks ? blocks.subList(0, blocks.size() / 2) : blocks);
     }
-    remainingBuilds.removeIf(build -> !context.builds.isWorthPreparing(build));
+    remainingBuilds.removeIf(build -> !builds.isWorthPreparing(build));
     runStep(target, target.team.getAccessEpoch());
   }
 
@@ -139,34 +155,33 @@ public final class CacheWarmer {
   private void runStep(Target target, long accessEpoch) {
     // After another access change, the list can name a patient that has left.
     if (target.team.getAccessEpoch() != accessEpoch || !target.replica.isServing(target.state)) {
-      context.loop.executeBulk(this::visitNextTeam);
+      loop.executeBulk(this::visitNextTeam);
     } else if (remainingBuilds.isEmpty() && target.defersOldBlocks) {
       target.defersOldBlocks = false;
       remainingTeams.add(target);
-      context.loop.executeBulk(this::visitNextTeam);
+      loop.executeBulk(this::visitNextTeam);
     } else if (remainingBuilds.isEmpty()) {
       target.statesEpoch = accessEpoch;
       target.blocksEpoch = isInWave ? target.blocksEpoch : accessEpoch;
-      target.completionMillis = context.loop.getMonotonicMillis();
-      context.loop.executeBulk(this::visitNextTeam);
+      target.completionMillis = loop.getMonotonicMillis();
+      loop.executeBulk(this::visitNextTeam);
     } else if (getStepLimit(target) == 0) {
-      context.loop.executeBulk(this::visitNextTeam);
-    } else if (context.isUnderBulkLoad() || context.host.getLogStatus().isReplaying()) {
-      context.loop.schedule(BUSY_DELAY_MILLIS, () -> runStep(target, accessEpoch));
+      loop.executeBulk(this::visitNextTeam);
+    } else if (bulkLoad.isUnderBulkLoad() || host.getLogStatus().isReplaying()) {
+      loop.schedule(BUSY_DELAY_MILLIS, () -> runStep(target, accessEpoch));
     } else {
-      List<SharedBuild<Payload>> builds =
+      List<SharedBuild<Payload>> stepBuilds =
           Stream.generate(remainingBuilds::remove)
               .limit(Math.min(getStepLimit(target), remainingBuilds.size()))
               .toList();
-      remainingPacedBuilds -= target.isPaced() ? builds.size() : 0;
+      remainingPacedBuilds -= target.isPaced() ? stepBuilds.size() : 0;
       Futures.onComplete(
-          context.loop,
+          loop,
           Futures.callAll(
-              builds,
-              build ->
-                  context.builds.load(target.replica.store, build, EventLoop.Priority.BULK_READ)),
-          _ -> context.loop.executeBulk(() -> runStep(target, accessEpoch)),
-          _ -> context.loop.executeBulk(this::visitNextTeam));
+              stepBuilds,
+              build -> builds.load(target.replica.store, build, EventLoop.Priority.BULK_READ)),
+          _ -> loop.executeBulk(() -> runStep(target, accessEpoch)),
+          _ -> loop.executeBulk(this::visitNextTeam));
     }
   }
 }

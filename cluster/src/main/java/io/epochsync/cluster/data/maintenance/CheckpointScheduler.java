@@ -1,11 +1,17 @@
 package io.epochsync.cluster.data.maintenance;
 
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.BulkLoad;
+import io.epochsync.cluster.data.BulkWriteScheduler;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
+import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.patient.TeamSegments;
 import io.epochsync.core.store.Cache;
+import io.epochsync.core.store.StateCaches;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +37,13 @@ public final class CheckpointScheduler {
   /** About 100,000 single writes or 500,000 queued ones, which are a few seconds of replay. */
   private static final long MAX_REPLAY_COST = 48 << 20;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final RaftHost host;
+  private final DataPlaneConfig config;
+  private final PartitionTable<PartitionReplica> replicas;
+  private final StateCaches caches;
+  private final BulkLoad bulkLoad;
+  private final BulkWriteScheduler bulkWrites;
   private int runningCount;
   private boolean isSaving;
 
@@ -43,15 +55,28 @@ public final class CheckpointScheduler {
     FLUSH
   }
 
-  public CheckpointScheduler(DataContext context) {
-    this.context = context;
+  public CheckpointScheduler(
+      EventLoop loop,
+      RaftHost host,
+      DataPlaneConfig config,
+      PartitionTable<PartitionReplica> replicas,
+      StateCaches caches,
+      BulkLoad bulkLoad,
+      BulkWriteScheduler bulkWrites) {
+    this.loop = loop;
+    this.host = host;
+    this.config = config;
+    this.replicas = replicas;
+    this.caches = caches;
+    this.bulkLoad = bulkLoad;
+    this.bulkWrites = bulkWrites;
   }
 
   public void schedule() {
-    context.loop.schedule(
+    loop.schedule(
         INTERVAL_MILLIS,
         () -> {
-          context.caches.trimAll();
+          caches.trimAll();
           startCheckpoint();
           boundReplay();
           schedule();
@@ -60,22 +85,21 @@ public final class CheckpointScheduler {
 
   /** Starts at most one, because capturing a checkpoint occupies the event loop. */
   private void startCheckpoint() {
-    long budgetBytes = context.config.checkpointBytes();
+    long budgetBytes = config.checkpointBytes();
     List<PartitionStateMachine> machines = listMachines();
     long usedBytes = sumValues(machines, PartitionStateMachine::getReleasableBytes);
     // Changed pages cannot leave their cache before a flush.
-    Cache pages = context.caches.pages();
+    Cache pages = caches.pages();
     boolean lacksPages =
         pages.getUsedBytes() > pages.getBudgetBytes() * 15 / 16
             && sumValues(machines, CheckpointScheduler::getChangedPageBytes)
                 > pages.getBudgetBytes() * 2 / 3;
-    context.bulkWrites.setPaused(
+    bulkWrites.setPaused(
         usedBytes + sumValues(machines, PartitionStateMachine::getCheckpointingBytes)
                 > budgetBytes * 3 / 2
             || (lacksPages && pages.getUsedBytes() > pages.getBudgetBytes() * 5 / 4));
     // On a full disk a checkpoint blocks its thread, which long reads also need.
-    boolean isUrgent =
-        (usedBytes > budgetBytes || lacksPages) && !context.host.getLogStatus().isDiskFull();
+    boolean isUrgent = (usedBytes > budgetBytes || lacksPages) && !host.getLogStatus().isDiskFull();
     if (runningCount >= (isUrgent ? MAX_RUNNING_CHECKPOINTS : 1)) {
       return;
     }
@@ -85,7 +109,7 @@ public final class CheckpointScheduler {
     }
     long bufferedBytes = sumValues(machines, CheckpointScheduler::getBufferedBytes);
     switch (selectAction(
-        usedBytes - bufferedBytes, bufferedBytes, budgetBytes, context.isUnderBulkLoad())) {
+        usedBytes - bufferedBytes, bufferedBytes, budgetBytes, bulkLoad.isUnderBulkLoad())) {
       case CHECKPOINT ->
           findLargest(machines, CheckpointScheduler::getBufferedBytes)
               .ifPresent(this::runCheckpoint);
@@ -130,7 +154,7 @@ public final class CheckpointScheduler {
   private void runCheckpoint(PartitionStateMachine machine) {
     runningCount++;
     Futures.onComplete(
-        context.loop,
+        loop,
         machine.checkpoint(),
         _ -> {
           runningCount--;
@@ -144,11 +168,11 @@ public final class CheckpointScheduler {
    * which each sync adds a file that compaction must merge, so the first sync does the work of all.
    */
   private void boundReplay() {
-    long maxCost = Math.min(MAX_REPLAY_COST, context.config.checkpointBytes());
+    long maxCost = Math.min(MAX_REPLAY_COST, config.checkpointBytes());
     List<PartitionStateMachine> machines = listMachines();
     if (isSaving
-        || context.isUnderBulkLoad()
-        || context.host.getLogStatus().isReplaying()
+        || bulkLoad.isUnderBulkLoad()
+        || host.getLogStatus().isReplaying()
         || sumValues(machines, PartitionStateMachine::getReplayCost) < maxCost * 7 / 8) {
       return;
     }
@@ -172,7 +196,7 @@ public final class CheckpointScheduler {
   }
 
   private List<PartitionStateMachine> listMachines() {
-    return context.replicas.values().stream().map(PartitionReplica::getStateMachine).toList();
+    return replicas.values().stream().map(PartitionReplica::getStateMachine).toList();
   }
 
   /** Returns the idle machine with the largest positive {@code measure}. */

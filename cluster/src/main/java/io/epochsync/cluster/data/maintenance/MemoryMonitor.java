@@ -3,10 +3,16 @@ package io.epochsync.cluster.data.maintenance;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.MemoryPool;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.sync.SharedBuilds;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.patient.WriteView;
+import io.epochsync.core.store.StateCaches;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -16,30 +22,42 @@ import java.lang.management.ManagementFactory;
 public final class MemoryMonitor {
   private static final long INTERVAL_MILLIS = 200;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final PartitionTable<PartitionReplica> replicas;
+  private final SharedBuilds builds;
   private final MemoryPool pool;
 
-  public MemoryMonitor(DataContext context) {
-    this.context = context;
-    pool = context.config.memory();
-    pool.trackUsage(MemoryGrant.BLOCKS, context.builds::getHeapBytes);
-    pool.trackUsage(MemoryGrant.CACHE, context.caches.memory()::getUsedBytes);
-    pool.trackUsage(MemoryGrant.ROSTERS, context.caches.pages()::getUsedBytes);
+  public MemoryMonitor(
+      EventLoop loop,
+      RaftHost host,
+      DataPlaneConfig config,
+      PartitionTable<PartitionReplica> replicas,
+      SharedBuilds builds,
+      StateCaches caches,
+      PageMemory pageMemory,
+      AdmissionQueue smallExports,
+      AdmissionQueue largeExports) {
+    this.loop = loop;
+    this.replicas = replicas;
+    this.builds = builds;
+    pool = config.memory();
+    pool.trackUsage(MemoryGrant.BLOCKS, builds::getHeapBytes);
+    pool.trackUsage(MemoryGrant.CACHE, caches.memory()::getUsedBytes);
+    pool.trackUsage(MemoryGrant.ROSTERS, caches.pages()::getUsedBytes);
     pool.trackUsage(
-        MemoryGrant.INDEXES,
-        () -> (long) WriteView.HEAP_BYTES * context.caches.indexes().getItemCount());
-    pool.trackUsage(MemoryGrant.IMAGES, context.caches.images()::getUsedBytes);
+        MemoryGrant.INDEXES, () -> (long) WriteView.HEAP_BYTES * caches.indexes().getItemCount());
+    pool.trackUsage(MemoryGrant.IMAGES, caches.images()::getUsedBytes);
     pool.trackUsage(MemoryGrant.CHECKPOINTS, this::sumBufferedBytes);
 
-    pool.trackUsage(MemoryGrant.TRANSFERS, context.smallExports::getRunningWeight);
-    pool.trackUsage(MemoryGrant.TRANSFERS, context.largeExports::getRunningWeight);
-    pool.trackUsage(MemoryGrant.LOG, () -> context.host.getLogStatus().cachedBytes());
-    pool.trackUsage(MemoryGrant.PAGES, context.pageMemory::getUsedBytes);
+    pool.trackUsage(MemoryGrant.TRANSFERS, smallExports::getRunningWeight);
+    pool.trackUsage(MemoryGrant.TRANSFERS, largeExports::getRunningWeight);
+    pool.trackUsage(MemoryGrant.LOG, () -> host.getLogStatus().cachedBytes());
+    pool.trackUsage(MemoryGrant.PAGES, pageMemory::getUsedBytes);
     if (isHeapPreTouched()) {
-      context.loop.runInBackground(
+      loop.runInBackground(
           EventLoop.Priority.BULK_READ,
           () -> {
-            context.caches.memory().preTouch();
+            caches.memory().preTouch();
             return true;
           },
           _ -> {});
@@ -47,11 +65,11 @@ public final class MemoryMonitor {
   }
 
   public void schedule() {
-    context.loop.schedule(
+    loop.schedule(
         INTERVAL_MILLIS,
         () -> {
           pool.sampleUsage();
-          context.builds.setHeapBudgetBytes(
+          builds.setHeapBudgetBytes(
               Math.max(pool.getGrantedBytes(MemoryGrant.BLOCKS), pool.getSpareBytes()));
           schedule();
         });
@@ -65,7 +83,7 @@ public final class MemoryMonitor {
   }
 
   private long sumBufferedBytes() {
-    return context.replicas.values().stream()
+    return replicas.values().stream()
         .map(PartitionReplica::getStateMachine)
         .mapToLong(machine -> machine.getReleasableBytes() + machine.getCheckpointingBytes())
         .sum();

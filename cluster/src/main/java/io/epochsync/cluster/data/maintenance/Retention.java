@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.CommandDeadline;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.replica.CommandQueue;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
@@ -12,6 +12,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.export.ExportBlocks;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.team.Team;
@@ -44,19 +45,20 @@ public final class Retention {
   private Retention() {}
 
   /** Truncates the partitions that this node leads at every interval. */
-  public static void schedule(DataContext context) {
-    context.loop.schedule(
+  public static void schedule(
+      EventLoop loop, DataPlaneConfig config, PartitionTable<PartitionReplica> replicas) {
+    loop.schedule(
         INTERVAL_MILLIS,
         () -> {
-          long beforeMillis = context.loop.getWallMillis() - context.config.retentionMillis();
+          long beforeMillis = loop.getWallMillis() - config.retentionMillis();
           List<PartitionReplica> leaders =
-              context.replicas.values().stream().filter(PartitionReplica::isLeader).toList();
+              replicas.values().stream().filter(PartitionReplica::isLeader).toList();
           Futures.onComplete(
-              context.loop,
+              loop,
               Futures.callAll(
                   leaders, replica -> truncateFeeds(replica, beforeMillis, CommandDeadline.NONE)),
-              _ -> schedule(context),
-              _ -> schedule(context));
+              _ -> schedule(loop, config, replicas),
+              _ -> schedule(loop, config, replicas));
         });
   }
 

@@ -2,16 +2,21 @@ package io.epochsync.cluster.data.maintenance;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.data.BulkLoad;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.store.Cache;
 import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Limits;
 import java.util.ArrayDeque;
@@ -42,7 +47,13 @@ public final class StateWarmer {
   /** Successors' views are loaded up to this part, which leaves space for all views to grow. */
   private static final double MAX_SUCCESSOR_FRACTION = 0.75;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final RaftHost host;
+  private final ClusterView view;
+  private final PartitionTable<PartitionReplica> replicas;
+  private final PartitionRouter router;
+  private final StateCaches caches;
+  private final BulkLoad bulkLoad;
   private final Set<Integer> partitionsWithViews = new HashSet<>();
   private final Deque<Target> remainingTeams = new ArrayDeque<>();
   private final Set<Partition> statesWithDirectory = new HashSet<>();
@@ -61,19 +72,32 @@ public final class StateWarmer {
 
   private record Target(PartitionReplica replica, Partition state, Team team, Role role) {}
 
-  public StateWarmer(DataContext context) {
-    this.context = context;
+  public StateWarmer(
+      EventLoop loop,
+      RaftHost host,
+      ClusterView view,
+      PartitionTable<PartitionReplica> replicas,
+      PartitionRouter router,
+      StateCaches caches,
+      BulkLoad bulkLoad) {
+    this.loop = loop;
+    this.host = host;
+    this.view = view;
+    this.replicas = replicas;
+    this.router = router;
+    this.caches = caches;
+    this.bulkLoad = bulkLoad;
   }
 
   public void schedule() {
-    context.loop.schedule(PASS_INTERVAL_MILLIS, this::warmNextDirectory);
+    loop.schedule(PASS_INTERVAL_MILLIS, this::warmNextDirectory);
   }
 
   private void warmNextDirectory() {
     statesWithDirectory.retainAll(
-        context.replicas.values().stream().map(PartitionReplica::getState).collect(toSet()));
+        replicas.values().stream().map(PartitionReplica::getState).collect(toSet()));
     PartitionReplica replica =
-        context.replicas.values().stream()
+        replicas.values().stream()
             .filter(other -> other.isServing() && !statesWithDirectory.contains(other.getState()))
             .findFirst()
             .orElse(null);
@@ -83,7 +107,7 @@ public final class StateWarmer {
     }
     Partition state = replica.getState();
     Futures.onComplete(
-        context.loop,
+        loop,
         replica.loader.runOperation(
             EventLoop.Priority.BULK_READ,
             prefetch -> requestDirectoryPages(state, prefetch),
@@ -92,7 +116,7 @@ public final class StateWarmer {
           if (!hasNextStep) {
             statesWithDirectory.add(state);
           }
-          context.loop.executeBulk(this::warmNextDirectory);
+          loop.executeBulk(this::warmNextDirectory);
         },
         _ -> startPass());
   }
@@ -110,21 +134,21 @@ public final class StateWarmer {
             return true;
           });
     }
-    return prefetch.getRequestedBytes() > 0 && context.caches.pages().isBelow(MAX_SPARE_FRACTION);
+    return prefetch.getRequestedBytes() > 0 && caches.pages().isBelow(MAX_SPARE_FRACTION);
   }
 
   private boolean canLoadPages() {
-    return !context.hasWaitingCatchUps()
-        && !context.host.getLogStatus().isReplaying()
-        && context.caches.pages().isBelow(MAX_SPARE_FRACTION);
+    return !bulkLoad.hasWaitingCatchUps()
+        && !host.getLogStatus().isReplaying()
+        && caches.pages().isBelow(MAX_SPARE_FRACTION);
   }
 
   private void startPass() {
     Map<Target, Long> previous = visitedEpochs;
     visitedEpochs = new HashMap<>();
-    boolean hasSpareIndexBytes = context.caches.indexes().isBelow(MAX_SPARE_FRACTION);
+    boolean hasSpareIndexBytes = caches.indexes().isBelow(MAX_SPARE_FRACTION);
     List<Target> due = new ArrayList<>();
-    for (PartitionReplica replica : context.replicas.values()) {
+    for (PartitionReplica replica : replicas.values()) {
       Role role = getRole(replica);
       if (role != Role.LEADER
           && !hasSpareIndexBytes
@@ -133,7 +157,7 @@ public final class StateWarmer {
             .getState()
             .getTeams()
             .forEach(team -> team.streamLoadedAdmissions().forEach(PatientCopy::discardView));
-        hasSpareIndexBytes = context.caches.indexes().isBelow(MAX_SPARE_FRACTION);
+        hasSpareIndexBytes = caches.indexes().isBelow(MAX_SPARE_FRACTION);
       } else if (role == Role.LEADER) {
         partitionsWithViews.add(replica.partition);
       }
@@ -158,10 +182,10 @@ public final class StateWarmer {
     if (target == null || !canLoadPages()) {
       schedule();
     } else if (!target.replica.isServing(target.state) || getRole(target.replica) != target.role) {
-      context.loop.executeBulk(this::runStep);
+      loop.executeBulk(this::runStep);
     } else {
       Futures.onComplete(
-          context.loop,
+          loop,
           target.replica.loader.runOperation(
               EventLoop.Priority.BULK_READ,
               prefetch -> visitCopies(target, prefetch),
@@ -171,9 +195,9 @@ public final class StateWarmer {
             if (epoch < target.team.getAccessEpoch()) {
               remainingTeams.addFirst(target);
             }
-            context.loop.executeBulk(this::runStep);
+            loop.executeBulk(this::runStep);
           },
-          _ -> context.loop.executeBulk(this::runStep));
+          _ -> loop.executeBulk(this::runStep));
     }
   }
 
@@ -206,14 +230,14 @@ public final class StateWarmer {
     if (replica.isLeader()) {
       return Role.LEADER;
     }
-    return context.router.listNodes(replica.partition).indexOf(context.view.getLocalNode()) == 1
+    return router.listNodes(replica.partition).indexOf(view.getLocalNode()) == 1
         ? Role.SUCCESSOR
         : Role.FOLLOWER;
   }
 
   /** A full cache takes more of a leader's views by trimming the history of the others. */
   private boolean hasSpaceForViews(Role role) {
-    Cache indexes = context.caches.indexes();
+    Cache indexes = caches.indexes();
     return switch (role) {
       case LEADER ->
           indexes.isBelow(MAX_SPARE_FRACTION)

@@ -2,9 +2,11 @@ package io.epochsync.cluster.data.replica;
 
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.CommandDeadline;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -42,7 +44,10 @@ public final class AccessDriver {
 
   private static final long RETRY_DELAY_MILLIS = 50;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final DataPlaneConfig config;
+  private final PartitionRouter router;
+  private final AdmissionQueue purges;
   private final Directory directory;
   private final CommandQueue commands;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
@@ -53,14 +58,23 @@ public final class AccessDriver {
 
   private record Waiter(CompletableFuture<AccessOutcome> outcome, EventLoop.Timer timeout) {}
 
-  AccessDriver(DataContext context, Directory directory, CommandQueue commands) {
-    this.context = context;
+  AccessDriver(
+      EventLoop loop,
+      DataPlaneConfig config,
+      PartitionRouter router,
+      AdmissionQueue purges,
+      Directory directory,
+      CommandQueue commands) {
+    this.loop = loop;
+    this.config = config;
+    this.router = router;
+    this.purges = purges;
     this.directory = directory;
     this.commands = commands;
   }
 
   void scheduleFence(Directory.PendingFence fence) {
-    context.loop.execute(() -> completeFence(fence));
+    loop.execute(() -> completeFence(fence));
   }
 
   void finishRequest(long requestId, AccessOutcome outcome) {
@@ -98,8 +112,8 @@ public final class AccessDriver {
       waiter =
           new Waiter(
               new CompletableFuture<>(),
-              context.loop.schedule(
-                  context.config.requestTimeoutMillis(),
+              loop.schedule(
+                  config.requestTimeoutMillis(),
                   () ->
                       failRequest(
                           requestId,
@@ -108,7 +122,7 @@ public final class AccessDriver {
       waiters.put(requestId, waiter);
       CompletableFuture<AccessOutcome> outcome = waiter.outcome;
       Futures.onComplete(
-          context.loop,
+          loop,
           submitOperation(submit, () -> commands.commit(command, deadline), outcome),
           _ -> {},
           failure -> {
@@ -127,7 +141,7 @@ public final class AccessDriver {
       Supplier<CompletableFuture<?>> commit,
       CompletableFuture<AccessOutcome> outcome) {
     return submit.request().operation() instanceof AccessOperation.PurgePatient
-        ? context.purges.submit(
+        ? purges.submit(
             1, () -> outcome.isDone() ? outcome : commit.get().thenCompose(_ -> outcome))
         : commit.get();
   }
@@ -135,15 +149,14 @@ public final class AccessDriver {
   private void completeFence(Directory.PendingFence fence) {
     if (!isClosed && directory.isPending(fence)) {
       Futures.onComplete(
-          context.loop,
+          loop,
           Futures.callAll(
                   fence.partitions(),
                   partition ->
-                      context.router.callLeader(
-                          partition, LeaseGrantor.AWAIT_FENCE, PartitionCall.EMPTY))
+                      router.callLeader(partition, LeaseGrantor.AWAIT_FENCE, PartitionCall.EMPTY))
               .thenCompose(_ -> commands.commit(new Command.CompleteFence(fence))),
           _ -> {},
-          _ -> context.loop.schedule(RETRY_DELAY_MILLIS, () -> completeFence(fence)));
+          _ -> loop.schedule(RETRY_DELAY_MILLIS, () -> completeFence(fence)));
     }
   }
 
@@ -156,7 +169,7 @@ public final class AccessDriver {
     Waiter waiter = waiters.remove(requestId);
     if (waiter != null) {
       waiter.timeout.cancel();
-      context.loop.execute(() -> completion.accept(waiter.outcome));
+      loop.execute(() -> completion.accept(waiter.outcome));
     }
   }
 }

@@ -2,11 +2,14 @@ package io.epochsync.cluster.data.replica;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.WriteCost;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.BulkWriteScheduler;
+import io.epochsync.cluster.data.DeviceQuota;
 import io.epochsync.cluster.data.HeldWriteQuota;
+import io.epochsync.cluster.data.ShortageGuard;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -47,7 +50,11 @@ public final class CommandQueue {
   /** The creation of an empty patient, as a push requests it, weighs less. */
   private static final int MIN_IMPORT_WEIGHT = 256;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final BulkWriteScheduler bulkWrites;
+  private final DeviceQuota heldWriteQuota;
+  private final ShortageGuard shortages;
   private final PartitionReplica replica;
   private final Deque<Pending> queue = new ArrayDeque<>();
 
@@ -64,14 +71,24 @@ public final class CommandQueue {
       Reservation reservation,
       CompletableFuture<CommandResult> result) {}
 
-  CommandQueue(DataContext context, PartitionReplica replica) {
-    this.context = context;
+  CommandQueue(
+      EventLoop loop,
+      ClusterView view,
+      BulkWriteScheduler bulkWrites,
+      DeviceQuota heldWriteQuota,
+      ShortageGuard shortages,
+      PartitionReplica replica) {
+    this.loop = loop;
+    this.view = view;
+    this.bulkWrites = bulkWrites;
+    this.heldWriteQuota = heldWriteQuota;
+    this.shortages = shortages;
     this.replica = replica;
   }
 
   /** Returns a deadline that passes now. */
   public CommandDeadline readClock() {
-    return new CommandDeadline(context.view.getLocalNode(), context.loop.getWallMillis());
+    return new CommandDeadline(view.getLocalNode(), loop.getWallMillis());
   }
 
   public CompletableFuture<CommandResult> commit(Command command) {
@@ -86,7 +103,7 @@ public final class CommandQueue {
             : estimateBulkWeight(command);
     // An access change or a push that has started waits for these, so they go first.
     boolean isAwaited = command instanceof Command.StageChunk || bulkWeight < MIN_IMPORT_WEIGHT;
-    long sinceMillis = isAwaited ? Long.MIN_VALUE / 2 : context.loop.getMonotonicMillis();
+    long sinceMillis = isAwaited ? Long.MIN_VALUE / 2 : loop.getMonotonicMillis();
     return admitCommand(
         command, deadline, bulkWeight, RequestDeadline.createUnlimited(sinceMillis));
   }
@@ -99,13 +116,12 @@ public final class CommandQueue {
 
   private CompletableFuture<CommandResult> admitCommand(
       Command command, CommandDeadline deadline, long bulkWeight, RequestDeadline request) {
-    ApiException refusal =
-        addsData(command) ? context.shortages.findRefusal(replica.partition) : null;
+    ApiException refusal = addsData(command) ? shortages.findRefusal(replica.partition) : null;
     if (refusal != null) {
       return failedFuture(refusal);
     }
     return bulkWeight > 0
-        ? context.bulkWrites.submitCommand(
+        ? bulkWrites.submitCommand(
             replica.partition, bulkWeight, request, () -> enqueue(command, deadline, bulkWeight))
         : enqueue(command, deadline, 0);
   }
@@ -155,22 +171,20 @@ public final class CommandQueue {
 
   /** An access change awaits its chunks, so a single one waits only while checkpoints lag. */
   private int countBulkBytes(@Nullable ContentChunk chunk) {
-    return chunk != null && (chunk.count() > 1 || context.bulkWrites.isPaused())
-        ? chunk.countBytes()
-        : 0;
+    return chunk != null && (chunk.count() > 1 || bulkWrites.isPaused()) ? chunk.countBytes() : 0;
   }
 
   /** The command is prepared here, because a purge can overtake a command that awaits admission. */
   private CompletableFuture<CommandResult> enqueue(
       Command command, CommandDeadline deadline, long bulkWeight) {
-    Reservation reservation = new Reservation(new HeldWriteQuota(context.heldWriteQuota));
+    Reservation reservation = new Reservation(new HeldWriteQuota(heldWriteQuota));
     return replica.loader.runOperation(
         bulkWeight > 0 ? EventLoop.Priority.READ : EventLoop.Priority.URGENT,
         prefetch ->
             closure == null
                 ? replica
                     .getState()
-                    .prepareCommand(command, context.loop.getWallMillis(), reservation, prefetch)
+                    .prepareCommand(command, loop.getWallMillis(), reservation, prefetch)
                 : command,
         prepared -> enqueuePrepared(prepared, reservation, deadline, bulkWeight));
   }
@@ -201,10 +215,10 @@ public final class CommandQueue {
     long delayMillis = getBatchingMillis();
     if (delayMillis <= 0) {
       isFlushScheduled = true;
-      context.loop.executeAfterBatch(this::flushCommands);
+      loop.executeAfterBatch(this::flushCommands);
     } else if (!isTimerScheduled) {
       isTimerScheduled = true;
-      context.loop.schedule(
+      loop.schedule(
           delayMillis,
           () -> {
             isTimerScheduled = false;
@@ -229,19 +243,18 @@ public final class CommandQueue {
   private long getBatchingMillis() {
     return uncommittedCount < BATCHING_ENTRY_COUNT
         ? 0
-        : lastProposalMillis + MAX_BATCHING_MILLIS - context.loop.getMonotonicMillis();
+        : lastProposalMillis + MAX_BATCHING_MILLIS - loop.getMonotonicMillis();
   }
 
   private void proposeEntry() {
     List<byte[]> commands = new ArrayList<>();
     List<Pending> proposed = new ArrayList<>();
-    long timeMillis = context.loop.getWallMillis();
+    long timeMillis = loop.getWallMillis();
     for (long weight = 0; weight < MAX_ENTRY_WEIGHT && !queue.isEmpty(); ) {
       Pending pending = queue.remove();
-      if (pending.deadline.hasPassed(context.view.getLocalNode(), timeMillis)) {
+      if (pending.deadline.hasPassed(view.getLocalNode(), timeMillis)) {
         pending.reservation.cancelDecisions();
-        context.loop.execute(
-            () -> pending.result.completeExceptionally(CommandDeadline.createFailure()));
+        loop.execute(() -> pending.result.completeExceptionally(CommandDeadline.createFailure()));
         continue;
       }
       commands.add(pending.encoded);
@@ -251,7 +264,7 @@ public final class CommandQueue {
     if (commands.isEmpty()) {
       return;
     }
-    lastProposalMillis = context.loop.getMonotonicMillis();
+    lastProposalMillis = loop.getMonotonicMillis();
     byte[] payload = LogEntry.encode(replica.getWriteLevel(), timeMillis, commands);
     uncommittedCount++;
     CompletableFuture<Object> proposal = replica.getGroup().propose(payload);
@@ -260,7 +273,7 @@ public final class CommandQueue {
       proposed.forEach(pending -> pending.reservation.cancelDecisions());
     }
     Futures.onComplete(
-        context.loop,
+        loop,
         proposal,
         results -> {
           finishEntry();

@@ -3,10 +3,13 @@ package io.epochsync.cluster.data.replica;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.DivergenceException;
 import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.partition.Partition;
 import java.util.ArrayList;
@@ -36,7 +39,10 @@ public final class DigestChecker {
   private static final RecordCodec<Request> REQUEST_CODEC = RecordCodec.of(Request.class);
   private static final RecordCodec<Response> RESPONSE_CODEC = RecordCodec.of(Response.class);
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final PeerRpc rpc;
+  private final ClusterView view;
+  private final PartitionTable<PartitionReplica> replicas;
 
   /** By partition, the latest sample that every voter has confirmed. */
   private final Map<Integer, Sample> confirmedSamples = new HashMap<>();
@@ -77,9 +83,13 @@ public final class DigestChecker {
     }
   }
 
-  public DigestChecker(DataContext context) {
-    this.context = context;
-    context.rpc.registerHandler(
+  public DigestChecker(
+      EventLoop loop, PeerRpc rpc, ClusterView view, PartitionTable<PartitionReplica> replicas) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.view = view;
+    this.replicas = replicas;
+    rpc.registerHandler(
         RpcTypes.READ_DIGESTS,
         (_, request) ->
             completedFuture(RESPONSE_CODEC.encode(readDigests(REQUEST_CODEC.decode(request)))));
@@ -88,7 +98,7 @@ public final class DigestChecker {
   /** Samples now and compares after the interval, so that followers have reached the same index. */
   public void schedule() {
     Map<Integer, Comparison> comparisons = new TreeMap<>();
-    for (PartitionReplica replica : context.replicas.values()) {
+    for (PartitionReplica replica : replicas.values()) {
       Partition state = replica.getState();
       Sample sample = findSample(replica.partition, state.getAppliedIndex());
       if (sample != null && !sample.equals(confirmedSamples.get(replica.partition))) {
@@ -98,15 +108,15 @@ public final class DigestChecker {
                 replica,
                 state,
                 sample,
-                context.view.getVoterNodes(replica.partition),
-                new TreeMap<>(Map.of(context.view.getLocalNode(), sample.digest))));
+                view.getVoterNodes(replica.partition),
+                new TreeMap<>(Map.of(view.getLocalNode(), sample.digest))));
       }
     }
-    context.loop.schedule(
+    loop.schedule(
         INTERVAL_MILLIS,
         () ->
             Futures.continueOnLoop(
-                context.loop,
+                loop,
                 fetchDigests(comparisons),
                 responses -> {
                   for (Response response : responses) {
@@ -119,7 +129,7 @@ public final class DigestChecker {
                   comparisons.values().forEach(this::evaluateComparison);
                   schedule();
                 },
-                context.loop::halt));
+                loop::halt));
   }
 
   private CompletableFuture<List<Response>> fetchDigests(Map<Integer, Comparison> comparisons) {
@@ -129,13 +139,11 @@ public final class DigestChecker {
           node ->
               samplesByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(comparison.sample));
     }
-    samplesByNode.remove(context.view.getLocalNode());
+    samplesByNode.remove(view.getLocalNode());
     return Futures.callAll(
             samplesByNode.entrySet(),
             entry ->
-                context
-                    .rpc
-                    .callAllShards(
+                rpc.callAllShards(
                         entry.getKey(),
                         RpcTypes.READ_DIGESTS,
                         REQUEST_CODEC.encode(new Request(entry.getValue())),
@@ -148,14 +156,14 @@ public final class DigestChecker {
 
   private Response readDigests(Request request) {
     return new Response(
-        context.view.getLocalNode(),
+        view.getLocalNode(),
         request.samples.stream()
             .flatMap(sample -> Stream.ofNullable(findSample(sample.partition, sample.index)))
             .toList());
   }
 
   private @Nullable Sample findSample(int partition, long index) {
-    PartitionReplica replica = context.replicas.get(partition);
+    PartitionReplica replica = replicas.get(partition);
     Long digest = replica == null ? null : replica.getState().findDigest(index);
     return digest == null ? null : new Sample(partition, index, digest);
   }

@@ -4,8 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.data.AdmissionQueue;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -41,7 +42,11 @@ public final class HandoffSender {
   /** A recipient that has not committed a chunk in this time is stalled. */
   private static final long STALL_MILLIS = 2_000;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final PartitionRouter router;
+  private final AdmissionQueue smallExports;
+  private final AdmissionQueue largeExports;
+  private final StalledDestinations stalledDestinations;
   private final PartitionReplica replica;
   private final CommandQueue commands;
   private final OutboxShipper shipper;
@@ -51,19 +56,28 @@ public final class HandoffSender {
   private @Nullable UnavailableException closure;
 
   HandoffSender(
-      DataContext context,
+      EventLoop loop,
+      DataPlaneConfig config,
+      PartitionRouter router,
+      AdmissionQueue smallExports,
+      AdmissionQueue largeExports,
+      StalledDestinations stalledDestinations,
       PartitionReplica replica,
       CommandQueue commands,
       OutboxShipper shipper,
       LeaseGrantor leases) {
-    this.context = context;
+    this.loop = loop;
+    this.router = router;
+    this.smallExports = smallExports;
+    this.largeExports = largeExports;
+    this.stalledDestinations = stalledDestinations;
     this.replica = replica;
     this.commands = commands;
     this.shipper = shipper;
     this.leases = leases;
     chunkBytes =
         Math.clamp(
-            context.config.checkpointBytes() / CHUNKS_PER_CHECKPOINT_BUDGET,
+            config.checkpointBytes() / CHUNKS_PER_CHECKPOINT_BUDGET,
             MIN_CHUNK_BYTES,
             MAX_CHUNK_BYTES);
   }
@@ -78,7 +92,7 @@ public final class HandoffSender {
   void scheduleHandoff(Handoff handoff) {
     Job job = new Job(handoff);
     completions.put(job.id, job.completion);
-    context.loop.execute(job::runStep);
+    loop.execute(job::runStep);
   }
 
   void close(UnavailableException failure) {
@@ -115,10 +129,10 @@ public final class HandoffSender {
 
     private void continueAfter(CompletableFuture<?> step, Runnable continuation) {
       Futures.onComplete(
-          context.loop,
+          loop,
           step,
           _ -> continuation.run(),
-          _ -> context.loop.schedule(RETRY_DELAY_MILLIS, this::runStep));
+          _ -> loop.schedule(RETRY_DELAY_MILLIS, this::runStep));
     }
 
     /** A recipient that is stalled or lacks its announcement occupies no export queue. */
@@ -137,16 +151,14 @@ public final class HandoffSender {
       return shipper
           .awaitDelivery(new OutboxPosition(partition, recipient.sequence()))
           .thenCompose(
-              _ ->
-                  context.stalledDestinations.awaitRecovery(
-                      partition, () -> stageChunk(recipient, null)));
+              _ -> stalledDestinations.awaitRecovery(partition, () -> stageChunk(recipient, null)));
     }
 
     private CompletableFuture<Void> queueExport(PatientCopy.Role role, long byteCount) {
       boolean isSmall = byteCount <= MAX_SMALL_EXPORT_BYTES;
       EventLoop.Priority priority =
           isSmall ? EventLoop.Priority.URGENT : EventLoop.Priority.MAINTENANCE;
-      AdmissionQueue queue = isSmall ? context.smallExports : context.largeExports;
+      AdmissionQueue queue = isSmall ? smallExports : largeExports;
       return queue.submit(
           byteCount,
           () ->
@@ -157,8 +169,7 @@ public final class HandoffSender {
 
     private boolean hasStalledRecipient(PatientCopy.Role role) {
       return listRecipients(role).stream()
-          .anyMatch(
-              recipient -> context.stalledDestinations.contains(recipient.team().partition()));
+          .anyMatch(recipient -> stalledDestinations.contains(recipient.team().partition()));
     }
 
     private CompletableFuture<Void> exportCopy(
@@ -214,7 +225,7 @@ public final class HandoffSender {
     private CompletableFuture<CommandResult> stageChunk(
         Handoff.Recipient recipient, @Nullable ContentChunk chunk) {
       HandoffKey key = new HandoffKey(replica.partition, id, recipient.team().name());
-      return context.router.callLeader(
+      return router.callLeader(
           recipient.team().partition(),
           PartitionLeader.EXECUTE,
           new Command.StageChunk(key, chunk));
@@ -252,9 +263,9 @@ public final class HandoffSender {
         } else if (closure != null) {
           adoption.completeExceptionally(closure);
         } else {
-          stallTimer = context.loop.schedule(STALL_MILLIS, this::checkStall);
+          stallTimer = loop.schedule(STALL_MILLIS, this::checkStall);
           Futures.onComplete(
-              context.loop,
+              loop,
               stageChunk(recipient, chunks.get(index)),
               result -> sendChunk(((CommandResult.Staged) result).nextIndex()),
               this::fail);
@@ -265,7 +276,7 @@ public final class HandoffSender {
         if (queue.getQueuedWeight() > 0) {
           fail(new UnavailableException("team " + recipient.team().name() + " commits no chunk"));
         } else {
-          stallTimer = context.loop.schedule(RETRY_DELAY_MILLIS, this::checkStall);
+          stallTimer = loop.schedule(RETRY_DELAY_MILLIS, this::checkStall);
         }
       }
 
@@ -273,7 +284,7 @@ public final class HandoffSender {
         cancelStallTimer();
         if (!adoption.isDone()) {
           chunks = List.of();
-          context.stalledDestinations.addPartition(recipient.team().partition());
+          stalledDestinations.addPartition(recipient.team().partition());
           adoption.completeExceptionally(failure);
         }
       }

@@ -3,8 +3,10 @@ package io.epochsync.cluster.data.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
@@ -28,7 +30,8 @@ public final class OutboxShipper {
   private static final long TRIM_DELAY_MILLIS = 1_000;
   private static final long RETRY_DELAY_MILLIS = 50;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final PartitionRouter router;
   private final int source;
   private final CommandQueue commands;
   private final PartitionTable<Link> links = new PartitionTable<>();
@@ -56,18 +59,20 @@ public final class OutboxShipper {
     }
   }
 
-  OutboxShipper(DataContext context, int source, CommandQueue commands) {
-    this.context = context;
+  OutboxShipper(
+      EventLoop loop, ClusterView view, PartitionRouter router, int source, CommandQueue commands) {
+    this.loop = loop;
+    this.router = router;
     this.source = source;
     this.commands = commands;
-    maxUntrimmedBytes = new OutboxBudget(context.view.getPartitionCount()).getPartitionBytes() / 8;
+    maxUntrimmedBytes = new OutboxBudget(view.getPartitionCount()).getPartitionBytes() / 8;
   }
 
   void scheduleDelivery(Outbox outbox) {
     Link link = links.computeIfAbsent(outbox.getDestination(), _ -> new Link(outbox));
     if (!link.isBusy && link.deliveredSequence < outbox.getLastSequence()) {
       link.isBusy = true;
-      context.loop.executeAfterBatch(() -> deliverBatch(link));
+      loop.executeAfterBatch(() -> deliverBatch(link));
     }
   }
 
@@ -101,12 +106,12 @@ public final class OutboxShipper {
             link.deliveredSequence + 1,
             link.outbox.getFragmentsAfter(link.deliveredSequence, MAX_BATCH_BYTES));
     Futures.onComplete(
-        context.loop,
-        context.router.callLeader(link.outbox.getDestination(), PartitionLeader.EXECUTE, batch),
+        loop,
+        router.callLeader(link.outbox.getDestination(), PartitionLeader.EXECUTE, batch),
         result -> finishBatch(link, batch, ((CommandResult.Delivered) result).sequence()),
         failure -> {
           failWaiters(link, failure);
-          context.loop.schedule(RETRY_DELAY_MILLIS, () -> deliverBatch(link));
+          loop.schedule(RETRY_DELAY_MILLIS, () -> deliverBatch(link));
         });
   }
 
@@ -130,7 +135,7 @@ public final class OutboxShipper {
   private void scheduleTrim() {
     if (!isTrimScheduled && closure == null) {
       isTrimScheduled = true;
-      context.loop.schedule(
+      loop.schedule(
           TRIM_DELAY_MILLIS,
           () -> {
             isTrimScheduled = false;
@@ -148,7 +153,7 @@ public final class OutboxShipper {
             .toList();
     if (!positions.isEmpty()) {
       Futures.onComplete(
-          context.loop, commands.commit(new Command.Trim(positions)), _ -> {}, _ -> scheduleTrim());
+          loop, commands.commit(new Command.Trim(positions)), _ -> {}, _ -> scheduleTrim());
     }
   }
 

@@ -2,17 +2,26 @@ package io.epochsync.cluster.data.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.api.RequestDeadline;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.BulkWriteScheduler;
+import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.DeviceQuota;
+import io.epochsync.cluster.data.ShortageGuard;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.model.PartitionTable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -47,15 +56,44 @@ public final class PartitionLeader {
 
   private final PartitionReplica replica;
 
-  PartitionLeader(DataContext context, PartitionReplica replica) {
+  public PartitionLeader(
+      EventLoop loop,
+      PeerRpc rpc,
+      ClusterView view,
+      DataPlaneConfig config,
+      PartitionTable<PartitionReplica> replicas,
+      PartitionRouter router,
+      BulkWriteScheduler bulkWrites,
+      AdmissionQueue purges,
+      AdmissionQueue smallExports,
+      AdmissionQueue largeExports,
+      DeviceQuota heldWriteQuota,
+      ShortageGuard shortages,
+      StalledDestinations stalledDestinations,
+      PartitionReplica replica) {
     this.replica = replica;
-    commands = new CommandQueue(context, replica);
-    pushes = new RunningPushes(context.loop, this::executePush);
-    shipper = new OutboxShipper(context, replica.partition, commands);
-    leases = new LeaseGrantor(context, replica);
-    handoffs = new HandoffSender(context, replica, commands, shipper, leases);
-    sweeps = replica.partition == SweepCoordinator.PARTITION ? new SweepCoordinator(context) : null;
-    access = new AccessDriver(context, replica.getState().getDirectory(), commands);
+    commands = new CommandQueue(loop, view, bulkWrites, heldWriteQuota, shortages, replica);
+    pushes = new RunningPushes(loop, this::executePush);
+    shipper = new OutboxShipper(loop, view, router, replica.partition, commands);
+    leases = new LeaseGrantor(loop, rpc, config, replicas, replica);
+    handoffs =
+        new HandoffSender(
+            loop,
+            config,
+            router,
+            smallExports,
+            largeExports,
+            stalledDestinations,
+            replica,
+            commands,
+            shipper,
+            leases);
+    sweeps =
+        replica.partition == SweepCoordinator.PARTITION
+            ? new SweepCoordinator(loop, rpc, view, router)
+            : null;
+    access =
+        new AccessDriver(loop, config, router, purges, replica.getState().getDirectory(), commands);
     replica.getState().getOutboxes().forEach(shipper::scheduleDelivery);
     replica.getState().getOutgoingHandoffs().listHandoffs().forEach(handoffs::scheduleHandoff);
     replica.getState().getDirectory().listPendingFences().forEach(access::scheduleFence);

@@ -2,22 +2,32 @@ package io.epochsync.cluster.data.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.BulkLoad;
+import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.erasure.ShardEraser;
 import io.epochsync.cluster.data.fence.LeaseHolder;
 import io.epochsync.cluster.data.fence.SendGate;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.data.sync.SharedBuilds;
 import io.epochsync.cluster.data.sync.TeamWatchers;
 import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.cursor.PageScope;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.message.Outbox;
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionListener;
 import io.epochsync.core.patient.Handoff;
+import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.Team;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +43,11 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   public final SendGate gate;
   public final TeamWatchers watchers;
 
-  private final DataContext context;
+  private final ClusterView view;
+  private final PartitionTable<PartitionReplica> replicas;
+  private final SharedBuilds builds;
+  private final ShardEraser eraser;
+  private final Function<PartitionReplica, PartitionLeader> leaderFactory;
   private final PartitionStateMachine stateMachine;
   private @Nullable RaftGroup group;
   private @Nullable PartitionLeader leadership;
@@ -41,16 +55,36 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   private long loadCounter;
   private boolean isClosed;
 
-  public PartitionReplica(DataContext context, int partition, StoreJobs store) {
-    this.context = context;
+  public PartitionReplica(
+      EventLoop loop,
+      ClusterView view,
+      DataPlaneConfig config,
+      Hashes hashes,
+      PartitionTable<PartitionReplica> replicas,
+      PartitionRouter router,
+      SharedBuilds builds,
+      StateCaches caches,
+      BulkLoad bulkLoad,
+      ShardEraser eraser,
+      TeamWatchers.WaiterTotal shardWaiters,
+      Function<PartitionReplica, PartitionLeader> leaderFactory,
+      int partition,
+      StoreJobs store) {
+    this.view = view;
+    this.replicas = replicas;
+    this.builds = builds;
+    this.eraser = eraser;
+    this.leaderFactory = leaderFactory;
     this.partition = partition;
     this.store = store;
-    appliedIndex = new AppliedIndexWaiters(context.loop);
-    leases = new LeaseHolder(context, partition, appliedIndex);
-    gate = new SendGate(context, leases, appliedIndex);
-    watchers = new TeamWatchers(context);
-    loader = new StateLoader(context, this);
-    stateMachine = new PartitionStateMachine(context, this, store);
+    appliedIndex = new AppliedIndexWaiters(loop);
+    leases = new LeaseHolder(loop, view, config, router, partition, appliedIndex);
+    gate = new SendGate(loop, config, leases, appliedIndex);
+    watchers = new TeamWatchers(loop, shardWaiters);
+    loader = new StateLoader(loop, caches, this);
+    stateMachine =
+        new PartitionStateMachine(
+            loop, view, config, hashes, builds, caches, bulkLoad, eraser, this, store);
   }
 
   @Override
@@ -61,8 +95,8 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   @Override
   public void start(RaftGroup raftGroup) {
     group = raftGroup;
-    context.replicas.put(partition, this);
-    context.eraser.invalidatePartition(partition);
+    replicas.put(partition, this);
+    eraser.invalidatePartition(partition);
     setLeader(raftGroup.isLeader());
   }
 
@@ -79,12 +113,12 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   @Override
   public CompletableFuture<Void> close() {
     isClosed = true;
-    context.eraser.invalidatePartition(partition);
+    eraser.invalidatePartition(partition);
     setLeader(false);
     // The replica answers fences until its gate is empty.
     return CompletableFuture.allOf(store.close(), interruptReads())
         .thenRun(stateMachine::releaseCaches)
-        .thenRun(() -> context.replicas.remove(partition, this));
+        .thenRun(() -> replicas.remove(partition, this));
   }
 
   @Override
@@ -156,7 +190,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
 
   /** Returns the level for new entries. An earlier leader can have had a newer cluster view. */
   public int getWriteLevel() {
-    return Math.max(context.view.getFeatureLevel(), getState().getHighestFeatureLevel());
+    return Math.max(view.getFeatureLevel(), getState().getHighestFeatureLevel());
   }
 
   public int getLeaderNode() {
@@ -199,7 +233,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
       getState().discardPendingDecisions();
     }
     if (isLeader && group != null && !isClosed) {
-      leadership = new PartitionLeader(context, this);
+      leadership = leaderFactory.apply(this);
     }
   }
 
@@ -207,6 +241,6 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   CompletableFuture<Void> interruptReads() {
     watchers.wakeAll();
     return CompletableFuture.allOf(gate.abortAll(), store.awaitRunningJobs())
-        .thenRun(() -> context.builds.discardPartition(partition));
+        .thenRun(() -> builds.discardPartition(partition));
   }
 }

@@ -3,7 +3,11 @@ package io.epochsync.cluster.data.replica;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.data.BulkLoad;
+import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.erasure.ShardEraser;
+import io.epochsync.cluster.data.sync.SharedBuilds;
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -12,11 +16,13 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.partition.PartitionHeader;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.team.BuildCache;
 import java.util.List;
@@ -35,7 +41,14 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   /** The bytes of a payload or of buffered changes whose replay has the cost 1. */
   private static final int BYTES_PER_COST = 4;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final DataPlaneConfig config;
+  private final Hashes hashes;
+  private final SharedBuilds builds;
+  private final StateCaches caches;
+  private final BulkLoad bulkLoad;
+  private final ShardEraser eraser;
   private final PartitionReplica replica;
   private final StoreJobs store;
   private @Nullable Partition state;
@@ -59,8 +72,25 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   private byte @Nullable [] decodedPayload;
   private @Nullable LogEntry decodedEntry;
 
-  PartitionStateMachine(DataContext context, PartitionReplica replica, StoreJobs store) {
-    this.context = context;
+  PartitionStateMachine(
+      EventLoop loop,
+      ClusterView view,
+      DataPlaneConfig config,
+      Hashes hashes,
+      SharedBuilds builds,
+      StateCaches caches,
+      BulkLoad bulkLoad,
+      ShardEraser eraser,
+      PartitionReplica replica,
+      StoreJobs store) {
+    this.loop = loop;
+    this.view = view;
+    this.config = config;
+    this.hashes = hashes;
+    this.builds = builds;
+    this.caches = caches;
+    this.bulkLoad = bulkLoad;
+    this.eraser = eraser;
     this.replica = replica;
     this.store = store;
   }
@@ -95,17 +125,14 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
   /** Replaces the state with the content of the store. */
   public CompletableFuture<Void> loadState() {
-    PartitionConfig config =
+    PartitionConfig partitionConfig =
         new PartitionConfig(
-            replica.partition,
-            context.view.getPartitionCount(),
-            context.hashes,
-            context.config.contentSizes());
-    BuildCache cache = context.builds.createView(replica);
+            replica.partition, view.getPartitionCount(), hashes, config.contentSizes());
+    BuildCache cache = builds.createView(replica);
     return store
         .runJob(
             EventLoop.Priority.MAINTENANCE,
-            rows -> Partition.load(config, rows, context.caches, cache, replica))
+            rows -> Partition.load(partitionConfig, rows, caches, cache, replica))
         .thenAccept(
             loaded -> {
               releaseCaches();
@@ -203,7 +230,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     decodedPayload = null;
     decodedEntry = null;
     entryPrefetch.releaseItems();
-    context.caches.trimAll();
+    caches.trimAll();
     replica.appliedIndex.advance(index);
     return results;
   }
@@ -216,16 +243,14 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
         || replica.appliedIndex.hasWaiters()) {
       return ApplyUrgency.READ;
     }
-    return context.hasWaitingCatchUps() ? ApplyUrgency.POSTPONED : ApplyUrgency.BATCHED;
+    return bulkLoad.hasWaitingCatchUps() ? ApplyUrgency.POSTPONED : ApplyUrgency.BATCHED;
   }
 
   @Override
   public byte[] createLeaderEntry() {
-    Command start = new Command.StartTerm(context.loop.getRandom().nextLong(Long.MAX_VALUE));
+    Command start = new Command.StartTerm(loop.getRandom().nextLong(Long.MAX_VALUE));
     return LogEntry.encode(
-        replica.getWriteLevel(),
-        context.loop.getWallMillis(),
-        List.of(Command.CODEC.encode(start)));
+        replica.getWriteLevel(), loop.getWallMillis(), List.of(Command.CODEC.encode(start)));
   }
 
   @Override
@@ -258,7 +283,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   @Override
   public SnapshotSink receiveSnapshot() {
     openSinkCount++;
-    context.eraser.invalidatePartition(replica.partition);
+    eraser.invalidatePartition(replica.partition);
     return new Sink();
   }
 
@@ -286,12 +311,12 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
         lastOperation.handle((_, _) -> true).thenCompose(_ -> operation.get());
     lastOperation = result;
     Futures.onComplete(
-        context.loop,
+        loop,
         result,
         _ -> {},
         failure -> {
           if (!(failure instanceof UnavailableException)) {
-            context.loop.halt(failure);
+            loop.halt(failure);
           }
         });
     return result;
@@ -363,7 +388,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
     @Override
     public void close() {
-      Futures.onComplete(context.loop, lastRead, _ -> export.close(), _ -> export.close());
+      Futures.onComplete(loop, lastRead, _ -> export.close(), _ -> export.close());
     }
   }
 
@@ -398,7 +423,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     @Override
     public void abort() {
       Futures.onComplete(
-          context.loop,
+          loop,
           rows.thenCompose(target -> store.runTask(_ -> target.abort())),
           _ -> openSinkCount--,
           _ -> {});

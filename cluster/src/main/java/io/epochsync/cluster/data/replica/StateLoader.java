@@ -1,6 +1,5 @@
 package io.epochsync.cluster.data.replica;
 
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
@@ -8,6 +7,7 @@ import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.store.Cache;
 import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.store.StateCaches;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +23,8 @@ public final class StateLoader {
   private static final int MAX_JOB_LOADS = 16;
   private static final long MAX_JOB_BYTES = 1 << 20;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final StateCaches caches;
   private final PartitionReplica replica;
   private final Map<LoadKey, CompletableFuture<Void>> runningLoads = new HashMap<>();
 
@@ -33,8 +34,9 @@ public final class StateLoader {
   /** An urgent operation does not wait for a background job that loads the same item. */
   private record LoadKey(Object item, EventLoop.Priority priority) {}
 
-  StateLoader(DataContext context, PartitionReplica replica) {
-    this.context = context;
+  StateLoader(EventLoop loop, StateCaches caches, PartitionReplica replica) {
+    this.loop = loop;
+    this.caches = caches;
     this.replica = replica;
   }
 
@@ -115,7 +117,7 @@ public final class StateLoader {
       CompletableFuture<T> result) {
     // A long job must not occupy one of the few threads that short ones need.
     Futures.onComplete(
-        context.loop,
+        loop,
         runLoads(priority, EventLoop.Priority.MAINTENANCE, prefetch)
             .thenApply(_ -> Optional.ofNullable(attempt.apply(prefetch))),
         value -> {
@@ -138,7 +140,7 @@ public final class StateLoader {
             : replica.store.runJob(
                 priority, store -> loads.stream().map(load -> load.job().apply(store)).toList());
     Futures.onComplete(
-        context.loop,
+        loop,
         job,
         installations -> {
           for (int index = 0; index < keys.size(); index++) {
@@ -146,7 +148,7 @@ public final class StateLoader {
             finishLoad(keys.get(index)).forEach(prefetch -> prefetch.retainItem(item));
           }
           completion.complete(null);
-          context.caches.trimAll();
+          caches.trimAll();
         },
         failure -> {
           keys.forEach(this::finishLoad);

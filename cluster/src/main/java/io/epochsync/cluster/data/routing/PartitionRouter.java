@@ -11,6 +11,7 @@ import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.protocol.ApiException;
@@ -33,6 +34,7 @@ public final class PartitionRouter {
   private static final long MAX_RETRY_DELAY_MILLIS = 80;
   private static final Status[] STATUSES = Status.values();
 
+  private final Shard shard;
   private final EventLoop loop;
   private final PeerRpc rpc;
   private final ClusterView view;
@@ -48,12 +50,13 @@ public final class PartitionRouter {
   }
 
   public PartitionRouter(
-      EventLoop loop,
+      Shard shard,
       PeerRpc rpc,
       ClusterView view,
       DataPlaneConfig config,
       PartitionTable<PartitionReplica> replicas) {
-    this.loop = loop;
+    this.shard = shard;
+    loop = shard.getLoop();
     this.rpc = rpc;
     this.view = view;
     this.config = config;
@@ -125,6 +128,32 @@ public final class PartitionRouter {
     int leader = guessLeader(partition);
     List<Integer> nodes = view.getReplicaNodes(partition);
     return nodes.contains(leader) ? Lists.union(List.of(leader), nodes) : nodes;
+  }
+
+  /** Returns the base URLs of the replicas of {@code partition}, leader first. */
+  public List<String> getReplicaUrls(int partition) {
+    return listNodes(partition).stream().map(view::getClientUrl).toList();
+  }
+
+  /**
+   * Returns the replica of {@code partition}, which this shard must own, or throws the redirection
+   * to other nodes.
+   */
+  public PartitionReplica getReadableReplica(int partition) {
+    if (!shard.ownsGroup(partition)) {
+      throw new IllegalStateException(
+          "shard " + shard.getIndex() + " does not own partition " + partition);
+    }
+    PartitionReplica replica = replicas.get(partition);
+    if (replica != null && replica.isServing()) {
+      return replica;
+    }
+    List<String> others =
+        Lists.subtract(getReplicaUrls(partition), List.of(view.getClientUrl(view.getLocalNode())));
+    throw new ApiException(
+        others.isEmpty() ? ErrorCode.UNAVAILABLE : ErrorCode.WRONG_NODE,
+        "node " + view.getLocalNode() + " does not serve partition " + partition,
+        others);
   }
 
   /**

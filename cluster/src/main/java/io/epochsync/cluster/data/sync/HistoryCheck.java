@@ -3,13 +3,15 @@ package io.epochsync.cluster.data.sync;
 import static io.epochsync.protocol.Mutation.Recovery.UNKNOWN_RESTORE;
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.control.state.HistoryRecord;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.CursorCodec;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Timeline;
 import io.epochsync.protocol.Mutation;
@@ -42,7 +44,10 @@ final class HistoryCheck {
   private static final MutationResult UNAVAILABLE =
       MutationResult.refused(MutationResult.Reason.UNAVAILABLE);
 
-  private final DataContext context;
+  private final ClusterView view;
+  private final CursorCodec cursors;
+  private final PartitionTable<PartitionReplica> replicas;
+  private final PartitionRouter router;
   private final Caller caller;
   private final PushPlan plan;
 
@@ -60,8 +65,17 @@ final class HistoryCheck {
   private record Divergence(TeamRef team, Timeline.TeamPosition position) {}
 
   /** Decodes the cursors of {@code plan}. Any thread may call it. */
-  HistoryCheck(DataContext context, Caller caller, PushPlan plan) {
-    this.context = context;
+  HistoryCheck(
+      ClusterView view,
+      CursorCodec cursors,
+      PartitionTable<PartitionReplica> replicas,
+      PartitionRouter router,
+      Caller caller,
+      PushPlan plan) {
+    this.view = view;
+    this.cursors = cursors;
+    this.replicas = replicas;
+    this.router = router;
     this.caller = caller;
     this.plan = plan;
     for (Mutation mutation : plan.mutations) {
@@ -105,28 +119,22 @@ final class HistoryCheck {
   /** Returns whether {@code history} is confirmed, or is lost in a logical restore. */
   private boolean decideLocally(History history, Cursor cursor) {
     HistoryRecord.Restore restore =
-        context
-            .view
-            .getHistory()
-            .findNextRestore(Objects.requireNonNullElse(cursor.historyId(), 0L));
+        view.getHistory().findNextRestore(Objects.requireNonNullElse(cursor.historyId(), 0L));
     if (restore != null && restore.isLogical()) {
       // The first history of every cluster has the ID 0, so only the HMAC says whose it is.
-      boolean isIssued =
-          context.cursors.decode(history.cursor(), history.team(), caller.user()) != null;
+      boolean isIssued = cursors.decode(history.cursor(), history.team(), caller.user()) != null;
       restoreIds.put(history, isIssued ? restore.id() : UNKNOWN_RESTORE);
       return true;
     }
     // A replica that lacks the position can be merely behind.
-    TeamRef team = context.view.findCachedTeam(history.team());
-    PartitionReplica replica = team == null ? null : context.replicas.get(team.partition());
+    TeamRef team = view.findCachedTeam(history.team());
+    PartitionReplica replica = team == null ? null : replicas.get(team.partition());
     return replica != null && replica.getState().hasInHistory(cursor.timeline());
   }
 
   /** {@code histories} are of one team. They stay unconfirmed if the call fails. */
   private CompletableFuture<Boolean> askLeader(List<History> histories) {
-    return context
-        .view
-        .resolveTeam(histories.getFirst().team())
+    return view.resolveTeam(histories.getFirst().team())
         .thenCompose(
             team -> {
               if (team.isPresent()) {
@@ -142,8 +150,7 @@ final class HistoryCheck {
   private CompletableFuture<Void> readDivergences(TeamRef team, List<History> histories) {
     List<Cursor> cursors =
         histories.stream().map(history -> requireNonNull(unconfirmed.get(history))).toList();
-    return context
-        .router
+    return router
         .callLeader(
             team.partition(),
             RestoreQueries.FIND_DIVERGENCES,
@@ -180,8 +187,7 @@ final class HistoryCheck {
     List<String> patients = List.copyOf(group.getValue());
     var query =
         new RestoreQueries.VersionQuery(divergence.team.name(), divergence.position, patients);
-    return context
-        .router
+    return router
         .callLeader(divergence.team.partition(), RestoreQueries.FIND_RESTORED_VERSIONS, query)
         .thenAccept(
             answer -> {

@@ -3,12 +3,13 @@ package io.epochsync.cluster.data.sync;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.cursor.Cursor;
+import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
@@ -65,7 +66,8 @@ public final class LateNoteCheck {
    * @param mutations supplies the undecided mutations of the patient
    */
   static @Nullable CompletableFuture<WriteRoute> checkRoute(
-      DataContext context,
+      CursorCodec cursors,
+      PartitionRouter router,
       Author author,
       UserEntry user,
       WriteRoute route,
@@ -75,13 +77,12 @@ public final class LateNoteCheck {
       return null;
     }
     for (TeamRef team : user.teams()) {
-      PartitionReplica leader = context.router.findLocalLeader(team.partition());
+      PartitionReplica leader = router.findLocalLeader(team.partition());
       List<Mutation> queued =
           leader == null || acceptsLateNotes(leader.getState(), team) ? mutations.get() : List.of();
-      List<Note> notes = listNotes(context, author, team, queued);
+      List<Note> notes = listNotes(cursors, author, team, queued);
       if (!notes.isEmpty()) {
-        return context
-            .router
+        return router
             .callLeader(
                 team.partition(),
                 CHECK,
@@ -100,14 +101,14 @@ public final class LateNoteCheck {
   }
 
   private static List<Note> listNotes(
-      DataContext context, Author author, TeamRef team, List<Mutation> mutations) {
+      CursorCodec cursors, Author author, TeamRef team, List<Mutation> mutations) {
     List<Note> notes = new ArrayList<>(0);
     for (Mutation mutation : mutations) {
       Mutation.History history = mutation.history();
       if (history != null
           && history.team().equals(team.name())
           && WriteRules.hasOnlyCreations(mutation)) {
-        Cursor cursor = context.cursors.decode(history.cursor(), team.name(), author.user());
+        Cursor cursor = cursors.decode(history.cursor(), team.name(), author.user());
         if (cursor != null && author.device().equals(cursor.device())) {
           notes.add(new Note(mutation.key(), cursor));
         }

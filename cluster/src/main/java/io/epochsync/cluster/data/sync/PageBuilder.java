@@ -3,7 +3,6 @@ package io.epochsync.cluster.data.sync;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.PageFrame;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a {@link PagePlan} into frames, from the cache or through background jobs. */
 final class PageBuilder {
-  private final DataContext context;
+  private final SharedBuilds builds;
   private final PartitionReplica replica;
   private final PagePlan plan;
 
@@ -37,8 +36,8 @@ final class PageBuilder {
   /** A page without its last frame. */
   record BuiltPage(PagePlan plan, List<PageFrame> frames, Cursor cursor) {}
 
-  PageBuilder(DataContext context, PartitionReplica replica, PagePlan plan) {
-    this.context = context;
+  PageBuilder(SharedBuilds builds, PartitionReplica replica, PagePlan plan) {
+    this.builds = builds;
     this.replica = replica;
     this.plan = plan;
   }
@@ -72,14 +71,14 @@ final class PageBuilder {
                 part ->
                     part instanceof PagePlan.SharedFrame shared
                         && shared.payload().getRetention() != SharedBuild.Retention.SHORT
-                        && context.builds.findCurrent(shared.payload()) == null);
+                        && builds.findCurrent(shared.payload()) == null);
   }
 
   /** Returns the page, or empty if some of its data was deleted meanwhile. */
   CompletableFuture<Optional<BuiltPage>> build() {
     EventLoop.Priority priority =
         plan.isResync() ? EventLoop.Priority.BULK_READ : EventLoop.Priority.READ;
-    SharedBuilds.Batch<Payload> batch = context.builds.new Batch<>(replica.store, priority);
+    SharedBuilds.Batch<Payload> batch = builds.new Batch<>(replica.store, priority);
     CompletableFuture<Optional<BuiltPage>> page =
         Futures.callAll(
                 plan.parts().subList(cachedFrames.size(), plan.parts().size()),
@@ -119,7 +118,7 @@ final class PageBuilder {
       case PagePlan.Notices notices -> PageFrame.of(FrameCodec.encodeNotices(notices.events()));
       case PagePlan.Rows rows -> PageFrame.of(rows.createFrame());
       case PagePlan.SharedFrame shared -> {
-        SharedBuild.Stamped<Payload> payload = context.builds.findCurrent(shared.payload());
+        SharedBuild.Stamped<Payload> payload = builds.findCurrent(shared.payload());
         yield payload == null ? null : createFrame(shared, payload);
       }
     };
@@ -136,22 +135,21 @@ final class PageBuilder {
             && shared.payload().getRetention() != SharedBuild.Retention.SHORT;
     CompletableFuture<Optional<SharedBuild.Stamped<Payload>>> payload =
         isWholeBlock
-            ? context.builds.load(replica.store, shared.payload(), priority)
+            ? builds.load(replica.store, shared.payload(), priority)
             : batch.load(shared.payload());
     return payload.thenApply(built -> built.map(value -> createFrame(shared, value)));
   }
 
   private CompletableFuture<Optional<PagePlan.StateChunk.Result>> cutChunk(
       PagePlan.StateChunk chunk, EventLoop.Priority priority) {
-    return context
-        .builds
+    return builds
         .load(replica.store, chunk.image(), priority)
         .thenCompose(image -> replica.store.runJob(priority, _ -> image.map(chunk::cut)))
         .thenApply(
             cut -> {
               // An image that lacks a page would fail every later attempt too.
               if (cut.isEmpty()) {
-                context.builds.discardBuild(chunk.image());
+                builds.discardBuild(chunk.image());
               }
               return cut;
             });

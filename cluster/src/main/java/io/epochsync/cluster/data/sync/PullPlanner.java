@@ -2,12 +2,13 @@ package io.epochsync.cluster.data.sync;
 
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.AdmissionQueue;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.PageMemory;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.cursor.PagePlan;
 import io.epochsync.core.cursor.PagePlanner;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.SizeEstimator;
 import io.epochsync.core.team.Team;
@@ -21,18 +22,34 @@ final class PullPlanner {
   private static final long SMALL_BUILD_ADVANTAGE_MILLIS = 5_000;
   private static final int MAX_STREAM_PAGE_BYTES = 512 << 10;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final Hashes hashes;
+  private final PageMemory pageMemory;
+  private final AdmissionQueue changePages;
+  private final AdmissionQueue resyncPages;
   private final Partition state;
   private final Pull pull;
   private final Author reader;
   private final long startMillis;
 
-  PullPlanner(DataContext context, Partition state, Pull pull, Author reader) {
-    this.context = context;
+  PullPlanner(
+      EventLoop loop,
+      Hashes hashes,
+      PageMemory pageMemory,
+      AdmissionQueue changePages,
+      AdmissionQueue resyncPages,
+      Partition state,
+      Pull pull,
+      Author reader) {
+    this.loop = loop;
+    this.hashes = hashes;
+    this.pageMemory = pageMemory;
+    this.changePages = changePages;
+    this.resyncPages = resyncPages;
     this.state = state;
     this.pull = pull;
     this.reader = reader;
-    startMillis = context.loop.getMonotonicMillis();
+    startMillis = loop.getMonotonicMillis();
   }
 
   /** A tablet applies only whole pages, so removals get a page that waits for no data. */
@@ -65,11 +82,11 @@ final class PullPlanner {
   }
 
   boolean isMemoryAvailable(PagePlan plan) {
-    return !plan.scope().hasRecordData() || context.pageMemory.isAvailable(estimateMemory(plan));
+    return !plan.scope().hasRecordData() || pageMemory.isAvailable(estimateMemory(plan));
   }
 
   AdmissionQueue selectQueue(PagePlan plan) {
-    return plan.isResync() ? context.resyncPages : context.changePages;
+    return plan.isResync() ? resyncPages : changePages;
   }
 
   /**
@@ -79,14 +96,14 @@ final class PullPlanner {
    * that lacks only the feed's tail overtakes pages that need whole blocks.
    */
   long selectQueueTime(PagePlan plan, PageBuilder builder, StartPosition position) {
-    long nowMillis = context.loop.getMonotonicMillis();
+    long nowMillis = loop.getMonotonicMillis();
     if (plan.isResync() && !isScanning(position)) {
       return nowMillis - 2 * RESYNC_GROUPING_MILLIS;
     }
     if (plan.isResync()) {
       return startMillis
           - Math.floorMod(
-              startMillis - context.hashes.hashText(pull.request().team()), RESYNC_GROUPING_MILLIS);
+              startMillis - hashes.hashText(pull.request().team()), RESYNC_GROUPING_MILLIS);
     }
     return builder.lacksOnlySlices() ? nowMillis - SMALL_BUILD_ADVANTAGE_MILLIS : nowMillis;
   }
@@ -116,7 +133,7 @@ final class PullPlanner {
   private PagePlanner createPlanner(Team team) {
     int maxBytes = pull.request().maxBytes();
     int targetBytes =
-        context.pageMemory.getTargetPageBytes(pull.isStream() ? MAX_STREAM_PAGE_BYTES : maxBytes);
+        pageMemory.getTargetPageBytes(pull.isStream() ? MAX_STREAM_PAGE_BYTES : maxBytes);
     return new PagePlanner(
         state,
         team,

@@ -3,11 +3,12 @@ package io.epochsync.cluster.data.sync;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.AdmissionQueue;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
@@ -16,9 +17,11 @@ import io.epochsync.consensus.log.Entry;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
+import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.cursor.PagePlan;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.DeviceSync;
@@ -47,7 +50,12 @@ final class PullSession implements GatedTransmission.Sender {
 
   final PartitionReplica replica;
   final ReaderBalancer.ReaderKey readerKey;
-  private final DataContext context;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final CursorCodec cursors;
+  private final SharedBuilds builds;
+  private final PageMemory pageMemory;
+  private final DeviceConfirmations devices;
   private final ReaderBalancer balancer;
   private final PullPlanner planner;
   private final StreamKeepalive keepalive;
@@ -91,12 +99,25 @@ final class PullSession implements GatedTransmission.Sender {
   private record SentPage(Cursor cursor, boolean hasMore, boolean isLast) {}
 
   PullSession(
-      DataContext context,
+      EventLoop loop,
+      ClusterView view,
+      Hashes hashes,
+      CursorCodec cursors,
+      SharedBuilds builds,
+      PageMemory pageMemory,
+      AdmissionQueue changePages,
+      AdmissionQueue resyncPages,
+      DeviceConfirmations devices,
       ReaderBalancer balancer,
       PartitionReplica replica,
       Pull pull,
       StartPosition position) {
-    this.context = context;
+    this.loop = loop;
+    this.view = view;
+    this.cursors = cursors;
+    this.builds = builds;
+    this.pageMemory = pageMemory;
+    this.devices = devices;
     this.replica = replica;
     this.pull = pull;
     this.position = position;
@@ -107,14 +128,15 @@ final class PullSession implements GatedTransmission.Sender {
             ? cursor.device()
             : reader.device();
     teamName = pull.request().team();
-    history = context.view.getHistory();
+    history = view.getHistory();
     this.balancer = balancer;
     readerKey = new ReaderBalancer.ReaderKey(teamName, reader.user(), reader.device());
     backlogEntry = balancer.backlog.new Entry(this);
     isFollowing = pull.request().follow() && pull.isStream();
-    planner = new PullPlanner(context, state, pull, reader);
-    keepalive = new StreamKeepalive(context, pull, this::createKeepalivePage);
-    quietUntilMillis = context.loop.getMonotonicMillis() + pull.request().waitSeconds() * 1000L;
+    planner =
+        new PullPlanner(loop, hashes, pageMemory, changePages, resyncPages, state, pull, reader);
+    keepalive = new StreamKeepalive(loop, pull, this::createKeepalivePage);
+    quietUntilMillis = loop.getMonotonicMillis() + pull.request().waitSeconds() * 1000L;
   }
 
   /** Records the pull and sends its first page, once the replica is current. */
@@ -125,7 +147,7 @@ final class PullSession implements GatedTransmission.Sender {
       return;
     }
     Futures.onComplete(
-        context.loop,
+        loop,
         replica.leases.acquire(),
         _ -> {
           // Without a token, the device is only a claim.
@@ -136,9 +158,9 @@ final class PullSession implements GatedTransmission.Sender {
                     pull.request().store(),
                     pull.caller().client(),
                     pull.request().isErasurePending());
-            context.devices.recordPull(replica, teamName, sender, position);
+            devices.recordPull(replica, teamName, sender, position);
           }
-          context.loop.executeBulk(waiter);
+          loop.executeBulk(waiter);
         },
         pull::fail);
   }
@@ -177,14 +199,14 @@ final class PullSession implements GatedTransmission.Sender {
 
   /** Continues when the replica has everything that is committed now, and a lease. */
   private void synchronize() {
-    Futures.onComplete(context.loop, replica.leases.acquire(), _ -> advance(), pull::fail);
+    Futures.onComplete(loop, replica.leases.acquire(), _ -> advance(), pull::fail);
   }
 
   @Override
   public void onWritten() {
     SentPage page = requireNonNull(sentPage);
     position = new StartPosition.At(page.cursor);
-    long nowMillis = context.loop.getMonotonicMillis();
+    long nowMillis = loop.getMonotonicMillis();
     keepalive.recordPage();
     backlogEntry.recordPage(
         page.isLast || !page.hasMore
@@ -192,7 +214,7 @@ final class PullSession implements GatedTransmission.Sender {
             : PullPlanner.countUnsentEvents(requireNonNull(state.findTeam(teamName)), position));
     quietUntilMillis = nowMillis + (page.hasMore ? 0 : HEARTBEAT_MILLIS);
     if (!page.isLast) {
-      context.loop.executeBulk(waiter);
+      loop.executeBulk(waiter);
     } else if (quietTimer != null) {
       quietTimer.cancel();
     }
@@ -217,7 +239,7 @@ final class PullSession implements GatedTransmission.Sender {
     if (plan == null) {
       startKeepalive();
       Futures.onComplete(
-          context.loop,
+          loop,
           replica.loader.runQuery(
               _ ->
                   team.findDenial(reader) != null
@@ -230,7 +252,7 @@ final class PullSession implements GatedTransmission.Sender {
       pull.refuseExpiredToken();
       return;
     }
-    if (plan.isEmpty() && context.loop.getMonotonicMillis() < quietUntilMillis) {
+    if (plan.isEmpty() && loop.getMonotonicMillis() < quietUntilMillis) {
       position = new StartPosition.At(plan.cursor());
       awaitEvents();
       return;
@@ -238,12 +260,12 @@ final class PullSession implements GatedTransmission.Sender {
     if (!plan.isResync() && !hasExpired) {
       backlogEntry.setUnsentEventCount(PullPlanner.countUnsentEvents(team, position));
     }
-    PageBuilder builder = new PageBuilder(context, replica, plan);
+    PageBuilder builder = new PageBuilder(builds, replica, plan);
     if (!planner.isMemoryAvailable(plan)) {
       startKeepalive();
       Futures.onComplete(
-          context.loop,
-          context.pageMemory.reserve(planner.estimateMemory(plan)),
+          loop,
+          pageMemory.reserve(planner.estimateMemory(plan)),
           reservation -> {
             memory = reservation;
             enqueueBuild(team, plan, builder);
@@ -289,7 +311,7 @@ final class PullSession implements GatedTransmission.Sender {
       return endPage(List.of(), ((StartPosition.At) position).cursor(), true);
     }
     position = new StartPosition.At(removals.cursor());
-    PageBuilder.BuiltPage page = new PageBuilder(context, replica, removals).buildFromCache();
+    PageBuilder.BuiltPage page = new PageBuilder(builds, replica, removals).buildFromCache();
     return endPage(requireNonNull(page).frames(), removals.cursor(), true);
   }
 
@@ -298,7 +320,7 @@ final class PullSession implements GatedTransmission.Sender {
         frames,
         PageFrame.of(
             FrameCodec.encodePageEnd(
-                context.cursors.encode(
+                cursors.encode(
                     cursor.withIssuer(history.getId(), authenticatedDevice),
                     teamName,
                     reader.user()),
@@ -318,10 +340,7 @@ final class PullSession implements GatedTransmission.Sender {
 
   private void sendWhenBuilt(CompletableFuture<Optional<PageBuilder.BuiltPage>> build) {
     Futures.onComplete(
-        context.loop,
-        build,
-        page -> page.ifPresentOrElse(this::sendPage, this::advance),
-        this::failPage);
+        loop, build, page -> page.ifPresentOrElse(this::sendPage, this::advance), this::failPage);
   }
 
   private void failPage(Throwable failure) {
@@ -334,7 +353,7 @@ final class PullSession implements GatedTransmission.Sender {
 
   private void reserveMemory(PagePlan plan, PageBuilder builder) {
     releaseMemory();
-    memory = context.pageMemory.reserveNow(planner.estimateMemory(plan));
+    memory = pageMemory.reserveNow(planner.estimateMemory(plan));
     builder.pinPayloads(memory);
   }
 
@@ -350,7 +369,7 @@ final class PullSession implements GatedTransmission.Sender {
     if (!pull.channel().isOpen()) {
       return null;
     }
-    if (history.isClosed() || !history.equals(context.view.getHistory())) {
+    if (history.isClosed() || !history.equals(view.getHistory())) {
       pull.fail(HistoryRecord.createClosedError());
       return null;
     }
@@ -364,7 +383,7 @@ final class PullSession implements GatedTransmission.Sender {
     Event.RemoveReason denial =
         team == null ? Event.RemoveReason.MEMBERSHIP_REVOKED : team.findDenial(reader);
     if (denial != null) {
-      pull.deny(context, denial, position);
+      pull.deny(loop, denial, position);
       return null;
     }
     if (!isDeviceAuthenticated(requireNonNull(team))) {
@@ -374,7 +393,7 @@ final class PullSession implements GatedTransmission.Sender {
               "a pull without a token needs a cursor that names device " + reader.device()));
       return null;
     }
-    hasExpired |= pull.hasExpired(context);
+    hasExpired |= pull.hasExpired(loop);
     return team;
   }
 
@@ -400,7 +419,7 @@ final class PullSession implements GatedTransmission.Sender {
     if (plan == null || (memory == null && !planner.isMemoryAvailable(plan))) {
       return completedFuture(Optional.empty());
     }
-    PageBuilder builder = new PageBuilder(context, replica, plan);
+    PageBuilder builder = new PageBuilder(builds, replica, plan);
     reserveMemory(plan, builder);
     return builder.build();
   }
@@ -418,13 +437,12 @@ final class PullSession implements GatedTransmission.Sender {
     replica.addLoad(frames.size());
     if (!plan.scope().hasRecordData()) {
       releaseMemory();
-      new GatedTransmission(context, response, null, pull.channel(), this).start();
+      new GatedTransmission(loop, response, null, pull.channel(), this).start();
     } else if (!replica.isServing(state)) {
       advance();
     } else if (!replica.gate.isOpen()) {
       // The page is kept, because a second build can outlast the next lease as well.
-      Futures.onComplete(
-          context.loop, replica.leases.acquire(), _ -> sendPage(page), this::failPage);
+      Futures.onComplete(loop, replica.leases.acquire(), _ -> sendPage(page), this::failPage);
     } else if (replica.gate.trySend(
         response, plan.scope(), requireNonNull(memory), pull.channel(), this)) {
       memory = null;
@@ -438,10 +456,10 @@ final class PullSession implements GatedTransmission.Sender {
     if (quietTimer == null) {
       long delayMillis =
           Math.min(
-              quietUntilMillis - context.loop.getMonotonicMillis(),
-              pull.caller().expiresAtMillis() - context.loop.getWallMillis());
+              quietUntilMillis - loop.getMonotonicMillis(),
+              pull.caller().expiresAtMillis() - loop.getWallMillis());
       quietTimer =
-          context.loop.schedule(
+          loop.schedule(
               Math.clamp(delayMillis, 0, HEARTBEAT_MILLIS),
               () -> {
                 quietTimer = null;

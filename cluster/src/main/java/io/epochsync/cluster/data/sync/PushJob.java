@@ -2,23 +2,32 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.WriteCost;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.DeviceQuota;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.Directories;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.data.routing.PushRouter;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
@@ -54,7 +63,16 @@ final class PushJob {
   private static final int MAX_COMMAND_WEIGHT = 128 << 10;
   private static final long MAX_REROUTE_DELAY_MILLIS = 100;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final DataPlaneConfig config;
+  private final CursorCodec cursors;
+  private final PartitionTable<PartitionReplica> replicas;
+  private final PartitionRouter router;
+  private final PushRouter pushRouter;
+  private final Directories directories;
+  private final AdmissionQueue pushedPatients;
+  private final DeviceQuota createdPatientQuota;
   private final Caller caller;
   private final Author author;
   private final List<Mutation> mutations;
@@ -108,8 +126,30 @@ final class PushJob {
     }
   }
 
-  PushJob(DataContext context, Caller caller, PushPlan plan, RequestDeadline deadline) {
-    this.context = context;
+  PushJob(
+      EventLoop loop,
+      ClusterView view,
+      DataPlaneConfig config,
+      CursorCodec cursors,
+      PartitionTable<PartitionReplica> replicas,
+      PartitionRouter router,
+      PushRouter pushRouter,
+      Directories directories,
+      AdmissionQueue pushedPatients,
+      DeviceQuota createdPatientQuota,
+      Caller caller,
+      PushPlan plan,
+      RequestDeadline deadline) {
+    this.loop = loop;
+    this.view = view;
+    this.config = config;
+    this.cursors = cursors;
+    this.replicas = replicas;
+    this.router = router;
+    this.pushRouter = pushRouter;
+    this.directories = directories;
+    this.pushedPatients = pushedPatients;
+    this.createdPatientQuota = createdPatientQuota;
     this.caller = caller;
     author = new Author(caller.user(), caller.device());
     this.plan = plan;
@@ -172,7 +212,7 @@ final class PushJob {
   /** Returns null unless this node leads {@code team} and has its roster in memory. */
   private @Nullable PatientCopy @Nullable [] findLocalCopies(
       TeamRef team, List<PatientQueue> queues) {
-    PartitionReplica leader = context.router.findLocalLeader(team.partition());
+    PartitionReplica leader = router.findLocalLeader(team.partition());
     Team state = leader == null ? null : leader.getState().findTeam(team.name());
     if (leader == null || state == null) {
       return null;
@@ -186,7 +226,7 @@ final class PushJob {
   private @Nullable TeamRef guessTeam(Mutation mutation) {
     String hint = mutation.team();
     if (hint != null) {
-      return context.view.findCachedTeam(hint);
+      return view.findCachedTeam(hint);
     }
     PatientEntry entry = findLocalEntry(mutation.patient());
     return entry == null || entry.isPurged() ? null : entry.assignment().home();
@@ -194,7 +234,7 @@ final class PushJob {
 
   /** Returns the cached entry in this node's replica of the directory, which can be outdated. */
   private @Nullable PatientEntry findLocalEntry(String patient) {
-    PartitionReplica replica = context.replicas.get(context.directories.getPartition(patient));
+    PartitionReplica replica = replicas.get(directories.getPartition(patient));
     return replica == null
         ? null
         : replica
@@ -267,7 +307,7 @@ final class PushJob {
     Command.Push push = new Command.Push(route.team().name(), author, route.authority(), batch);
     continueWith(
         sent,
-        context.pushRouter.executePush(
+        pushRouter.executePush(
             route.team().partition(),
             push,
             cost.isBulk() ? cost.getEquivalentBytes() : 0,
@@ -315,9 +355,8 @@ final class PushJob {
   }
 
   private void reroute(List<PatientQueue> queues) {
-    long nowMillis = context.loop.getMonotonicMillis();
-    rerouteEndMillis =
-        Math.min(rerouteEndMillis, nowMillis + context.config.requestTimeoutMillis());
+    long nowMillis = loop.getMonotonicMillis();
+    rerouteEndMillis = Math.min(rerouteEndMillis, nowMillis + config.requestTimeoutMillis());
     if (nowMillis >= rerouteEndMillis || deadline.hasPassed(nowMillis)) {
       answerWithRetry(queues);
       return;
@@ -326,7 +365,7 @@ final class PushJob {
     queues.forEach(queue -> queue.rerouteCount++);
     // The user is read second: the home holds a write only while the patient's assignment is the
     // one that was read first, so there was an instant at which the user had none of its teams.
-    context.loop.schedule(
+    loop.schedule(
         delayMillis,
         () ->
             continueWith(
@@ -337,7 +376,7 @@ final class PushJob {
                         queues,
                         caller.isAdministrator()
                             ? completedFuture(UserEntry.EMPTY)
-                            : context.directories.readUser(caller.user()),
+                            : directories.readUser(caller.user()),
                         user ->
                             dispatch(
                                 queues.stream()
@@ -360,8 +399,7 @@ final class PushJob {
         entries.put(queue.patient, entry);
       }
     }
-    return context
-        .directories
+    return directories
         .readPatients(otherPatients)
         .thenApply(
             current -> {
@@ -387,7 +425,7 @@ final class PushJob {
     List<PatientQueue> queues = List.of(queue);
     continueWith(
         queues,
-        Futures.callAll(teams.keySet(), context.view::resolveTeam),
+        Futures.callAll(teams.keySet(), view::resolveTeam),
         found -> {
           for (TeamRef team : found.stream().flatMap(Optional::stream).toList()) {
             AccessOperation admission =
@@ -408,20 +446,17 @@ final class PushJob {
 
   private void admitPatient(PatientQueue queue, AccessOperation admission) {
     List<PatientQueue> queues = List.of(queue);
-    if (!context.createdPatientQuota.tryAcquire(author, 1)) {
+    if (!createdPatientQuota.tryAcquire(author, 1)) {
       refuseRemaining(queue, MutationResult.Reason.CREATED_PATIENT_QUOTA);
       dispatch(queues);
       return;
     }
     Supplier<CompletableFuture<AccessOutcome>> call =
-        () ->
-            context.directories.runOperation(
-                Target.ofPatient(queue.patient), caller.user(), admission);
+        () -> directories.runOperation(Target.ofPatient(queue.patient), caller.user(), admission);
     CompletableFuture<AccessOutcome> outcome =
-        plan.isBulk ? context.pushedPatients.submit(1, deadline, call) : call.get();
+        plan.isBulk ? pushedPatients.submit(1, deadline, call) : call.get();
     // Otherwise the retries during an outage would use up the quota.
-    Futures.onComplete(
-        context.loop, outcome, _ -> {}, _ -> context.createdPatientQuota.release(author, 1));
+    Futures.onComplete(loop, outcome, _ -> {}, _ -> createdPatientQuota.release(author, 1));
     continueWith(queues, outcome, _ -> dispatch(queues));
   }
 
@@ -444,7 +479,7 @@ final class PushJob {
   /** Returns false if the queue continues by itself, after asking a team about late notes. */
   private boolean followCheckedRoute(PatientQueue queue, WriteRoute route, UserEntry user) {
     CompletableFuture<WriteRoute> check =
-        LateNoteCheck.checkRoute(context, author, user, route, () -> listMutations(queue));
+        LateNoteCheck.checkRoute(cursors, router, author, user, route, () -> listMutations(queue));
     if (check == null) {
       followRoute(queue, route);
       return true;
@@ -479,7 +514,7 @@ final class PushJob {
   private <T> void continueWith(
       List<PatientQueue> queues, CompletableFuture<T> step, Consumer<T> continuation) {
     Futures.onComplete(
-        context.loop,
+        loop,
         step,
         continuation,
         failure -> {

@@ -1,7 +1,9 @@
 package io.epochsync.cluster.data.sync;
 
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.BulkWriteScheduler;
 import io.epochsync.cluster.data.DrainRate;
+import io.epochsync.consensus.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +29,9 @@ final class ReaderBacklog {
 
   private static final int MEAN_PULL_COUNT = 64;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final BulkWriteScheduler bulkWrites;
+  private final AdmissionQueue changePages;
   private final List<Entry> entries = new ArrayList<>();
   private final DrainRate drainRate = new DrainRate(RATE_TIME_CONSTANT_MILLIS);
   private long eventCount;
@@ -73,7 +77,7 @@ final class ReaderBacklog {
       }
       if (count > 0 && !isListed) {
         if (entries.isEmpty()) {
-          drainRate.restart(context.loop.getMonotonicMillis());
+          drainRate.restart(loop.getMonotonicMillis());
         }
         isListed = true;
         entries.add(this);
@@ -83,15 +87,17 @@ final class ReaderBacklog {
     /** Records a written page, after which {@code remainingCount} events are unsent. */
     void recordPage(long remainingCount) {
       if (remainingCount < unsentEventCount) {
-        drainRate.recordStart(context.loop.getMonotonicMillis(), unsentEventCount - remainingCount);
+        drainRate.recordStart(loop.getMonotonicMillis(), unsentEventCount - remainingCount);
         setUnsentEventCount(remainingCount);
       }
     }
   }
 
-  ReaderBacklog(DataContext context) {
-    this.context = context;
-    context.loop.schedule(CLEANUP_INTERVAL_MILLIS, this::dropEndedEntries);
+  ReaderBacklog(EventLoop loop, BulkWriteScheduler bulkWrites, AdmissionQueue changePages) {
+    this.loop = loop;
+    this.bulkWrites = bulkWrites;
+    this.changePages = changePages;
+    loop.schedule(CLEANUP_INTERVAL_MILLIS, this::dropEndedEntries);
   }
 
   /** Returns the entries in the order of their arrival. Some can have no unsent events. */
@@ -101,8 +107,8 @@ final class ReaderBacklog {
 
   /** A session gets no call when its connection closes during a transmission. */
   private void dropEndedEntries() {
-    context.loop.schedule(CLEANUP_INTERVAL_MILLIS, this::dropEndedEntries);
-    arrivals.values().removeIf(arrival -> arrival.expiryMillis < context.loop.getMonotonicMillis());
+    loop.schedule(CLEANUP_INTERVAL_MILLIS, this::dropEndedEntries);
+    arrivals.values().removeIf(arrival -> arrival.expiryMillis < loop.getMonotonicMillis());
     entries.removeIf(
         entry -> {
           if (entry.unsentEventCount > 0 && !entry.session.isOpen()) {
@@ -116,7 +122,7 @@ final class ReaderBacklog {
   void expectArrival(int partition, long count) {
     arrivals.merge(
         partition,
-        new Arrival(count, context.loop.getMonotonicMillis() + ARRIVAL_TIMEOUT_MILLIS),
+        new Arrival(count, loop.getMonotonicMillis() + ARRIVAL_TIMEOUT_MILLIS),
         (earlier, later) -> new Arrival(earlier.eventCount + count, later.expiryMillis));
   }
 
@@ -126,23 +132,23 @@ final class ReaderBacklog {
 
   /** Returns whether readers wait for this node, so that the measured rate is its capacity. */
   boolean isContended() {
-    return context.changePages.isBusy() || longPullCount >= MIN_CONTENDING_READERS;
+    return changePages.isBusy() || longPullCount >= MIN_CONTENDING_READERS;
   }
 
   /** Includes the pull that follows each waiting bulk push. */
   long estimateEventCount() {
-    return eventCount + (long) (context.bulkWrites.getUnparsedPushCount() * meanLongPullEvents);
+    return eventCount + (long) (bulkWrites.getUnparsedPushCount() * meanLongPullEvents);
   }
 
   /** Returns the recent rate, which is at least 1. */
   long estimateEventsPerSecond() {
-    return Math.max(1, drainRate.estimateWeightPerSecond(context.loop.getMonotonicMillis()));
+    return Math.max(1, drainRate.estimateWeightPerSecond(loop.getMonotonicMillis()));
   }
 
   /** Returns when the backlog will end, if {@code extraEventCount} events are added to it. */
   long estimateDrainMillis(long extraEventCount, long eventsPerSecond) {
     return Math.max(
-        context.bulkWrites.getDrainMillis(),
+        bulkWrites.getDrainMillis(),
         (estimateEventCount() + extraEventCount) * 1_000 / eventsPerSecond);
   }
 }

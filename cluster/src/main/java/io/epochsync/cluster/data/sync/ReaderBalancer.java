@@ -2,9 +2,14 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.BulkWriteScheduler;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -29,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * follower is served when it returns, and none moves in a loop. A follower that turns out to be
  * slow takes the role of the leader here, and moves its readers again. Owned by the event loop.
  */
-final class ReaderBalancer {
+public final class ReaderBalancer {
   private static final long INTERVAL_MILLIS = 200;
 
   /** The leader keeps this much work, because a moved reader would not finish sooner. */
@@ -44,13 +49,17 @@ final class ReaderBalancer {
   private static final long GRANT_LIFETIME_MILLIS = 5_000;
 
   final ReaderBacklog backlog;
-  private final DataContext context;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final SharedBuilds builds;
   private final ReaderOffers offers;
   private final SequencedMap<ReaderKey, Move> movesByReader = new LinkedHashMap<>();
   private final Set<ReaderKey> returningReaders = new HashSet<>();
   private final Map<String, Integer> followersByTeam = new HashMap<>();
   private final Map<Integer, Integer> partitionsByFollower = new HashMap<>();
   private final Set<Integer> decidingFollowers = new HashSet<>();
+
+  private long movedReaderCount;
 
   /** Identifies the successive pulls of one team by one device. */
   record ReaderKey(String team, String user, String device) {}
@@ -68,11 +77,25 @@ final class ReaderBalancer {
   private record TeamReaders(
       String team, Affinity affinity, long eventCount, List<ReaderBacklog.Entry> entries) {}
 
-  ReaderBalancer(DataContext context) {
-    this.context = context;
-    backlog = new ReaderBacklog(context);
-    offers = new ReaderOffers(context, backlog);
-    context.loop.schedule(INTERVAL_MILLIS, this::offerReaders);
+  public ReaderBalancer(
+      EventLoop loop,
+      PeerRpc rpc,
+      ClusterView view,
+      PartitionTable<PartitionReplica> replicas,
+      SharedBuilds builds,
+      BulkWriteScheduler bulkWrites,
+      AdmissionQueue changePages) {
+    this.loop = loop;
+    this.view = view;
+    this.builds = builds;
+    backlog = new ReaderBacklog(loop, bulkWrites, changePages);
+    offers = new ReaderOffers(rpc, replicas, backlog);
+    loop.schedule(INTERVAL_MILLIS, this::offerReaders);
+  }
+
+  /** Returns the readers that this shard has redirected to a follower since it started. */
+  public long getMovedReaderCount() {
+    return movedReaderCount;
   }
 
   /**
@@ -82,10 +105,10 @@ final class ReaderBalancer {
   @Nullable ApiException commitMove(ReaderKey reader, Move move, boolean hasResponseStarted) {
     ApiException redirection = createRedirection(move);
     if (redirection == null
-        || context.loop.getMonotonicMillis() - move.grantMillis > GRANT_LIFETIME_MILLIS) {
+        || loop.getMonotonicMillis() - move.grantMillis > GRANT_LIFETIME_MILLIS) {
       return null;
     }
-    context.movedReaderCount++;
+    movedReaderCount++;
     movesByReader.putLast(reader, move);
     if (hasResponseStarted) {
       returningReaders.add(reader);
@@ -101,18 +124,18 @@ final class ReaderBalancer {
   }
 
   private @Nullable ApiException createRedirection(Move move) {
-    if (!context.view.getNodes().contains(move.follower)) {
+    if (!view.getNodes().contains(move.follower)) {
       return null;
     }
-    int localNode = context.view.getLocalNode();
+    int localNode = view.getLocalNode();
     return new ApiException(
         ErrorCode.WRONG_NODE,
         "node " + move.follower + " has a shorter backlog of pulls than node " + localNode,
-        List.of(context.view.getClientUrl(move.follower), context.view.getClientUrl(localNode)));
+        List.of(view.getClientUrl(move.follower), view.getClientUrl(localNode)));
   }
 
   private void offerReaders() {
-    context.loop.schedule(INTERVAL_MILLIS, this::offerReaders);
+    loop.schedule(INTERVAL_MILLIS, this::offerReaders);
     dropOldMoves();
     long excessEventCount = estimateExcessEventCount();
     if (excessEventCount <= 0) {
@@ -127,12 +150,12 @@ final class ReaderBalancer {
     }
     long eventsPerSecond = backlog.estimateEventsPerSecond();
     long drainMillis = backlog.estimateDrainMillis(0, eventsPerSecond);
-    for (int follower : context.view.getNodes()) {
-      if (follower != context.view.getLocalNode() && !decidingFollowers.contains(follower)) {
+    for (int follower : view.getNodes()) {
+      if (follower != view.getLocalNode() && !decidingFollowers.contains(follower)) {
         // A follower applies a partition's postponed entries for its first offer, so it keeps it.
         Integer previousPartition = partitionsByFollower.get(follower);
         eventCountsByPartition.entrySet().stream()
-            .filter(entry -> context.view.getVoterNodes(entry.getKey()).contains(follower))
+            .filter(entry -> view.getVoterNodes(entry.getKey()).contains(follower))
             .max(
                 Comparator.comparing(
                         (Map.Entry<Integer, Long> entry) ->
@@ -152,7 +175,7 @@ final class ReaderBalancer {
   }
 
   private void dropOldMoves() {
-    long expiryMillis = context.loop.getMonotonicMillis() - MOVE_RETENTION_MILLIS;
+    long expiryMillis = loop.getMonotonicMillis() - MOVE_RETENTION_MILLIS;
     while (!movesByReader.isEmpty()
         && movesByReader.firstEntry().getValue().grantMillis < expiryMillis) {
       returningReaders.remove(movesByReader.pollFirstEntry().getKey());
@@ -178,7 +201,7 @@ final class ReaderBalancer {
   private void sendOffer(int follower, ReaderOffers.Offer offer) {
     decidingFollowers.add(follower);
     Futures.onComplete(
-        context.loop,
+        loop,
         offers.sendOffer(follower, offer),
         eventCount -> {
           decidingFollowers.remove(follower);
@@ -210,7 +233,7 @@ final class ReaderBalancer {
         }
         movedCount++;
         remainingCount -= entry.getUnsentEventCount();
-        entry.session.startMove(new Move(follower, context.loop.getMonotonicMillis()));
+        entry.session.startMove(new Move(follower, loop.getMonotonicMillis()));
       }
     }
   }
@@ -252,7 +275,7 @@ final class ReaderBalancer {
     return team != null
             && team.getFeed().listSealedBlocks().stream()
                 .limit(1)
-                .anyMatch(block -> context.builds.findCurrent(block) != null)
+                .anyMatch(block -> builds.findCurrent(block) != null)
         ? Affinity.BUILT_BY_LEADER
         : Affinity.UNBUILT;
   }

@@ -3,8 +3,9 @@ package io.epochsync.cluster.data.sync;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.RecordCodec;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,7 +25,8 @@ final class ReaderOffers {
   private static final RecordCodec<Offer> OFFER_CODEC = RecordCodec.of(Offer.class);
   private static final RecordCodec<Grant> GRANT_CODEC = RecordCodec.of(Grant.class);
 
-  private final DataContext context;
+  private final PeerRpc rpc;
+  private final PartitionTable<PartitionReplica> replicas;
   private final ReaderBacklog backlog;
 
   /** {@code drainMillis} and {@code eventsPerSecond} describe the offering node. */
@@ -32,19 +34,18 @@ final class ReaderOffers {
 
   private record Grant(long eventCount) {}
 
-  ReaderOffers(DataContext context, ReaderBacklog backlog) {
-    this.context = context;
+  ReaderOffers(PeerRpc rpc, PartitionTable<PartitionReplica> replicas, ReaderBacklog backlog) {
+    this.rpc = rpc;
+    this.replicas = replicas;
     this.backlog = backlog;
-    context.rpc.registerHandler(
+    rpc.registerHandler(
         RpcTypes.OFFER_READERS,
         (_, bytes) -> decideOffer(OFFER_CODEC.decode(bytes)).thenApply(GRANT_CODEC::encode));
   }
 
   /** Returns the number of events that {@code follower} accepts, once it has a lease. */
   CompletableFuture<Long> sendOffer(int follower, Offer offer) {
-    return context
-        .rpc
-        .call(
+    return rpc.call(
             follower,
             offer.partition,
             RpcTypes.OFFER_READERS,
@@ -66,7 +67,7 @@ final class ReaderOffers {
         Math.min(
             Math.min(offer.eventCount, spareMillis * eventsPerSecond / 1_000),
             Math.ceilDiv(MAX_ARRIVING_MILLIS * eventsPerSecond, 1_000) - arrivingEventCount);
-    PartitionReplica replica = context.replicas.get(offer.partition);
+    PartitionReplica replica = replicas.get(offer.partition);
     if (eventCount <= 0 || replica == null || !replica.isServing()) {
       return completedFuture(new Grant(0));
     }

@@ -2,6 +2,7 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
@@ -9,8 +10,18 @@ import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.control.state.HistoryRecord;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.BulkWriteScheduler;
+import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.DeviceQuota;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.Directories;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.data.routing.PushRouter;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.cursor.CursorCodec;
+import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.protocol.ApiException;
@@ -31,24 +42,56 @@ public final class ShardSyncService implements SyncService {
   /** Less than the 20 s after which a client repeats an unanswered request. */
   private static final long PUSH_TIMEOUT_MILLIS = 19_000;
 
-  private final DataContext context;
-  private final ReaderBalancer balancer;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final DataPlaneConfig config;
+  private final CursorCodec cursors;
+  private final PartitionTable<PartitionReplica> replicas;
+  private final PartitionRouter router;
+  private final PushRouter pushRouter;
+  private final Directories directories;
+  private final BulkWriteScheduler bulkWrites;
+  private final AdmissionQueue pushedPatients;
+  private final DeviceQuota createdPatientQuota;
+  private final PullStarter pullStarter;
+
   private long pendingPushBytes;
 
-  public ShardSyncService(DataContext context) {
-    this.context = context;
-    balancer = new ReaderBalancer(context);
-    context.config.memory().trackUsage(MemoryGrant.PUSHES, () -> pendingPushBytes);
+  public ShardSyncService(
+      EventLoop loop,
+      ClusterView view,
+      DataPlaneConfig config,
+      CursorCodec cursors,
+      PartitionTable<PartitionReplica> replicas,
+      PartitionRouter router,
+      PushRouter pushRouter,
+      Directories directories,
+      BulkWriteScheduler bulkWrites,
+      AdmissionQueue pushedPatients,
+      DeviceQuota createdPatientQuota,
+      PullStarter pullStarter) {
+    this.loop = loop;
+    this.view = view;
+    this.config = config;
+    this.cursors = cursors;
+    this.replicas = replicas;
+    this.router = router;
+    this.pushRouter = pushRouter;
+    this.directories = directories;
+    this.bulkWrites = bulkWrites;
+    this.pushedPatients = pushedPatients;
+    this.createdPatientQuota = createdPatientQuota;
+    this.pullStarter = pullStarter;
+    config.memory().trackUsage(MemoryGrant.PUSHES, () -> pendingPushBytes);
   }
 
   @Override
   public CompletableFuture<List<TeamRoute>> listTeams(Caller caller) {
     return ApiCalls.runOnLoop(
-        context.loop,
+        loop,
         () -> {
           requireOpenCluster(caller);
-          return context
-              .directories
+          return directories
               .readUser(caller.user())
               .thenApply(
                   user ->
@@ -59,14 +102,14 @@ public final class ShardSyncService implements SyncService {
                               .map(
                                   team ->
                                       new TeamRoute(
-                                          team.name(), context.getReplicaUrls(team.partition())))
+                                          team.name(), router.getReplicaUrls(team.partition())))
                               .toList());
         });
   }
 
   @Override
   public RequestDeadline createPushDeadline(BooleanSupplier isAbandoned) {
-    long nowMillis = context.loop.getMonotonicMillis();
+    long nowMillis = loop.getMonotonicMillis();
     return new RequestDeadline(nowMillis, nowMillis + PUSH_TIMEOUT_MILLIS, isAbandoned);
   }
 
@@ -74,9 +117,9 @@ public final class ShardSyncService implements SyncService {
   public CompletableFuture<List<MutationResult>> push(
       Caller caller, List<Mutation> mutations, RequestDeadline deadline) {
     PushPlan plan = new PushPlan(mutations);
-    HistoryCheck histories = new HistoryCheck(context, caller, plan);
+    HistoryCheck histories = new HistoryCheck(view, cursors, replicas, router, caller, plan);
     return ApiCalls.runOnLoop(
-        context.loop,
+        loop,
         () -> {
           requireOpenCluster(caller);
           ApiException refusal = findMemoryRefusal(plan.isBulk);
@@ -85,13 +128,29 @@ public final class ShardSyncService implements SyncService {
           }
           pendingPushBytes += plan.memoryBytes;
           return histories
-              .checkAndPush(checked -> new PushJob(context, caller, checked, deadline).run())
+              .checkAndPush(
+                  checked ->
+                      new PushJob(
+                              loop,
+                              view,
+                              config,
+                              cursors,
+                              replicas,
+                              router,
+                              pushRouter,
+                              directories,
+                              pushedPatients,
+                              createdPatientQuota,
+                              caller,
+                              checked,
+                              deadline)
+                          .run())
               .whenComplete(
                   (_, _) -> {
                     pendingPushBytes -= plan.memoryBytes;
                     if (!plan.isBulk) {
-                      context.bulkWrites.recordLivePush(
-                          context.loop.getMonotonicMillis() - deadline.arrivalMillis());
+                      bulkWrites.recordLivePush(
+                          loop.getMonotonicMillis() - deadline.arrivalMillis());
                     }
                   });
         });
@@ -101,10 +160,10 @@ public final class ShardSyncService implements SyncService {
   public CompletableFuture<List<WriteStatus>> readWriteStatuses(
       Caller caller, List<WriteQuery> writes) {
     return ApiCalls.runOnLoop(
-        context.loop,
+        loop,
         () -> {
           requireOpenCluster(caller);
-          return new StatusJob(context, caller, writes).run();
+          return new StatusJob(loop, config, directories, caller, writes).run();
         });
   }
 
@@ -115,8 +174,7 @@ public final class ShardSyncService implements SyncService {
       RequestDeadline deadline,
       Supplier<CompletableFuture<T>> parse) {
     return ApiCalls.runOnLoop(
-        context.loop,
-        () -> context.bulkWrites.submitParse(bodyBytes, deadline, () -> startParse(parse)));
+        loop, () -> bulkWrites.submitParse(bodyBytes, deadline, () -> startParse(parse)));
   }
 
   private <T> CompletableFuture<T> startParse(Supplier<CompletableFuture<T>> parse) {
@@ -125,20 +183,20 @@ public final class ShardSyncService implements SyncService {
       return failedFuture(refusal);
     }
     CompletableFuture<T> result = new CompletableFuture<>();
-    Futures.continueOnLoop(
-        context.loop, parse.get(), result::complete, result::completeExceptionally);
+    Futures.continueOnLoop(loop, parse.get(), result::complete, result::completeExceptionally);
     return result;
   }
 
   private void requireOpenCluster(Caller caller) {
-    if (!caller.isAdministrator() && context.view.getHistory().isClosed()) {
+    if (!caller.isAdministrator() && view.getHistory().isClosed()) {
       throw HistoryRecord.createClosedError();
     }
   }
 
   /** Live writes are still accepted when bulk pushes have used their budget. */
   private @Nullable ApiException findMemoryRefusal(boolean isBulk) {
-    return pendingPushBytes > context.getGrantedBytes(MemoryGrant.PUSHES) * (isBulk ? 4 : 5) / 5
+    return pendingPushBytes
+            > config.memory().getGrantedBytes(MemoryGrant.PUSHES) * (isBulk ? 4 : 5) / 5
         ? new ApiException(
             ErrorCode.OVERLOADED,
             "the node has " + pendingPushBytes + " bytes of unanswered pushes")
@@ -148,7 +206,6 @@ public final class ShardSyncService implements SyncService {
   @Override
   public void pull(
       Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel) {
-    context.loop.execute(
-        () -> new Pull(caller, request, encoding, channel).start(context, balancer));
+    loop.execute(() -> pullStarter.startPull(new Pull(caller, request, encoding, channel)));
   }
 }

@@ -3,8 +3,9 @@ package io.epochsync.cluster.data.sync;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.SyncService.WriteQuery;
-import io.epochsync.cluster.data.DataContext;
+import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -54,7 +55,8 @@ public final class StatusJob {
       new WriteStatus(MutationResult.refused(MutationResult.Reason.UNAVAILABLE), List.of());
   private static final Answer MOVING = new Answer(List.of());
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final Directories directories;
   private final Caller caller;
   private final List<WriteQuery> writes;
   private final Map<String, List<Integer>> indexesByPatient = new LinkedHashMap<>();
@@ -66,12 +68,18 @@ public final class StatusJob {
   /** {@code statuses} is empty if the home is moving. */
   record Answer(List<WriteStatus> statuses) {}
 
-  StatusJob(DataContext context, Caller caller, List<WriteQuery> writes) {
-    this.context = context;
+  StatusJob(
+      EventLoop loop,
+      DataPlaneConfig config,
+      Directories directories,
+      Caller caller,
+      List<WriteQuery> writes) {
+    this.loop = loop;
+    this.directories = directories;
     this.caller = caller;
     this.writes = writes;
     statuses = new ArrayList<>(Collections.nCopies(writes.size(), RETRY));
-    deadlineMillis = context.loop.getMonotonicMillis() + context.config.requestTimeoutMillis();
+    deadlineMillis = loop.getMonotonicMillis() + config.requestTimeoutMillis();
     for (int index = 0; index < writes.size(); index++) {
       indexesByPatient
           .computeIfAbsent(writes.get(index).patient(), _ -> new ArrayList<>())
@@ -80,10 +88,9 @@ public final class StatusJob {
   }
 
   CompletableFuture<List<WriteStatus>> run() {
-    return context
-        .directories
+    return directories
         .readPatients(List.copyOf(indexesByPatient.keySet()))
-        .thenCombine(context.directories.readUser(caller.user()), this::answerOrGroupPatients)
+        .thenCombine(directories.readUser(caller.user()), this::answerOrGroupPatients)
         .thenCompose(groups -> Futures.callAll(groups, this::readSequentially))
         .thenApply(_ -> statuses);
   }
@@ -118,13 +125,12 @@ public final class StatusJob {
 
   /** After a failure or the deadline, the patient's statuses remain {@link #RETRY}. */
   private CompletableFuture<Void> readPatient(String patient) {
-    if (context.loop.getMonotonicMillis() >= deadlineMillis) {
+    if (loop.getMonotonicMillis() >= deadlineMillis) {
       return CompletableFuture.allOf();
     }
     List<Integer> indexes = Objects.requireNonNull(indexesByPatient.get(patient));
     List<WriteQuery> queried = indexes.stream().map(writes::get).toList();
-    return context
-        .directories
+    return directories
         .callHomeLeader(
             patient,
             READ,

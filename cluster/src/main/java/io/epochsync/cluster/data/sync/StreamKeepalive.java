@@ -2,7 +2,6 @@ package io.epochsync.cluster.data.sync;
 
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.PageFrame;
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.consensus.runtime.EventLoop;
 import java.util.List;
@@ -20,7 +19,7 @@ final class StreamKeepalive implements GatedTransmission.Sender {
   /** A page that follows a long silence is normally built within this time. */
   private static final long MIN_DELAY_MILLIS = 2_000;
 
-  private final DataContext context;
+  private final EventLoop loop;
   private final Pull pull;
   private final Supplier<@Nullable List<PageFrame>> pageSupplier;
   private EventLoop.@Nullable Timer timer;
@@ -30,12 +29,11 @@ final class StreamKeepalive implements GatedTransmission.Sender {
   private @Nullable Runnable continuation;
 
   /** {@code pageSupplier} returns the frames of a keepalive, or null if the pull has ended. */
-  StreamKeepalive(
-      DataContext context, Pull pull, Supplier<@Nullable List<PageFrame>> pageSupplier) {
+  StreamKeepalive(EventLoop loop, Pull pull, Supplier<@Nullable List<PageFrame>> pageSupplier) {
     this.pageSupplier = pageSupplier;
-    this.context = context;
+    this.loop = loop;
     this.pull = pull;
-    lastPageMillis = context.loop.getMonotonicMillis();
+    lastPageMillis = loop.getMonotonicMillis();
   }
 
   /** Returns whether the response has started, with a keepalive or any other page. */
@@ -45,13 +43,13 @@ final class StreamKeepalive implements GatedTransmission.Sender {
 
   void recordPage() {
     hasSentPage = true;
-    lastPageMillis = context.loop.getMonotonicMillis();
+    lastPageMillis = loop.getMonotonicMillis();
   }
 
   /** Sends a page after each silent interval, until {@link #tryStop}. */
   void start() {
-    long delayMillis = lastPageMillis + INTERVAL_MILLIS - context.loop.getMonotonicMillis();
-    timer = context.loop.schedule(Math.max(MIN_DELAY_MILLIS, delayMillis), this::sendPage);
+    long delayMillis = lastPageMillis + INTERVAL_MILLIS - loop.getMonotonicMillis();
+    timer = loop.schedule(Math.max(MIN_DELAY_MILLIS, delayMillis), this::sendPage);
   }
 
   /**
@@ -82,8 +80,7 @@ final class StreamKeepalive implements GatedTransmission.Sender {
 
   private void sendPage() {
     if (isWriting) {
-      timer =
-          pull.channel().isOpen() ? context.loop.schedule(INTERVAL_MILLIS, this::sendPage) : null;
+      timer = pull.channel().isOpen() ? loop.schedule(INTERVAL_MILLIS, this::sendPage) : null;
       return;
     }
     List<PageFrame> frames = pageSupplier.get();
@@ -92,7 +89,7 @@ final class StreamKeepalive implements GatedTransmission.Sender {
       recordPage();
       start();
       new GatedTransmission(
-              context, new GatedResponse.Frames(frames, false), null, pull.channel(), this)
+              loop, new GatedResponse.Frames(frames, false), null, pull.channel(), this)
           .start();
     }
   }

@@ -1,6 +1,5 @@
 package io.epochsync.cluster.data.sync;
 
-import io.epochsync.cluster.data.DataContext;
 import io.epochsync.consensus.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pulls that wait for news of a partition's teams. Changes are coalesced, for longer as more
- * pulls wait on the node; removals are not. Owned by the event loop.
+ * pulls wait on the shard; removals are not. Owned by the event loop.
  */
 public final class TeamWatchers {
   private static final long MIN_INTERVAL_MILLIS = 20;
@@ -18,9 +17,15 @@ public final class TeamWatchers {
   /** The rate of wake-ups that leaves the node capacity for writes. */
   private static final int WAKEUPS_PER_MILLISECOND = 40;
 
-  private final DataContext context;
+  private final EventLoop loop;
+  private final TeamWatchers.WaiterTotal shardWaiters;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
   private int waiterCount;
+
+  /** The number of waiting pulls in all partitions of one shard. */
+  public static final class WaiterTotal {
+    private int count;
+  }
 
   private static final class Watch {
     Set<Runnable> waiters = new LinkedHashSet<>();
@@ -28,8 +33,9 @@ public final class TeamWatchers {
     EventLoop.@Nullable Timer timer;
   }
 
-  public TeamWatchers(DataContext context) {
-    this.context = context;
+  public TeamWatchers(EventLoop loop, TeamWatchers.WaiterTotal shardWaiters) {
+    this.loop = loop;
+    this.shardWaiters = shardWaiters;
   }
 
   /** Runs {@code waiter} once, after the next change of {@code team}. */
@@ -55,10 +61,10 @@ public final class TeamWatchers {
       watch.timer.cancel();
     }
     long intervalMillis =
-        Math.max(MIN_INTERVAL_MILLIS, context.waitingPullCount / WAKEUPS_PER_MILLISECOND);
+        Math.max(MIN_INTERVAL_MILLIS, shardWaiters.count / WAKEUPS_PER_MILLISECOND);
     long delayMillis =
-        isUrgent ? 0 : watch.lastWakeMillis + intervalMillis - context.loop.getMonotonicMillis();
-    watch.timer = context.loop.schedule(Math.max(0, delayMillis), () -> wake(watch));
+        isUrgent ? 0 : watch.lastWakeMillis + intervalMillis - loop.getMonotonicMillis();
+    watch.timer = loop.schedule(Math.max(0, delayMillis), () -> wake(watch));
   }
 
   public void wakeAll() {
@@ -71,14 +77,14 @@ public final class TeamWatchers {
 
   private void addWaiterCount(int difference) {
     waiterCount += difference;
-    context.waitingPullCount += difference;
+    shardWaiters.count += difference;
   }
 
   private void wake(Watch watch) {
     Set<Runnable> waiters = watch.waiters;
     watch.waiters = new LinkedHashSet<>();
     watch.timer = null;
-    watch.lastWakeMillis = context.loop.getMonotonicMillis();
+    watch.lastWakeMillis = loop.getMonotonicMillis();
     addWaiterCount(-waiters.size());
     waiters.forEach(Runnable::run);
   }
