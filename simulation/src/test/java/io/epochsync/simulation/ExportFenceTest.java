@@ -7,6 +7,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.core.recovery.ExportPage;
+import io.epochsync.protocol.Limits;
 import io.epochsync.simulation.check.ExportChecker;
 import io.epochsync.simulation.cluster.SimulatedSocket;
 import java.util.List;
@@ -74,6 +75,10 @@ final class ExportFenceTest {
 
   private SimulatedSocket startRead(ExportCursor cursor, CompletableFuture<ExportPage> page) {
     return scenario.cluster.startExportRead(
-        scenario.otherNode, cursor, response -> page.complete(ExportChecker.decodePage(response)));
+        scenario.otherNode,
+        (service, socket) ->
+            service.readPage(
+                cursor, Limits.MIN_PAGE_BYTES, 0, ExportService.BINARY_ENCODER, socket),
+        response -> page.complete(ExportChecker.decodePage(response)));
   }
 }

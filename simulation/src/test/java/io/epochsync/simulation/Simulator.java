@@ -17,6 +17,7 @@ import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.Administrator;
+import io.epochsync.simulation.workload.BackupReader;
 import io.epochsync.simulation.workload.DirectReader;
 import io.epochsync.simulation.workload.ErasureAuditor;
 import io.epochsync.simulation.workload.Tablet;
@@ -61,8 +62,11 @@ final class Simulator {
     Scheduler scheduler = new Scheduler(seed);
     try {
       Simulator simulator = new Simulator(scheduler);
-      simulator.runFaultPhase();
-      simulator.checkConvergence();
+      // The other seeds keep the paths that run while nobody exports.
+      BackupReader backup =
+          seed % 4 == 3 ? new BackupReader(simulator.cluster, simulator.administrator) : null;
+      simulator.runFaultPhase(backup);
+      simulator.checkConvergence(backup);
       return new Result(scheduler.getTraceHash(), simulator.checkers.statistics());
     } catch (RuntimeException | AssertionError failure) {
       throw new AssertionError(
@@ -79,20 +83,23 @@ final class Simulator {
     }
   }
 
-  private void runFaultPhase() {
+  private void runFaultPhase(BackupReader backup) {
     LOGGER.debug("{}", cluster.getShape());
     workload.startSetup();
     waitUntil("the setup finishes", administrator::isIdle);
     FaultInjector faults = new FaultInjector(cluster);
     workload.startTraffic();
     faults.startFaults();
+    if (backup != null) {
+      backup.scheduleStart();
+    }
     new OverloadInjector(cluster).startOverloads(FAULT_PHASE_MILLIS);
     scheduler.runFor(FAULT_PHASE_MILLIS);
     faults.stopFaults();
     workload.stopTraffic();
   }
 
-  private void checkConvergence() {
+  private void checkConvergence(BackupReader backup) {
     waitUntil("every access change finishes", administrator::isIdle);
     syncTablets();
     scheduler.runFor(REQUEST_LIFETIME_MILLIS);
@@ -100,6 +107,11 @@ final class Simulator {
     syncTablets();
     workload.getTablets().forEach(Tablet::checkConvergence);
     checkHeldWrites();
+    if (backup != null) {
+      long time = scheduler.getTimeMicros();
+      waitUntil("the backup is current", () -> backup.isCurrentAt(time));
+      backup.checkRestores();
+    }
     erasePurges();
     workload.getErasureAuditor().checkLiveValuesAreFound();
     workload.getTeams().forEach(team -> readEveryReplica(team, Limits.DEFAULT_PAGE_BYTES));

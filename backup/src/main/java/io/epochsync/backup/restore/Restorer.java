@@ -6,6 +6,7 @@ import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupState;
 import io.epochsync.backup.archive.Segment;
 import io.epochsync.backup.archive.Tasks;
+import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
@@ -133,8 +134,10 @@ public final class Restorer {
       String subject = record.event().getSubject();
       // With the directories' hash, some numbers of parts would give each part a single directory.
       int part =
-          record.event() instanceof ExportEvent.Audit
-              ? subjectPartCount + hashes.getDirectoryPartition(subject, partitionCount)
+          record.event() instanceof ExportEvent.Audit(AuditEvent audit)
+              ? subjectPartCount
+                  + hashes.getDirectoryPartition(
+                      RestorePlanner.getAuditOwner(audit), partitionCount)
               : Math.floorMod(hashes.hashPair(hashes.hashText(subject), 0), subjectPartCount);
       if (part >= firstPart) {
         spill.addRecord(part, record);

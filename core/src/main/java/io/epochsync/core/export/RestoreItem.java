@@ -9,7 +9,9 @@ import io.epochsync.core.patient.CopySummary;
 import io.epochsync.core.patient.HeldTotals;
 import java.util.List;
 
-/** A part of a backup that a restore writes to one partition. Repeating an item changes nothing. */
+/**
+ * A part of a backup that a restore writes to one partition. Repeating the items changes nothing.
+ */
 public sealed interface RestoreItem {
   /** The next chunk of the copy of {@code patient} in {@code team}. */
   record CopyChunk(
@@ -23,6 +25,8 @@ public sealed interface RestoreItem {
   record DirectoryUser(String user, UserEntry entry) implements RestoreItem {}
 
   record TeamMember(String team, String user, List<String> revokedDevices) implements RestoreItem {}
+
+  record LateNoteSetting(String team, boolean isEnabled) implements RestoreItem {}
 
   /** A purge whose data the cluster has never had. */
   record ErasedPurge(Purge purge) implements RestoreItem {}

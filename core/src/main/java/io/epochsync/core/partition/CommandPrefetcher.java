@@ -158,7 +158,10 @@ record CommandPrefetcher(
       case RestoreItem.DirectoryUser entry -> prefetchTarget(Target.ofUser(entry.user()));
       case RestoreItem.ErasedPurge erased ->
           partition.getDirectory().getPurgeLedger().prefetchRestore(prefetch, erased.purge());
-      case RestoreItem.TeamMember _, RestoreItem.AuditEntry _, RestoreItem.End _ -> {}
+      case RestoreItem.TeamMember _,
+          RestoreItem.LateNoteSetting _,
+          RestoreItem.AuditEntry _,
+          RestoreItem.End _ -> {}
     }
   }
 

@@ -56,6 +56,8 @@ final class RestoreApplier {
           team.grantMembership(member.user(), member.revokedDevices());
         }
       }
+      case RestoreItem.LateNoteSetting(String team, boolean isEnabled) ->
+          partition.getOrCreateTeam(team).setAcceptsLateNotes(isEnabled);
       case RestoreItem.ErasedPurge(Purge purge) -> directory.getPurgeLedger().restorePurge(purge);
       case RestoreItem.AuditEntry(long sequence, AuditEvent event) -> {
         if (sequence == partition.getAuditLog().getEntryCount()) {

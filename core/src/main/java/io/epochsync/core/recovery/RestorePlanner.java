@@ -68,16 +68,25 @@ public final class RestorePlanner {
           case ExportEvent.UserAccess access ->
               Lists.union(access.entry().teams(), access.entry().formerTeams());
           case ExportEvent.FencedPurge fenced -> fenced.purge().teams();
+          case ExportEvent.Audit(AuditEvent audit) when isTeamSetting(audit) ->
+              List.of(new TeamRef(getAuditOwner(audit), 0));
           default -> List.of();
         };
     return teams.isEmpty() ? teams : teams.stream().filter(team -> !team.isUnassigned()).toList();
   }
 
-  /** A planner that gets one audit event must get all whose subjects have the same directory. */
+  /**
+   * Returns the ID whose directory partition gets {@code event}. A team's settings stay together.
+   */
+  public static String getAuditOwner(AuditEvent event) {
+    return isTeamSetting(event) ? event.teams().getFirst() : event.target().id();
+  }
+
+  /** A planner that gets one audit event must get all whose owners have the same directory. */
   public void addRecord(ExportRecord record) {
     switch (record.event()) {
       case ExportEvent.UserAccess access -> users.put(access.user(), access.entry());
-      case ExportEvent.Audit audit -> auditEvents.add(audit.event());
+      case ExportEvent.Audit audit -> addAuditEvent(audit.event());
       default -> {
         if (record.event() instanceof ExportEvent.FencedPurge(Purge purge)) {
           purges.put(purge.id(), purge);
@@ -97,12 +106,29 @@ public final class RestorePlanner {
     auditEvents.sort(Comparator.comparingLong(AuditEvent::timeMillis));
     Map<Integer, Long> eventCounts = new HashMap<>();
     for (AuditEvent event : auditEvents) {
-      int partition = getDirectory(event.target().id());
+      int partition = getDirectory(getAuditOwner(event));
       addItem(
           partition,
           new RestoreItem.AuditEntry(eventCounts.merge(partition, 1L, Long::sum) - 1, event));
     }
     return new Plan(itemsByPartition, lostWriteCount);
+  }
+
+  /** Every change of a team's setting is audited, so the export has no other event for it. */
+  private static boolean isTeamSetting(AuditEvent event) {
+    return event.action() == AuditEvent.Action.LATE_NOTES_ENABLED
+        || event.action() == AuditEvent.Action.LATE_NOTES_DISABLED;
+  }
+
+  private void addAuditEvent(AuditEvent event) {
+    auditEvents.add(event);
+    if (isTeamSetting(event)) {
+      String team = getAuditOwner(event);
+      addItem(
+          requireNonNull(teamsByName.get(team)).partition(),
+          new RestoreItem.LateNoteSetting(
+              team, event.action() == AuditEvent.Action.LATE_NOTES_ENABLED));
+    }
   }
 
   private void planPatient(String patient, PatientArchive archive) {

@@ -229,6 +229,20 @@ final class RestoreTest {
   }
 
   @Test
+  void keepsTheLastLateNoteSettingOfEachTeam() {
+    cluster.commitCommand(NORTH.partition(), new Command.SetLateNotes("north", true, "first"));
+    cluster.commitCommand(SOUTH.partition(), new Command.SetLateNotes("south", true, "first"));
+    takeSnapshot();
+    cluster.commitCommand(SOUTH.partition(), new Command.SetLateNotes("south", false, "second"));
+    archive.addAll(exporter.readAllStreams());
+
+    restoreArchive();
+
+    assertThat(restored.getTeam(NEW_NORTH).acceptsLateNotes()).isTrue();
+    assertThat(restored.getTeam(NEW_SOUTH).acceptsLateNotes()).isFalse();
+  }
+
+  @Test
   void ignoresItemsThatArriveAfterTheEnd() {
     takeSnapshot();
     restoreArchive();

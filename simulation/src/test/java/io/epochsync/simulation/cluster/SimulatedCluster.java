@@ -16,10 +16,8 @@ import io.epochsync.consensus.simulated.SimulatedClock;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.partition.WriteStatus;
-import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
-import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.PullRequest;
@@ -220,15 +218,14 @@ public final class SimulatedCluster {
   }
 
   public SimulatedSocket startExportRead(
-      SimulatedNode node, ExportCursor cursor, SimulatedSocket.Receiver receiver) {
+      SimulatedNode node,
+      BiConsumer<ExportService, SimulatedSocket> request,
+      SimulatedSocket.Receiver receiver) {
     return openSocket(
         node,
         new ExportChecker(checkers),
         receiver,
-        (process, socket) ->
-            process
-                .getExportService()
-                .readPage(cursor, Limits.MIN_PAGE_BYTES, 0, ExportService.BINARY_ENCODER, socket));
+        (process, socket) -> request.accept(process.getExportService(), socket));
   }
 
   /** Returns the state of each node and replica, for the message of a timeout. */
