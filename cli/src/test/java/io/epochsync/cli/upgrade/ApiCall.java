@@ -13,12 +13,13 @@ import java.time.Instant;
 /**
  * A request of the JSON API.
  *
- * @param caller {@link #ADMINISTRATOR}, or {@code USER/DEVICE}
+ * @param caller {@link #ADMINISTRATOR}, {@link #NO_TOKEN}, or {@code USER/DEVICE}
  * @param body JSON with single quotes
  */
 record ApiCall(String caller, String method, String path, String body) {
   static final ObjectMapper MAPPER = new ObjectMapper();
   static final String ADMINISTRATOR = "administrator";
+  static final String NO_TOKEN = "";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   static ApiCall ofAdmin(String method, String path, String body) {
@@ -67,15 +68,18 @@ record ApiCall(String caller, String method, String path, String body) {
   }
 
   HttpRequest createRequest(LocalCluster cluster, int node) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(cluster.getClientUrl(node) + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+            .timeout(TIMEOUT);
+    if (caller.equals(NO_TOKEN)) {
+      return request.build();
+    }
     String[] identity = caller.split("/", -1);
     String token =
         caller.equals(ADMINISTRATOR)
             ? cluster.createAdminToken()
             : cluster.createDeviceToken(identity[0], identity[1]);
-    return HttpRequest.newBuilder(URI.create(cluster.getClientUrl(node) + path))
-        .header("Authorization", "Bearer " + token)
-        .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
-        .timeout(TIMEOUT)
-        .build();
+    return request.header("Authorization", "Bearer " + token).build();
   }
 }

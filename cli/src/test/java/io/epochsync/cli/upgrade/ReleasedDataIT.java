@@ -59,6 +59,7 @@ final class ReleasedDataIT {
       assertResponsesOnEveryNode(cluster, reads);
       assertReassignmentsFinish(cluster, fixture.movingPatients());
       assertStaleWritesAreHeld(cluster);
+      assertOldCursorNeedsNoTokenUntilADeviceIsRevoked(cluster, reads);
       charts = writeToEveryPatient(cluster);
       cluster.killNode(0);
     }
@@ -169,6 +170,30 @@ final class ReleasedDataIT {
   }
 
   /** The stored field versions still detect a conflict. */
+  /** A cursor of these releases names no device, so it could be that of the revoked one. */
+  private static void assertOldCursorNeedsNoTokenUntilADeviceIsRevoked(
+      LocalCluster cluster, List<Exchange> reads) throws Exception {
+    ApiCall pull =
+        reads.stream()
+            .map(Exchange::call)
+            .filter(
+                call ->
+                    call.caller().equals("north-nurse/tablet") && call.body().contains("cursor"))
+            .findFirst()
+            .orElseThrow();
+    ApiCall tokenless =
+        ApiCall.ofPull(
+            ApiCall.NO_TOKEN,
+            "north",
+            pull.body().replace("{", "{'user':'north-nurse','device':'tablet',"));
+    ApiCall.ofAdmin("PUT", "patients/visitor/teams", "{'teams':['north']}").send(cluster, 0);
+    ApiCall.ofAdmin("POST", "purges", "{'scope':'patient','patient':'visitor'}").send(cluster, 0);
+    assertThat(tokenless.send(cluster, 0).findValuesAsText("patient")).contains("visitor");
+
+    ApiCall.ofAdmin("DELETE", "users/north-nurse/devices/stolen", "").send(cluster, 0);
+    assertThat(tokenless.send(cluster, 0).path("detail").asText()).contains("names device tablet");
+  }
+
   private static void assertStaleWritesAreHeld(LocalCluster cluster) throws Exception {
     String operation = ApiCall.formatOperation("update", "chart", "8 mg");
     for (String patient : List.of("a-single", "b-shared")) {

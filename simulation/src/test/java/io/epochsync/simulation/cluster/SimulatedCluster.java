@@ -152,7 +152,9 @@ public final class SimulatedCluster {
   /** {@code isAbandoned} returns whether the tablet has closed its connection. */
   public CompletableFuture<List<MutationResult>> pushMutations(
       SimulatedNode node, Author author, List<Mutation> mutations, BooleanSupplier isAbandoned) {
-    mutations.forEach(mutation -> checkers.writes().recordPush(author, mutation));
+    if (checkers.isEnabled()) {
+      mutations.forEach(mutation -> checkers.writes().recordPush(author, mutation));
+    }
     return checkStatuses(
         callNode(node, _ -> submitPush(node, createCaller(author), mutations, isAbandoned)),
         mutations.stream().map(SimulatedCluster::createQuery).toList(),
@@ -252,7 +254,7 @@ public final class SimulatedCluster {
     handleResult(
         response,
         results -> {
-          for (int index = 0; index < queries.size(); index++) {
+          for (int index = 0; checkers.isEnabled() && index < queries.size(); index++) {
             checkers
                 .writes()
                 .checkStatus(queries.get(index), converter.apply(results.get(index)), requestTime);
@@ -268,6 +270,9 @@ public final class SimulatedCluster {
       SimulatedNode node, Caller caller, List<Mutation> mutations, BooleanSupplier isAbandoned) {
     SyncService service = node.getProcess().getSyncService();
     RequestDeadline deadline = service.createPushDeadline(isAbandoned);
+    if (mutations.isEmpty()) {
+      return completedFuture(List.of());
+    }
     if (!WriteCost.of(mutations).isBulk()) {
       return service.push(caller, mutations, deadline);
     }

@@ -2,6 +2,7 @@ package io.epochsync.simulation.cluster;
 
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
+import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataPlaneConfig;
@@ -84,7 +85,10 @@ public final class SimulatedNode {
             config,
             new NodeRuntime(loop.getShardLoops(), machine.getDisk(), machine.getNetwork(), stores),
             process == null,
-            (host, view) -> observer.observeDataPlane(dataPlanes.createDataPlane(host, view)));
+            (host, view) -> {
+              DataPlane dataPlane = dataPlanes.createDataPlane(host, view);
+              return checkers.isEnabled() ? observer.observeDataPlane(dataPlane) : dataPlane;
+            });
   }
 
   /** Sets the resource that the node lacks, or null for none. */

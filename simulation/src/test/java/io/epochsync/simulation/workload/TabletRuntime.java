@@ -13,6 +13,7 @@ import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.PullRequest;
@@ -80,7 +81,7 @@ final class TabletRuntime implements Transport, Scheduler {
 
   /** Like a load balancer, a faulty link can pass a request to any node. */
   @Override
-  public Cancellable send(Request request, ResponseHandler handler) {
+  public Cancellable send(Request request, ResponseHandler clientHandler) {
     SimulatedNode node =
         drawFault(0.3)
             ? choices.selectElement(cluster.getNodes())
@@ -88,13 +89,22 @@ final class TabletRuntime implements Transport, Scheduler {
                 .filter(candidate -> candidate.getClientUrl().equals(request.baseUrl()))
                 .findFirst()
                 .orElseThrow();
+    ResponseHandler handler = new HistoryHeader(node, clientHandler);
+    String history = node.getProcess().findOpenHistoryId();
     if (request.path().startsWith(RequestEncoder.PEER_PATH_PREFIX)) {
       String query = request.path().substring(RequestEncoder.PEER_PATH_PREFIX.length());
       forwardResponse(
           cluster.watchPeer(node, URLDecoder.decode(query, StandardCharsets.UTF_8)),
           isUnreachable ->
               Documents.encode(Map.of("status", isUnreachable ? "unreachable" : "live")),
-          handler);
+          clientHandler);
+    } else if (request.history() != null && history != null && !history.equals(request.history())) {
+      schedule(
+          1,
+          () ->
+              sendProblem(
+                  handler,
+                  new ApiException(ErrorCode.HISTORY_CHANGED, "the history is " + history)));
     } else if (request.body() == null) {
       forwardResponse(
           cluster.listTeams(node, author),
@@ -182,6 +192,34 @@ final class TabletRuntime implements Transport, Scheduler {
     handler.onHeaders(status, null);
     handler.onData(ByteBuffer.wrap(body));
     handler.onEnd();
+  }
+
+  /** Adds the header that the HTTP server adds. */
+  private record HistoryHeader(SimulatedNode node, ResponseHandler handler)
+      implements ResponseHandler {
+    @Override
+    public void onHeaders(int status, String retryAfter) {
+      String history = node.getMachine().isRunning() ? node.getProcess().findOpenHistoryId() : null;
+      if (history != null) {
+        handler.onHistory(history);
+      }
+      handler.onHeaders(status, retryAfter);
+    }
+
+    @Override
+    public void onData(ByteBuffer data) {
+      handler.onData(data);
+    }
+
+    @Override
+    public void onEnd() {
+      handler.onEnd();
+    }
+
+    @Override
+    public void onFailure(String detail) {
+      handler.onFailure(detail);
+    }
   }
 
   private static final class PageReceiver implements SimulatedSocket.Receiver {
