@@ -51,8 +51,7 @@ public final class ShardSyncService implements SyncService {
   private final PushRouter pushRouter;
   private final Directories directories;
   private final BulkWriteScheduler bulkWrites;
-  private final AdmissionQueue pushedPatients;
-  private final DeviceQuota createdPatientQuota;
+  private final PushRerouter rerouter;
   private final PullStarter pullStarter;
 
   private long pendingPushBytes;
@@ -79,8 +78,17 @@ public final class ShardSyncService implements SyncService {
     this.pushRouter = pushRouter;
     this.directories = directories;
     this.bulkWrites = bulkWrites;
-    this.pushedPatients = pushedPatients;
-    this.createdPatientQuota = createdPatientQuota;
+    rerouter =
+        new PushRerouter(
+            loop,
+            view,
+            cursors,
+            replicas,
+            router,
+            directories,
+            pushedPatients,
+            createdPatientQuota,
+            config.requestTimeoutMillis());
     this.pullStarter = pullStarter;
     config.memory().trackUsage(MemoryGrant.PUSHES, () -> pendingPushBytes);
   }
@@ -131,19 +139,7 @@ public final class ShardSyncService implements SyncService {
               .checkAndPush(
                   checked ->
                       new PushJob(
-                              loop,
-                              view,
-                              config,
-                              cursors,
-                              replicas,
-                              router,
-                              pushRouter,
-                              directories,
-                              pushedPatients,
-                              createdPatientQuota,
-                              caller,
-                              checked,
-                              deadline)
+                              loop, view, router, pushRouter, rerouter, caller, checked, deadline)
                           .run())
               .whenComplete(
                   (_, _) -> {

@@ -1,0 +1,226 @@
+package io.epochsync.cluster.data.sync;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.DeviceQuota;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.Directories;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.cursor.CursorCodec;
+import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.AccessOutcome;
+import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.model.PartitionTable;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes by the directories the mutations that a guessed team has not taken, and has the
+ * directories admit new patients. Owned by the event loop.
+ */
+final class PushRerouter {
+  private static final long MAX_REROUTE_DELAY_MILLIS = 100;
+
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final CursorCodec cursors;
+  private final PartitionTable<PartitionReplica> replicas;
+  private final PartitionRouter router;
+  private final Directories directories;
+  private final AdmissionQueue pushedPatients;
+  private final DeviceQuota createdPatientQuota;
+  private final long timeoutMillis;
+
+  PushRerouter(
+      EventLoop loop,
+      ClusterView view,
+      CursorCodec cursors,
+      PartitionTable<PartitionReplica> replicas,
+      PartitionRouter router,
+      Directories directories,
+      AdmissionQueue pushedPatients,
+      DeviceQuota createdPatientQuota,
+      long timeoutMillis) {
+    this.loop = loop;
+    this.view = view;
+    this.cursors = cursors;
+    this.replicas = replicas;
+    this.router = router;
+    this.directories = directories;
+    this.pushedPatients = pushedPatients;
+    this.createdPatientQuota = createdPatientQuota;
+    this.timeoutMillis = timeoutMillis;
+  }
+
+  /** Returns the cached entry in this node's replica of the directory, which can be outdated. */
+  @Nullable PatientEntry findLocalEntry(String patient) {
+    PartitionReplica replica = replicas.get(directories.getPartition(patient));
+    return replica == null
+        ? null
+        : replica
+            .getState()
+            .store
+            .findLoaded(() -> replica.getState().getDirectory().findPatient(patient));
+  }
+
+  /** Finds a route for each of {@code queues}, and passes them back to {@code job}. */
+  void reroute(PushJob job, List<PatientQueue> queues) {
+    long nowMillis = loop.getMonotonicMillis();
+    job.rerouteEndMillis = Math.min(job.rerouteEndMillis, nowMillis + timeoutMillis);
+    if (nowMillis >= job.rerouteEndMillis || job.deadline.hasPassed(nowMillis)) {
+      job.answerWithRetry(queues);
+      return;
+    }
+    long delayMillis = Math.min(MAX_REROUTE_DELAY_MILLIS, 4L * queues.getFirst().rerouteCount);
+    queues.forEach(queue -> queue.rerouteCount++);
+    // The user is read second: the home holds a write only while the patient's assignment is the
+    // one that was read first, so there was an instant at which the user had none of its teams.
+    loop.schedule(
+        delayMillis,
+        () ->
+            job.continueWith(
+                queues,
+                readEntries(queues),
+                patients ->
+                    job.continueWith(
+                        queues,
+                        job.caller.isAdministrator()
+                            ? completedFuture(UserEntry.EMPTY)
+                            : directories.readUser(job.caller.user()),
+                        user ->
+                            job.dispatch(
+                                queues.stream()
+                                    .filter(
+                                        queue ->
+                                            selectRoute(
+                                                job, queue, patients.get(queue.patient), user))
+                                    .toList()))));
+  }
+
+  /** The first rerouting uses local entries, because a home checks every route again. */
+  private CompletableFuture<Map<String, PatientEntry>> readEntries(List<PatientQueue> queues) {
+    Map<String, PatientEntry> entries = new HashMap<>();
+    List<String> otherPatients = new ArrayList<>();
+    for (PatientQueue queue : queues) {
+      PatientEntry entry = queue.rerouteCount == 1 ? findLocalEntry(queue.patient) : null;
+      queue.isEntryCurrent = entry == null;
+      if (entry == null) {
+        otherPatients.add(queue.patient);
+      } else {
+        entries.put(queue.patient, entry);
+      }
+    }
+    return directories
+        .readPatients(otherPatients)
+        .thenApply(
+            current -> {
+              entries.putAll(current);
+              return entries;
+            });
+  }
+
+  /** Returns false if the queue continues by itself, after asking the directory for its patient. */
+  private boolean selectRoute(
+      PushJob job, PatientQueue queue, @Nullable PatientEntry patient, UserEntry user) {
+    WriteRoute route = WriteRoute.select(job.caller, patient, user);
+    boolean isRejected = route instanceof WriteRoute.Rejected;
+    if (isRejected && !queue.isEntryCurrent) {
+      return true;
+    }
+    Map<String, Boolean> teams =
+        isRejected || (patient != null && patient.isAwaitingAdmission())
+            ? listAdmissionTeams(queue)
+            : Map.of();
+    if (teams.isEmpty()) {
+      return followCheckedRoute(job, queue, route, user);
+    }
+    List<PatientQueue> queues = List.of(queue);
+    job.continueWith(
+        queues,
+        Futures.callAll(teams.keySet(), view::resolveTeam),
+        found -> {
+          for (TeamRef team : found.stream().flatMap(Optional::stream).toList()) {
+            AccessOperation admission =
+                teams.getOrDefault(team.name(), false)
+                    ? WriteRoute.selectAdmission(job.caller, patient, user, team)
+                    : WriteRoute.selectAdmissionRequest(job.caller, patient, user, team);
+            if (admission != null) {
+              queue.route = WriteRoute.createDirectRoute(job.caller, team);
+              admitPatient(job, queue, admission);
+              return;
+            }
+          }
+          queue.followRoute(route);
+          job.dispatch(queues);
+        });
+    return false;
+  }
+
+  private void admitPatient(PushJob job, PatientQueue queue, AccessOperation admission) {
+    List<PatientQueue> queues = List.of(queue);
+    if (!createdPatientQuota.tryAcquire(job.author, 1)) {
+      queue.refuseRemaining(MutationResult.Reason.CREATED_PATIENT_QUOTA);
+      job.dispatch(queues);
+      return;
+    }
+    Supplier<CompletableFuture<AccessOutcome>> call =
+        () ->
+            directories.runOperation(Target.ofPatient(queue.patient), job.caller.user(), admission);
+    CompletableFuture<AccessOutcome> outcome =
+        job.isBulk() ? pushedPatients.submit(1, job.deadline, call) : call.get();
+    // Otherwise the retries during an outage would use up the quota.
+    Futures.onComplete(loop, outcome, _ -> {}, _ -> createdPatientQuota.release(job.author, 1));
+    job.continueWith(queues, outcome, _ -> job.dispatch(queues));
+  }
+
+  /**
+   * Returns the teams in which a mutation of {@code queue} asks to create the patient, with true,
+   * and those in which it had the patient before a restore.
+   */
+  private static Map<String, Boolean> listAdmissionTeams(PatientQueue queue) {
+    Map<String, Boolean> teams = new LinkedHashMap<>();
+    for (Mutation mutation : queue.listMutations()) {
+      String team = mutation.team();
+      if (team != null && (mutation.createPatient() || mutation.recovery() != null)) {
+        teams.merge(team, mutation.createPatient(), Boolean::logicalOr);
+      }
+    }
+    return teams;
+  }
+
+  /** Returns false if the queue continues by itself, after asking a team about late notes. */
+  private boolean followCheckedRoute(
+      PushJob job, PatientQueue queue, WriteRoute route, UserEntry user) {
+    CompletableFuture<WriteRoute> check =
+        LateNoteCheck.checkRoute(cursors, router, job.author, user, route, queue::listMutations);
+    if (check == null) {
+      queue.followRoute(route);
+      return true;
+    }
+    List<PatientQueue> queues = List.of(queue);
+    job.continueWith(
+        queues,
+        check,
+        checked -> {
+          queue.followRoute(checked);
+          job.dispatch(queues);
+        });
+    return false;
+  }
+}
