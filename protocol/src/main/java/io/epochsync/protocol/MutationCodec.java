@@ -1,6 +1,9 @@
 package io.epochsync.protocol;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +59,7 @@ public final class MutationCodec {
     Operations operations = Operations.read(reader);
     long baseVersion = reader.readSignedVarint();
     int flags = reader.readBoundedInt(2 * NEEDS_REVIEW_FLAG - 1);
+    NameReader names = new NameReader(reader);
     return new Mutation(
         key,
         patient,
@@ -65,14 +69,13 @@ public final class MutationCodec {
         (flags & HOLD_ON_CONFLICT_FLAG) != 0,
         createPatient,
         history,
-        (flags & HAS_AFTER_FLAG) == 0 ? null : reader.readList(MutationCodec::readDependency),
+        (flags & HAS_AFTER_FLAG) == 0 ? null : names.readAfter(),
         Mutation.Recovery.of(
             (flags & NEEDS_REVIEW_FLAG) != 0,
             (flags & HAS_RESTORE_FLAG) == 0 ? null : reader.readVarint()),
         (flags & HAS_POLICIES_FLAG) == 0
             ? ConflictPolicies.NONE
-            : new ConflictPolicies(
-                reader.readList(MutationCodec::readField), reader.readStrings()));
+            : new ConflictPolicies(names.readFields(), names.readRecords()));
   }
 
   private static void writeDependency(Dependency dependency, ByteWriter writer) {
@@ -83,19 +86,55 @@ public final class MutationCodec {
         .writeStrings(dependency.deletions());
   }
 
-  private static Dependency readDependency(ByteReader reader) {
-    return new Dependency(
-        reader.readString(),
-        reader.readVarint(),
-        reader.readList(MutationCodec::readField),
-        reader.readStrings());
-  }
-
   private static void writeField(Dependency.RecordField name, ByteWriter writer) {
     writer.writeString(name.record()).writeString(name.field());
   }
 
-  private static Dependency.RecordField readField(ByteReader reader) {
-    return new Dependency.RecordField(reader.readString(), reader.readValidString());
+  /**
+   * Reads the lists of one mutation. Each element takes far more memory than input, so their total
+   * is limited to what a valid mutation can have.
+   */
+  private static final class NameReader {
+    private static final int MAX_ELEMENTS = Limits.MAX_MUTATION_BYTES / Long.BYTES;
+
+    private final ByteReader reader;
+    private int remainingCount = MAX_ELEMENTS;
+
+    NameReader(ByteReader reader) {
+      this.reader = reader;
+    }
+
+    List<Dependency> readAfter() {
+      return readList(
+          () ->
+              new Dependency(
+                  reader.readString(), reader.readVarint(), readFields(), readRecords()));
+    }
+
+    List<Dependency.RecordField> readFields() {
+      return readList(
+          () -> new Dependency.RecordField(reader.readString(), reader.readValidString()));
+    }
+
+    List<String> readRecords() {
+      return readList(reader::readString);
+    }
+
+    private <T> List<T> readList(Supplier<T> elementReader) {
+      int count = reader.readCount();
+      if (count == 0) {
+        return Collections.emptyList();
+      }
+      remainingCount -= count;
+      if (remainingCount < 0) {
+        throw new MalformedDataException(
+            "after and the policies have more than " + MAX_ELEMENTS + " keys and names");
+      }
+      List<T> elements = new ArrayList<>(count);
+      while (elements.size() < count) {
+        elements.add(elementReader.get());
+      }
+      return elements;
+    }
   }
 }

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.Decision;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.testing.CountingQuota;
 import io.epochsync.core.testing.TestCluster;
+import io.epochsync.core.testing.TestReplica;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -107,6 +110,47 @@ final class DecisionTest {
   }
 
   @Test
+  void revokeCancelsADecisionAfterARestart() {
+    Command revoked = decideWrite(NURSE, createKey(0), 0);
+    cluster.setMembership(NORTH, NURSE, false);
+    cluster.getLeader(NORTH).writeCheckpoint();
+    cluster.getLeader(NORTH).reloadPartition();
+
+    assertThat(commitWrite(revoked)).isEqualTo(REROUTE);
+  }
+
+  @Test
+  void viewOfAFollowerKnowsTheKeysAndFieldsOfItsLeader() {
+    TestReplica follower = cluster.createReplica(NORTH.partition());
+    follower.getPartition().findCopy("north", "p1").getView();
+    commitWrite(decideWrite(NURSE, createKey(0), 0));
+    follower.applyLog();
+
+    assertThat(commitWrite(decideWrite(follower, NURSE, createKey(0), 0, new Reservation(quota))))
+        .isEqualTo(createApplied(1, true));
+    assertThat(commitWrite(decideWrite(follower, DOCTOR, createKey(1), 0, new Reservation(quota))))
+        .isEqualTo(createRefused(Reason.CONFLICT));
+  }
+
+  @Test
+  void appliesTheDecisionsThatFeatureLevelTwoLogged() {
+    Mutation mutation = Mutation.of(createKey(0), "p1", Operations.of(Operation.create("chart")));
+    Command.Push push =
+        new Command.Push("north", NURSE, new Authority.AsMember(), List.of(mutation, mutation));
+    List<Decision> decisions = List.of(new Decision.Apply(0, new byte[0]), new Decision.Skip());
+    long index = cluster.getLeader(NORTH).getPartition().getAppliedIndex();
+    cluster.setFeatureLevel(FeatureLevel.CHECKED_WRITES);
+
+    var result =
+        (CommandResult.Written)
+            cluster.commitCommand(
+                NORTH.partition(),
+                new Command.DecidedPush(push, decisions, index, cluster.getTimeMillis()));
+
+    assertThat(result.outcomes()).containsExactly(createApplied(1, false), REROUTE);
+  }
+
+  @Test
   void purgeCancelsADecision() {
     Command write = decideWrite(NURSE, "a", 0);
     cluster.purgePatient("p1", "chart");
@@ -151,15 +195,18 @@ final class DecisionTest {
 
   private Command decideWrite(
       Author author, String key, long baseVersion, Reservation reservation) {
+    return decideWrite(cluster.getLeader(NORTH), author, key, baseVersion, reservation);
+  }
+
+  private Command decideWrite(
+      TestReplica decider, Author author, String key, long baseVersion, Reservation reservation) {
     Operations operations =
         Operations.of(Operation.create("chart", TestCluster.createField("dose", key)));
     Mutation mutation = new Mutation(key, "p1", operations, baseVersion, null, true, false);
-    return cluster
-        .getLeader(NORTH)
-        .prepareCommand(
-            new Command.Push("north", author, new Authority.AsMember(), List.of(mutation)),
-            cluster.getTimeMillis(),
-            reservation);
+    return decider.prepareCommand(
+        new Command.Push("north", author, new Authority.AsMember(), List.of(mutation)),
+        cluster.getTimeMillis(),
+        reservation);
   }
 
   private WriteOutcome commitWrite(Command command) {

@@ -91,6 +91,10 @@ class BinaryPushParserTest {
             createUpdate(Field.of("f", "[".repeat(65) + "]".repeat(65))), "nested more than 64"),
         Arguments.of(createUpdate(Field.of("f", "9".repeat(2 << 20))), "the limit of 1048576"),
         Arguments.of(createUpdate(Field.of("f", "9".repeat(4 << 20))), "the limit of 1048576"),
+        Arguments.of(
+            VALID.withAfter(
+                Collections.nCopies(70_000, new Dependency("a", 0, List.of(), List.of("r")))),
+            "more than 131072 keys and names"),
         Arguments.of(appendUnusedByte(VALID), "unused bytes"));
   }
 
