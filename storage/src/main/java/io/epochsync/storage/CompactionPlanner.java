@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,19 +48,16 @@ final class CompactionPlanner {
     }
     // The splits of a sweep leave level 0 short, so its ranges are not merged twice.
     boolean needsFreeLevel = !hasFreeLevel && levelZeroCount >= SPLIT_FILE_COUNT / 2;
-    for (var range : groupRuns().entrySet()) {
-      NavigableMap<Integer, List<TableFile>> runs = range.getValue();
-      if (needsFreeLevel && runs.firstKey() > LAST_RECENT_LEVEL) {
-        continue;
-      }
-      if (hasGrown(range.getKey(), runs)) {
-        return Optional.of(new Merge(joinRuns(runs), LAST_LEVEL));
-      }
-      if (needsFreeLevel) {
-        return Optional.of(planRecentMerge(runs));
-      }
-    }
-    return Optional.empty();
+    // The range that has grown most releases the most garbage for each byte that is written.
+    return listRanges().stream()
+        .filter(
+            runs -> needsFreeLevel ? runs.firstKey() <= LAST_RECENT_LEVEL : computeGrowth(runs) > 1)
+        .max(Comparator.comparingDouble(CompactionPlanner::computeGrowth))
+        .map(
+            runs ->
+                computeGrowth(runs) > 1
+                    ? new Merge(joinRuns(runs), LAST_LEVEL)
+                    : planRecentMerge(runs));
   }
 
   /** Returns the compaction that empties level 0. */
@@ -86,21 +85,30 @@ final class CompactionPlanner {
     return new Merge(inputs, LAST_LEVEL);
   }
 
-  /** The fraction is up to twice the minimum, so that equal ranges are not merged together. */
-  private static boolean hasGrown(long rangeId, NavigableMap<Integer, List<TableFile>> runs) {
-    double spread = (double) (Integer.reverse((int) rangeId) >>> 1) / Integer.MAX_VALUE;
+  /**
+   * Returns the size of a range's newer runs, as a multiple of the size at which it is merged whole.
+   * That size is up to twice the minimum, so that equal ranges are not merged together.
+   */
+  private static double computeGrowth(NavigableMap<Integer, List<TableFile>> runs) {
+    List<TableFile> oldest = runs.lastEntry().getValue();
+    int groupId = Keys.decodeGroupId(oldest.getFirst().firstKey());
+    double spread = (double) (Integer.reverse(groupId) >>> 1) / Integer.MAX_VALUE;
     return sumBytes(joinRuns(runs.headMap(runs.lastKey(), false)))
-        > MIN_GROWTH_FRACTION * (1 + spread) * sumBytes(runs.lastEntry().getValue());
+        / (MIN_GROWTH_FRACTION * (1 + spread) * sumBytes(oldest));
   }
 
-  private Map<Long, NavigableMap<Integer, List<TableFile>>> groupRuns() {
-    return files.stream()
-        .filter(file -> file.level() > 0)
-        .collect(
-            groupingBy(
-                TableFile::getRangeId,
-                TreeMap::new,
-                groupingBy(TableFile::level, TreeMap::new, toList())));
+  /** Returns the runs of each range by level. */
+  private Collection<NavigableMap<Integer, List<TableFile>>> listRanges() {
+    Map<Long, NavigableMap<Integer, List<TableFile>>> ranges = new TreeMap<>();
+    for (TableFile file : files) {
+      if (file.level() > 0) {
+        ranges
+            .computeIfAbsent(file.getRangeId(), _ -> new TreeMap<>())
+            .computeIfAbsent(file.level(), _ -> new ArrayList<>())
+            .add(file);
+      }
+    }
+    return ranges.values();
   }
 
   private List<TableFile> listLevelZero() {
