@@ -1,9 +1,7 @@
 package io.epochsync.storage;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -72,6 +70,14 @@ final class CompactionPlanner {
         LAST_LEVEL);
   }
 
+  /** Returns whether {@code merge} does the work of {@link #planErasure}. */
+  boolean isErasure(Merge merge, byte[] prefix) {
+    return merge.outputLevel == LAST_LEVEL
+        && planErasure(prefix)
+            .filter(erasure -> merge.inputs.containsAll(erasure.inputs))
+            .isPresent();
+  }
+
   private static Merge planRecentMerge(NavigableMap<Integer, List<TableFile>> runs) {
     List<TableFile> inputs = joinRuns(runs.headMap(LAST_RECENT_LEVEL, true));
     for (var older : runs.tailMap(LAST_RECENT_LEVEL, false).entrySet()) {
@@ -86,8 +92,8 @@ final class CompactionPlanner {
   }
 
   /**
-   * Returns the size of a range's newer runs, as a multiple of the size at which it is merged whole.
-   * That size is up to twice the minimum, so that equal ranges are not merged together.
+   * Returns the size of a range's newer runs, as a multiple of the size at which it is merged
+   * whole. That size is up to twice the minimum, so that equal ranges are not merged together.
    */
   private static double computeGrowth(NavigableMap<Integer, List<TableFile>> runs) {
     List<TableFile> oldest = runs.lastEntry().getValue();
@@ -99,11 +105,12 @@ final class CompactionPlanner {
 
   /** Returns the runs of each range by level. */
   private Collection<NavigableMap<Integer, List<TableFile>>> listRanges() {
-    Map<Long, NavigableMap<Integer, List<TableFile>>> ranges = new TreeMap<>();
+    Map<byte[], NavigableMap<Integer, List<TableFile>>> ranges =
+        new TreeMap<>(Arrays::compareUnsigned);
     for (TableFile file : files) {
       if (file.level() > 0) {
         ranges
-            .computeIfAbsent(file.getRangeId(), _ -> new TreeMap<>())
+            .computeIfAbsent(file.getRangePrefix(), _ -> new TreeMap<>())
             .computeIfAbsent(file.level(), _ -> new ArrayList<>())
             .add(file);
       }

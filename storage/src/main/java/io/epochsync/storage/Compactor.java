@@ -1,8 +1,11 @@
 package io.epochsync.storage;
 
 import io.epochsync.storage.CompactionPlanner.Merge;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -33,6 +36,12 @@ final class Compactor {
           .priority(Thread.MIN_PRIORITY)
           .unstarted(this::runDueMerges);
   private volatile @Nullable RuntimeException failure;
+
+  /** The writes up to this one have left the memtables and level 0. Guarded by the lock. */
+  private long splitSequence = -1;
+
+  /** For each range, {@link #splitSequence} when it was last merged whole. Guarded by the lock. */
+  private final Map<byte[], Long> erasedSequences = new TreeMap<>(Arrays::compareUnsigned);
 
   Compactor(NativeDatabase database) {
     this.database = database;
@@ -77,8 +86,24 @@ final class Compactor {
     return fileCount;
   }
 
+  /**
+   * Removes from all files the values with {@code prefixes} that the writes up to {@code sequence},
+   * which must be flushed, have deleted or overwritten. Each prefix is that of a key range.
+   */
+  void eraseRanges(List<byte[]> prefixes, long sequence, CompactionThrottle.Urgency urgency) {
+    runMerge(urgency, planner -> splitSequence < sequence ? planner.planSplit() : Optional.empty());
+    for (byte[] prefix : prefixes) {
+      runMerge(
+          urgency,
+          planner ->
+              erasedSequences.getOrDefault(prefix, -1L) < sequence
+                  ? planner.planErasure(prefix)
+                  : Optional.empty());
+    }
+  }
+
   /** Runs the compaction that {@code plan} returns, if any, and returns whether there was one. */
-  boolean runMerge(
+  private boolean runMerge(
       CompactionThrottle.Urgency urgency, Function<CompactionPlanner, Optional<Merge>> plan) {
     // The lock is free while a compaction waits for disk space, which another one can release.
     return database.callUntilSpaceIsAvailable(
@@ -86,9 +111,11 @@ final class Compactor {
           database.getThrottle().addDemand(urgency, 1);
           mergeLock.lock();
           try {
-            Optional<Merge> merge = plan.apply(new CompactionPlanner(listFiles(rocks)));
+            CompactionPlanner planner = new CompactionPlanner(listFiles(rocks));
+            Optional<Merge> merge = plan.apply(planner);
             if (merge.isPresent()) {
               compactFiles(rocks, merge.get());
+              recordMerge(planner, merge.get());
               checkLevelZero();
             }
             return merge.isPresent();
@@ -115,6 +142,18 @@ final class Compactor {
       }
     } catch (RuntimeException e) {
       failure = e;
+    }
+  }
+
+  private void recordMerge(CompactionPlanner planner, Merge merge) {
+    for (TableFile input : merge.inputs()) {
+      if (input.level() == 0) {
+        splitSequence = Math.max(splitSequence, input.lastSequence());
+      }
+    }
+    byte[] prefix = merge.inputs().getFirst().getRangePrefix();
+    if (planner.isErasure(merge, prefix)) {
+      erasedSequences.put(prefix, splitSequence);
     }
   }
 

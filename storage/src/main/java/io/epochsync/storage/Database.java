@@ -6,11 +6,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
@@ -39,17 +39,14 @@ final class Database implements AutoCloseable {
   private final NativeDatabase database;
   private final Compactor compactor;
   private final Quarantine quarantine;
-  private final AtomicLong batchCount = new AtomicLong();
   private final Object flushLock = new Object();
-  private volatile long flushedBatchCount;
-
-  /** Level 0 has no row of the batches up to this number. Those before the start have number 0. */
-  private volatile long splitBatchCount = -1;
+  private volatile long flushedSequence;
 
   private Database(NativeDatabase database, Path directory) {
     this.database = database;
     compactor = new Compactor(database);
     quarantine = new Quarantine(directory);
+    flushedSequence = database.callOnce(RocksDB::getLatestSequenceNumber);
   }
 
   static Database open(Path directory) {
@@ -105,7 +102,7 @@ final class Database implements AutoCloseable {
         });
   }
 
-  /** Applies a batch atomically and returns its number for {@link #flush}. */
+  /** Applies a batch atomically and returns its sequence number for {@link #flush}. */
   long write(BatchBuilder builder) {
     return write(0, builder);
   }
@@ -121,10 +118,13 @@ final class Database implements AutoCloseable {
             rocks.write(database.writeOptions, batch);
           });
     }
-    return batchCount.incrementAndGet();
+    return getLastSequence();
   }
 
-  /** Applies {@code rows} with {@code prefix} before each key, and returns the batch's number. */
+  /**
+   * Applies {@code rows} with {@code prefix} before each key, and returns the batch's sequence
+   * number.
+   */
   long writeRows(byte[] prefix, RowBatch rows) {
     long expectedBytes =
         rows.getByteCount()
@@ -147,7 +147,8 @@ final class Database implements AutoCloseable {
   }
 
   /**
-   * Deletes the rows that have {@code prefix} in either row table, and returns the batch's number.
+   * Deletes the rows that have {@code prefix} in either row table, and returns the batch's sequence
+   * number.
    */
   long deleteRows(byte[] prefix) {
     return write(batch -> addRowDeletion(batch, prefix));
@@ -159,39 +160,33 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Makes the batches up to {@code batchNumber} durable. Waiting callers share the next flush. */
-  void flush(long batchNumber) {
-    if (flushedBatchCount >= batchNumber) {
+  /** Makes the batches up to {@code sequence} durable. Waiting callers share the next flush. */
+  void flush(long sequence) {
+    if (flushedSequence >= sequence) {
       return;
     }
     synchronized (flushLock) {
-      if (flushedBatchCount < batchNumber) {
-        long includedBatchCount = batchCount.get();
+      if (flushedSequence < sequence) {
+        long includedSequence = getLastSequence();
         try (FlushOptions options = new FlushOptions()) {
           options.setWaitForFlush(true).setAllowWriteStall(true);
           database.runUntilSpaceIsAvailable(rocks -> rocks.flush(options));
         }
-        flushedBatchCount = includedBatchCount;
+        flushedSequence = includedSequence;
         compactor.checkLevelZero();
       }
     }
   }
 
   /**
-   * Removes from all files the rows of {@code groupId} that the batches up to {@code batchNumber}
-   * have deleted or overwritten. It rewrites the group's files once, and no others below level 0.
+   * Removes from all files the rows of {@code groupId} that the batches up to {@code sequence} have
+   * deleted or overwritten. It rewrites the group's files once, and no others below level 0.
    */
-  void eraseGroup(int groupId, long batchNumber, Urgency urgency) {
+  void eraseGroup(int groupId, long sequence, Urgency urgency) {
     quarantine.deleteFiles();
-    if (splitBatchCount < batchNumber) {
-      flush(batchNumber);
-      long includedBatchCount = flushedBatchCount;
-      compactor.runMerge(urgency, CompactionPlanner::planSplit);
-      splitBatchCount = includedBatchCount;
-    }
-    for (byte[] prefix : Keys.listTablePrefixes(Keys.encodeGroupKey(Keys.ROW_TABLE, groupId))) {
-      compactor.runMerge(urgency, planner -> planner.planErasure(prefix));
-    }
+    flush(sequence);
+    compactor.eraseRanges(
+        Keys.listTablePrefixes(Keys.encodeGroupKey(Keys.ROW_TABLE, groupId)), sequence, urgency);
     database.awaitObsoleteFileDeletion();
   }
 
@@ -199,8 +194,9 @@ final class Database implements AutoCloseable {
     database.runUntilSpaceIsAvailable(_ -> database.getThrottle().setCpuLoad(cpuLoad));
   }
 
-  long getBatchCount() {
-    return batchCount.get();
+  /** Returns RocksDB's sequence number of the newest write. */
+  long getLastSequence() {
+    return database.callOnce(RocksDB::getLatestSequenceNumber);
   }
 
   boolean isOpen() {

@@ -22,7 +22,7 @@ final class RocksStore implements Store {
   private final Object writeLock = new Object();
   private final List<RowExport> openExports = new ArrayList<>();
   private int lastAllocatedGeneration;
-  private volatile long lastBatchNumber;
+  private volatile long lastSequence;
 
   /** The prefix of the current generation's keys, or null once the store is destroyed. */
   private volatile byte @Nullable [] prefix;
@@ -31,7 +31,7 @@ final class RocksStore implements Store {
     this.database = database;
     this.groupId = groupId;
     // The start of the provider deletes rows without a store.
-    this.lastBatchNumber = database.getBatchCount();
+    this.lastSequence = database.getLastSequence();
     this.lastAllocatedGeneration = readGeneration(database, groupId);
     this.prefix = Keys.encodeRowPrefix(groupId, lastAllocatedGeneration);
   }
@@ -76,21 +76,21 @@ final class RocksStore implements Store {
     synchronized (writeLock) {
       byte[] writePrefix = getPrefix();
       openExports.forEach(export -> export.saveRows(batch));
-      lastBatchNumber = database.writeRows(writePrefix, batch);
+      lastSequence = database.writeRows(writePrefix, batch);
     }
   }
 
   @Override
   public void sync() {
     getPrefix();
-    database.flush(lastBatchNumber);
+    database.flush(lastSequence);
   }
 
   @Override
   public Runnable prepareErasure() {
     getPrefix();
-    long batchNumber = lastBatchNumber;
-    return () -> database.eraseGroup(groupId, batchNumber, CompactionThrottle.Urgency.ERASURE);
+    long sequence = lastSequence;
+    return () -> database.eraseGroup(groupId, sequence, CompactionThrottle.Urgency.ERASURE);
   }
 
   @Override
@@ -178,11 +178,11 @@ final class RocksStore implements Store {
         byte[] replacedPrefix = getPrefix();
         byte[] generationKey = Keys.encodeGroupKey(Keys.GENERATION_TABLE, groupId);
         byte[] generationValue = ByteBuffer.allocate(Integer.BYTES).putInt(generation).array();
-        long batchNumber = database.write(batch -> batch.put(generationKey, generationValue));
+        long sequence = database.write(batch -> batch.put(generationKey, generationValue));
         prefix = importPrefix;
         openExports.forEach(export -> export.fail("an import replaced the rows"));
-        lastBatchNumber = database.deleteRows(replacedPrefix);
-        database.flush(batchNumber);
+        lastSequence = database.deleteRows(replacedPrefix);
+        database.flush(sequence);
       }
     }
 
@@ -191,7 +191,7 @@ final class RocksStore implements Store {
       synchronized (writeLock) {
         // After a destroy, a new store of this group can use the same generation.
         if (!finished && prefix != null && database.isOpen()) {
-          lastBatchNumber = database.deleteRows(importPrefix);
+          lastSequence = database.deleteRows(importPrefix);
         }
         finished = true;
       }

@@ -96,7 +96,7 @@ public final class RocksStoreProvider implements StoreProvider {
 
   /** A rate limit would block the threads of all further destroys, which checkpoints also need. */
   private void eraseDestroyedRows(int groupId) {
-    database.eraseGroup(groupId, database.getBatchCount(), CompactionThrottle.Urgency.UNLIMITED);
+    database.eraseGroup(groupId, database.getLastSequence(), CompactionThrottle.Urgency.UNLIMITED);
     database.write(batch -> batch.delete(Keys.encodeGroupKey(Keys.PENDING_ERASURE_TABLE, groupId)));
   }
 

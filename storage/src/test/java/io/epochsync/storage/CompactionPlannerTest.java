@@ -91,7 +91,7 @@ class CompactionPlannerTest {
   private void addFile(int group, int level, long byteCount) {
     byte[] key = Keys.encodeRowPrefix(group, 0);
     writtenBytes += byteCount;
-    files.add(new TableFile(writtenBytes + ".sst", level, byteCount, key, key));
+    files.add(new TableFile(writtenBytes + ".sst", level, byteCount, 0, key, key));
   }
 
   private List<TableFile> listRuns(int group) {

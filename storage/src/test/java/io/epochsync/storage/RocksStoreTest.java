@@ -131,7 +131,7 @@ class RocksStoreTest extends StoreContract {
   }
 
   @Test
-  void erasureRewritesNoFileOfAnotherGroup() {
+  void erasureRewritesNoFileOfAnotherGroupOrOfAnErasedOne() {
     writeRows(provider.openStore(2), "a", "other group", "\377a", "other group");
     provider.openStore(2).prepareErasure().run();
     List<Path> otherFiles = listFiles(".sst");
@@ -141,7 +141,10 @@ class RocksStoreTest extends StoreContract {
 
     store.prepareErasure().run();
 
-    assertThat(listFiles(".sst")).containsAll(otherFiles).hasSize(otherFiles.size() + 1);
+    List<Path> files = listFiles(".sst");
+    assertThat(files).containsAll(otherFiles).hasSize(otherFiles.size() + 1);
+    store.prepareErasure().run();
+    assertThat(listFiles(".sst")).containsExactlyInAnyOrderElementsOf(files);
   }
 
   @Test
