@@ -28,13 +28,18 @@ final class CompactionPlanner {
   private static final double MAX_SIZE_RATIO = 1.5;
   private static final double MIN_GROWTH_FRACTION = 1.0 / 3;
 
+  /** The free space that an optional merge leaves to the write-ahead log and to flushes. */
+  private static final long RESERVED_BYTES = 512L << 20;
+
   private final List<TableFile> files;
+  private final long freeBytes;
 
   /** A compaction. RocksDB adds the files that overlap {@code inputs} down to the output level. */
   record Merge(List<TableFile> inputs, int outputLevel) {}
 
-  CompactionPlanner(List<TableFile> files) {
+  CompactionPlanner(List<TableFile> files, long freeBytes) {
     this.files = files;
+    this.freeBytes = freeBytes;
   }
 
   /** Returns the most urgent compaction that is due. */
@@ -49,11 +54,11 @@ final class CompactionPlanner {
     // The range that has grown most releases the most garbage for each byte that is written.
     return listRanges().stream()
         .filter(
-            runs -> needsFreeLevel ? runs.firstKey() <= LAST_RECENT_LEVEL : computeGrowth(runs) > 1)
+            runs -> needsFreeLevel ? runs.firstKey() <= LAST_RECENT_LEVEL : isWholeMergeDue(runs))
         .max(Comparator.comparingDouble(CompactionPlanner::computeGrowth))
         .map(
             runs ->
-                computeGrowth(runs) > 1
+                isWholeMergeDue(runs)
                     ? new Merge(joinRuns(runs), LAST_LEVEL)
                     : planRecentMerge(runs));
   }
@@ -78,12 +83,22 @@ final class CompactionPlanner {
             .isPresent();
   }
 
-  private static Merge planRecentMerge(NavigableMap<Integer, List<TableFile>> runs) {
+  private boolean isWholeMergeDue(NavigableMap<Integer, List<TableFile>> runs) {
+    return computeGrowth(runs) > 1 && hasSpaceFor(sumBytes(joinRuns(runs)));
+  }
+
+  private boolean hasSpaceFor(long outputBytes) {
+    return outputBytes <= freeBytes - RESERVED_BYTES;
+  }
+
+  private Merge planRecentMerge(NavigableMap<Integer, List<TableFile>> runs) {
     List<TableFile> inputs = joinRuns(runs.headMap(LAST_RECENT_LEVEL, true));
     for (var older : runs.tailMap(LAST_RECENT_LEVEL, false).entrySet()) {
       int outputLevel = older.getKey() - 1;
+      long inputBytes = sumBytes(inputs);
+      long olderBytes = sumBytes(older.getValue());
       if (outputLevel > LAST_RECENT_LEVEL
-          && sumBytes(older.getValue()) > MAX_SIZE_RATIO * sumBytes(inputs)) {
+          && (olderBytes > MAX_SIZE_RATIO * inputBytes || !hasSpaceFor(inputBytes + olderBytes))) {
         return new Merge(inputs, outputLevel);
       }
       inputs.addAll(older.getValue());

@@ -111,7 +111,8 @@ final class Compactor {
           database.getThrottle().addDemand(urgency, 1);
           mergeLock.lock();
           try {
-            CompactionPlanner planner = new CompactionPlanner(listFiles(rocks));
+            CompactionPlanner planner =
+                new CompactionPlanner(listFiles(rocks), database.readFreeBytes());
             Optional<Merge> merge = plan.apply(planner);
             if (merge.isPresent()) {
               compactFiles(rocks, merge.get());

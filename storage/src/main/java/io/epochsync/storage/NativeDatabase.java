@@ -225,6 +225,10 @@ final class NativeDatabase implements AutoCloseable {
     }
   }
 
+  long readFreeBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
   boolean isOpen() {
     return !closed;
   }
@@ -241,7 +245,7 @@ final class NativeDatabase implements AutoCloseable {
         listTableFiles(directory).stream()
             .mapToLong(name -> directory.resolve(name).toFile().length())
             .sum();
-    return directory.toFile().getUsableSpace() > 2 * tableBytes + Tuning.MEMTABLE_BYTES;
+    return readFreeBytes() > 2 * tableBytes + Tuning.MEMTABLE_BYTES;
   }
 
   /** The Java API has no subcode for a missing path. */

@@ -18,6 +18,7 @@ class CompactionPlannerTest {
 
   private final List<TableFile> files = new ArrayList<>();
   private long writtenBytes;
+  private long freeBytes = Long.MAX_VALUE;
 
   @Test
   void boundsTheRunsAndTheWrittenBytesOfAGrowingStore() {
@@ -47,6 +48,21 @@ class CompactionPlannerTest {
   }
 
   @Test
+  void keepsEmptyingLevelZeroWithoutSpaceForAWholeMerge() {
+    freeBytes = 2L << 30;
+    addFile(0, CompactionPlanner.LEVEL_COUNT - 1, 4L << 30);
+    addFile(0, CompactionPlanner.LEVEL_COUNT - 2, 4L << 30);
+    List<TableFile> largeRuns = listRuns(0);
+
+    for (int flush = 0; flush < 10 * CompactionPlanner.SPLIT_FILE_COUNT; flush++) {
+      addFile(0, 0, FLUSH_BYTES);
+      runDueMerges();
+    }
+
+    assertThat(files).containsAll(largeRuns).noneMatch(file -> file.level() == 0);
+  }
+
+  @Test
   void freesTheRecentLevelsOfALeveledStore() {
     for (int level = 1; level < 7; level++) {
       addFile(0, level, 1L << (4 * level));
@@ -62,7 +78,7 @@ class CompactionPlannerTest {
 
   private void runDueMerges() {
     Optional<Merge> merge;
-    while ((merge = new CompactionPlanner(files).planBackgroundMerge()).isPresent()) {
+    while ((merge = new CompactionPlanner(files, freeBytes).planBackgroundMerge()).isPresent()) {
       applyMerge(merge.get());
     }
   }
