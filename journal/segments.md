@@ -61,7 +61,7 @@ The histories differ, so the second row shows only that a chain is not much slow
   the short forms. Other changes landed between these single runs. The nodes wrote 3.9, 4.6 and 4.1 GB each, because segment rows come on top.
   A third of that time encodes journal rows, and a quarter blocks. The gain is under live load, and in a storm that fits in the free third of the budget.
 - **Compaction did not shrink with the rows.** It still writes five times the batches. Segment rows fill about the whole base level, and are
-  rewritten there until they are deleted. Blob files or a column family of their own would avoid that, but complicate erasure. Not tried.
+  rewritten there until they are deleted. Blob files or a column family of their own would avoid that, but complicate erasure. They now have [a key range of their own](compaction.md).
 
 ## Memory that grew with the data
 

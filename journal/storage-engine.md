@@ -19,6 +19,8 @@ with the storm. It must also be able to remove deleted values from its files on 
 
 ## Compaction settings
 
+This section and the next describe the leveled compaction of the releases up to 0.2.0. [compaction.md](compaction.md) has its replacement.
+
 A throwaway program wrote 48 rounds of checkpoints to 64 groups through `RocksStoreProvider`. Each checkpoint had
 4 blocks of 76 kB and 1,000 rows of 400 bytes with random keys: 2.0 GiB in all, and 32 MiB per group. It then erased
 one group, twice, and then every group in turn while small checkpoints continued. The figures are the process's
