@@ -1,3 +1,5 @@
+import { validateConflictRules } from './protocol/conflict-rules.js';
+import type { ConflictRules } from './protocol/conflict-rules.js';
 import {
   checkIdentifier,
   DEFAULT_PAGE_BYTES,
@@ -45,6 +47,7 @@ export interface ClientConfig extends Readonly<typeof DEFAULTS> {
    * store of another user is refused. The default is the user of the first token.
    */
   readonly user: string | undefined;
+  readonly conflictRules: ConflictRules;
   /** The client closes the store when it is closed or fails to open. */
   readonly store: Store;
   readonly fetch: (url: string, request: RequestInit) => Promise<Response>;
@@ -60,6 +63,7 @@ export function createConfig(options: ClientOptions): ClientConfig {
     baseUrls,
     getToken,
     user,
+    conflictRules = {},
     store,
     fetch = globalThis.fetch.bind(globalThis),
     getNowMillis = Date.now,
@@ -96,6 +100,7 @@ export function createConfig(options: ClientOptions): ClientConfig {
     baseUrls: baseUrls.map((url) => url.replace(/\/$/, '')),
     getToken,
     user,
+    conflictRules: validateConflictRules(conflictRules),
     store,
     fetch,
     getNowMillis,

@@ -15,12 +15,19 @@ export {
 export type { ClientEvents, SyncProgress } from './listeners.js';
 export type { PatientView } from './local/patient-views.js';
 export type { QueuedMutation } from './local/upload-queue.js';
+export type { ConflictRules } from './protocol/conflict-rules.js';
 export type { Notice, RemoveReason, ResyncReason } from './protocol/events.js';
 export type { Dependency, History, ViewVersion } from './protocol/form.js';
 export type { Identity, Owner } from './protocol/identity.js';
 export { JsonText } from './protocol/json-text.js';
 export type { JsonInput } from './protocol/json-text.js';
-export type { Edit, Mutation, MutationResult, OperationInput } from './protocol/mutation.js';
+export type {
+  AwaitingWrite,
+  Edit,
+  Mutation,
+  MutationResult,
+  OperationInput,
+} from './protocol/mutation.js';
 export type { Operation, Records } from './protocol/operations.js';
 export { openIndexedDbStore } from './store/indexeddb-store.js';
 export type { Store, WriteBatch } from './store/store.js';

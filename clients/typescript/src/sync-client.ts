@@ -7,17 +7,24 @@ import { LocalDatabase } from './local/local-database.js';
 import type { LocalState } from './local/local-state.js';
 import type { PatientView } from './local/patient-views.js';
 import type { QueuedMutation } from './local/upload-queue.js';
+import { checkIdentifier } from './protocol/limits.js';
 import { validateEdit } from './protocol/mutation.js';
-import type { Edit } from './protocol/mutation.js';
+import type { AwaitingWrite, Edit } from './protocol/mutation.js';
 import { Semaphore } from './semaphore.js';
 import { SyncContext } from './sync/sync-context.js';
 import { SyncSession } from './sync/sync-session.js';
+import { TaskRunner } from './sync/task-runner.js';
+import type { Transport } from './sync/transport.js';
 
 const MAX_FLUSH_INTERVAL_MILLIS = 10_000;
 
+interface CallOptions {
+  readonly signal?: AbortSignal;
+}
+
 /**
  * The client of one user on one device. Reads and writes are local and work offline. The network is
- * used only during `sync`, and between `startFollowing` and `stopFollowing`.
+ * used only by the methods that take a `signal`, and between `startFollowing` and `stopFollowing`.
  *
  * At most one session runs at a time: `sync` suspends following until it ends.
  */
@@ -26,6 +33,7 @@ export class SyncClient {
   private readonly syncMutex = new Semaphore(1);
   private readonly database: LocalDatabase;
   private readonly flushTimer: ReturnType<typeof setInterval>;
+  private readonly callRunners = new Set<TaskRunner>();
   private context: SyncContext;
   private followingSession: SyncSession | undefined;
   private syncSession: SyncSession | undefined;
@@ -77,7 +85,7 @@ export class SyncClient {
    * Pushes the queued writes and pulls every team, retrying transient failures. Resolves when those
    * writes are answered and the client has everything that was acknowledged before this call.
    */
-  sync({ signal }: { readonly signal?: AbortSignal } = {}): Promise<void> {
+  sync({ signal }: CallOptions = {}): Promise<void> {
     return this.syncMutex.runWithPermit(async () => {
       this.checkOpen();
       signal?.throwIfAborted();
@@ -160,6 +168,33 @@ export class SyncClient {
     return this.runAsOwner('read', ({ queue }) => queue.listHeld(patient));
   }
 
+  /** Asks the server for the oldest 1,000 held writes of all users to `patient`. */
+  async fetchAwaitingWrites(patient: string, options: CallOptions = {}): Promise<AwaitingWrite[]> {
+    checkIdentifier('patient', patient);
+    let writes: AwaitingWrite[] = [];
+    await this.callServer(options, async (transport, baseUrl) => {
+      writes = await transport.listAwaitingWrites(baseUrl, patient);
+    });
+    return writes;
+  }
+
+  /**
+   * Has the server discard the user's held write `key`, and then deletes it from this device. Throws an
+   * `ApiError` if the device has lost the patient, or if a reviewer has released the write.
+   */
+  async withdrawWrite(patient: string, key: string, options: CallOptions = {}): Promise<void> {
+    await this.sendWithdrawal(patient, key, options);
+    await this.dismissWrite(key);
+  }
+
+  /** Withdraws the held write `key`, and only then queues `edit`, whose key it returns. */
+  async replaceWrite(key: string, edit: Edit, options: CallOptions = {}): Promise<string> {
+    await this.sendWithdrawal(validateEdit(edit).patient, key, options);
+    const newKey = await this.write(edit);
+    await this.dismissWrite(key);
+    return newKey;
+  }
+
   /** Deletes a held or rejected write from this device, and returns whether there was one. */
   dismissWrite(key: string): Promise<boolean> {
     return this.runAsOwner('transact', (state) => state.writes.dismissMutation(key));
@@ -175,7 +210,9 @@ export class SyncClient {
       throw new TypeError(`force is ${String(force)}, expected true or false`);
     }
     await this.database.read((state) => state.checkCanWipe(force));
-    void this.syncSession?.stop(new DOMException('the store is being wiped', 'AbortError'));
+    const reason = new DOMException('the store is being wiped', 'AbortError');
+    void this.syncSession?.stop(reason);
+    this.callRunners.forEach((runner) => void runner.stop(reason));
     await this.syncMutex.runWithPermit(async () => {
       await this.stopFollowing();
       this.context.tokens.close();
@@ -188,9 +225,43 @@ export class SyncClient {
   async close(): Promise<void> {
     this.isClosed = true;
     clearInterval(this.flushTimer);
+    this.callRunners.forEach((runner) => void runner.stop(new ClientClosedError()));
     this.context.tokens.close();
     await Promise.all([this.stopFollowing(), this.syncSession?.stop(new ClientClosedError())]);
     await this.database.close();
+  }
+
+  private sendWithdrawal(patient: string, key: string, options: CallOptions): Promise<void> {
+    checkIdentifier('patient', patient);
+    checkIdentifier('key', key);
+    return this.callServer(options, (transport, baseUrl) =>
+      transport.withdrawWrite(baseUrl, patient, key),
+    );
+  }
+
+  /** Repeats `request` after transient failures, as `sync` does. */
+  private async callServer(
+    { signal }: CallOptions,
+    request: (transport: Transport, baseUrl: string) => Promise<void>,
+  ): Promise<void> {
+    await this.runAsOwner('read', () => undefined);
+    this.checkOpen();
+    signal?.throwIfAborted();
+    const runner = new TaskRunner(this.context, false);
+    const abortCall = (): void => void runner.stop(signal?.reason);
+    signal?.addEventListener('abort', abortCall);
+    this.callRunners.add(runner);
+    try {
+      runner.startTask('call', undefined, async ({ transport, route }) => {
+        await request(transport, route.selectBaseUrl());
+        return 'finished';
+      });
+      await runner.awaitSuccess();
+    } finally {
+      signal?.removeEventListener('abort', abortCall);
+      this.callRunners.delete(runner);
+      await runner.stop();
+    }
   }
 
   /** Runs `action` unless the last token was another identity's, and the current one still is. */

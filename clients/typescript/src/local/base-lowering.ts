@@ -53,7 +53,7 @@ export class BaseLowering {
     const form = { patient, number: baseVersion, lastKeyMillis: Infinity, shownWrites };
     const entries = mergeEntries(this.saves.listDependencies(form, operations), after);
     const lowered = { ...mutation, baseVersion, after: entries };
-    return measureMutation(lowered) > MAX_MUTATION_BYTES ? mutation : lowered;
+    return measureMutation(lowered, this.saves.rules) > MAX_MUTATION_BYTES ? mutation : lowered;
   }
 }
 

@@ -5,7 +5,7 @@ import { GuardedMarker } from '../store/guarded-marker.js';
 import { GuardedStore } from '../store/guarded-store.js';
 import type { Marker, Store } from '../store/store.js';
 import { LocalState } from './local-state.js';
-import type { VisibilityPolicy } from './local-state.js';
+import type { LocalPolicy } from './local-state.js';
 import { addFormatVersion, checkFormatVersion } from './store-format.js';
 
 /** A change that reads no segment, and that has no further effect when it is repeated. */
@@ -36,7 +36,7 @@ export class LocalDatabase {
 
   constructor(
     store: Store,
-    private readonly policy: VisibilityPolicy & { readonly storeTimeoutMillis: number },
+    private readonly policy: LocalPolicy & { readonly storeTimeoutMillis: number },
     private readonly listeners: Listeners,
   ) {
     this.store = new GuardedStore(store, policy.storeTimeoutMillis);

@@ -1,6 +1,7 @@
 import { UnsentWritesError } from '../errors.js';
 import type { ClientEvents } from '../listeners.js';
 import type { Notice, Page } from '../protocol/events.js';
+import type { ConflictRules } from '../protocol/conflict-rules.js';
 import type { ValidEdit } from '../protocol/mutation.js';
 import { WriteBatch } from '../store/store.js';
 import type { Store } from '../store/store.js';
@@ -16,10 +17,11 @@ import { UploadQueue } from './upload-queue.js';
 import { WriteReplayer } from './write-replayer.js';
 import { WriteTracker } from './write-tracker.js';
 
-/** The clock, and the age at which a team stops being shown. */
-export interface VisibilityPolicy {
+/** The clock, the age at which a team stops being shown, and the conflict policies. */
+export interface LocalPolicy {
   readonly getNowMillis: () => number;
   readonly maxOfflineDurationMillis: number;
+  readonly conflictRules?: ConflictRules;
 }
 
 /**
@@ -44,7 +46,7 @@ export class LocalState {
   constructor(
     store: Store,
     metadata: ReadonlyMap<string, string>,
-    readonly policy: VisibilityPolicy,
+    readonly policy: LocalPolicy,
     previous: LocalState | undefined,
   ) {
     const { batch, changedPatients } = this;
@@ -52,7 +54,8 @@ export class LocalState {
     const queue = (this.queue = new UploadQueue(batch, metadata));
     const keys = queue.listAll().map(({ key }) => key);
     const device = (this.device = new DeviceRecord(batch, metadata, keys));
-    const saves = (this.saves = previous?.saves ?? new RecentSaves(device.lastKeyMillis));
+    const saves = (this.saves =
+      previous?.saves ?? new RecentSaves(device.lastKeyMillis, policy.conflictRules ?? {}));
     this.replayer = new WriteReplayer(replica, queue, saves, device, changedPatients);
     this.writes = new WriteTracker(
       replica,

@@ -109,7 +109,7 @@ export class PatientViews {
       isCreationObsolete: !edit.createPatient && creation?.isCreationObsolete === true,
       isBaseFinal: givenForm ? this.saves.precedesReplay(givenForm) : !source,
     };
-    checkMutationSize(mutation);
+    checkMutationSize(mutation, this.saves.rules);
     this.device.recordKey(mutation.key);
     shown.add((this.uncommittedMutation = this.writes.enqueue(mutation)));
     return mutation.key;

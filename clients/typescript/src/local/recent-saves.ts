@@ -1,3 +1,5 @@
+import { isWholeRecord } from '../protocol/conflict-rules.js';
+import type { ConflictRules } from '../protocol/conflict-rules.js';
 import { listFields, listRecords, RecordWrites } from '../protocol/form.js';
 import type { Dependency, Form } from '../protocol/form.js';
 import { createKey, getKeyMillis } from '../protocol/keys.js';
@@ -19,7 +21,10 @@ export class RecentSaves {
   private lastReplayKeyMillis = 0;
 
   /** @param completeSinceKeyMillis every save with a later key is known */
-  constructor(private completeSinceKeyMillis: number) {}
+  constructor(
+    private completeSinceKeyMillis: number,
+    readonly rules: ConflictRules,
+  ) {}
 
   recordSave({ key, patient, operations, after, baseVersion }: Mutation): void {
     for (const record of listRecords(operations)) {
@@ -91,7 +96,7 @@ export class RecentSaves {
       const shown = form.shownWrites.get(record) ?? NO_WRITES;
       const saved = this.writesByRecord.get(`${form.patient}/${record}`)?.writes ?? NO_WRITES;
       const savedDeletion = filterSaved(saved.deletionSource);
-      if (isDeleted) {
+      if (isDeleted || isWholeRecord(this.rules, record)) {
         [...shown.fieldSources.keys(), ...saved.fieldSources.keys()].forEach((field) =>
           fields.add(field),
         );

@@ -72,6 +72,18 @@ export interface MutationResult {
   readonly purgedRecords?: readonly string[];
 }
 
+/** A held write of any user, without its values. */
+export interface AwaitingWrite {
+  readonly key: string;
+  readonly user: string;
+  /** Why it is held, such as `conflict`. */
+  readonly reason: string;
+  /** Its arrival at the server, in RFC 3339 format. */
+  readonly heldAt: string;
+  /** What its release would replace. Absent unless this client's user wrote it. */
+  readonly conflicts?: MutationResult['conflicts'];
+}
+
 /** The answer of the status call for one write. It is `unknown` if the server does not have the key. */
 export type WriteStatus =
   MutationResult | (Omit<MutationResult, 'status'> & { readonly status: 'unknown' });

@@ -1,5 +1,7 @@
 import { MalformedDataError } from '../errors.js';
 import { ByteReader, ByteWriter } from './bytes.js';
+import { selectPolicies } from './conflict-rules.js';
+import type { ConflictRules } from './conflict-rules.js';
 import type { Dependency, History } from './form.js';
 import type { JsonText } from './json-text.js';
 import { MAX_MUTATION_BYTES } from './limits.js';
@@ -17,6 +19,7 @@ export const RESULT_STATUSES = ['applied', 'held', 'rejected', 'retry'] as const
 const FORMAT_VERSION = 1;
 const HOLD_ON_CONFLICT_FLAG = 1;
 const HAS_AFTER_FLAG = 2;
+const HAS_POLICIES_FLAG = 8;
 const NEEDS_REVIEW_FLAG = 16;
 const STATUS_MASK = 3;
 const DUPLICATE_FLAG = 4;
@@ -30,6 +33,8 @@ export class PushEncoder {
   private readonly histories = new Map<string, number>();
   private readonly elements: { bytes: Uint8Array; team: number; history: number }[] = [];
 
+  constructor(private readonly rules: ConflictRules) {}
+
   /** Encodes the next mutation, and returns the bytes that it adds to the body. */
   addMutation(mutation: Mutation): number {
     const historyCount = this.histories.size;
@@ -39,7 +44,7 @@ export class PushEncoder {
     const writer = new ByteWriter()
       .writeVarint(2 * team + Number(mutation.createPatient))
       .writeVarint(history);
-    writeMutation(mutation, writer);
+    writeMutation(mutation, this.rules, writer);
     this.elements.push({ bytes: writer.toBytes(), team, history });
     return writer.size + (history > historyCount ? (historyText?.length ?? 0) : 0);
   }
@@ -62,19 +67,20 @@ export class PushEncoder {
 }
 
 /** Returns an upper bound of the size that the server compares with its limit. */
-export function measureMutation(mutation: Mutation): number {
+export function measureMutation(mutation: Mutation, rules: ConflictRules): number {
   const writer = new ByteWriter();
-  writeMutation(mutation, writer);
+  writeMutation(mutation, rules, writer);
+  const { overwriteFields, wholeRecords } = selectPolicies(rules, mutation.operations);
   const nameCount = (mutation.after ?? []).reduce(
     (count, { fields, deletions }) => count + 1 + fields.length + deletions.length,
-    0,
+    overwriteFields.length + wholeRecords.length,
   );
   return writer.size + NAME_OVERHEAD_BYTES * nameCount;
 }
 
 /** Throws a `RangeError` if the server would reject `mutation` for its size. */
-export function checkMutationSize(mutation: Mutation): void {
-  const byteCount = measureMutation(mutation);
+export function checkMutationSize(mutation: Mutation, rules: ConflictRules): void {
+  const byteCount = measureMutation(mutation, rules);
   if (byteCount > MAX_MUTATION_BYTES) {
     throw new RangeError(
       `the edit of patient ${mutation.patient} has ${byteCount} bytes, expected at most ${MAX_MUTATION_BYTES}`,
@@ -103,8 +109,10 @@ function addReference(table: Map<string, number>, value: string | undefined): nu
   return position;
 }
 
-function writeMutation(mutation: Mutation, writer: ByteWriter): void {
+function writeMutation(mutation: Mutation, rules: ConflictRules, writer: ByteWriter): void {
   const { key, patient, operations, baseVersion, after, holdOnConflict } = mutation;
+  const { overwriteFields, wholeRecords } = selectPolicies(rules, operations);
+  const hasPolicies = overwriteFields.length + wholeRecords.length > 0;
   writer.writeString(key).writeString(patient);
   EncodedOperations.encode(operations.map(encodeValues))
     .write(writer)
@@ -112,11 +120,16 @@ function writeMutation(mutation: Mutation, writer: ByteWriter): void {
     .writeVarint(
       (holdOnConflict ? HOLD_ON_CONFLICT_FLAG : 0) |
         (after ? HAS_AFTER_FLAG : 0) |
+        (hasPolicies ? HAS_POLICIES_FLAG : 0) |
         (mutation.needsReview ? NEEDS_REVIEW_FLAG : 0),
     );
   if (after) {
     writer.writeVarint(after.length);
     after.forEach((entry) => writeDependency(entry, writer));
+  }
+  if (hasPolicies) {
+    writeFields(overwriteFields, writer);
+    writeStrings(wholeRecords, writer);
   }
 }
 

@@ -1,6 +1,7 @@
 import { ApiError, createRetryError, isRequestRefused, QuotaError } from '../errors.js';
 import type { QueuedMutation, UploadQueue } from '../local/upload-queue.js';
 import { isDependencyLost } from '../local/write-tracker.js';
+import type { ConflictRules } from '../protocol/conflict-rules.js';
 import { PushEncoder } from '../protocol/push.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
 import { selectBatch, SizeLimit } from './size-limit.js';
@@ -47,6 +48,7 @@ export async function pushMutations(
   { database, transport, route }: Attempt,
   team: string | undefined,
   push: PushState,
+  rules: ConflictRules,
 ): Promise<AttemptOutcome> {
   const listMutations = ({ queue }: LocalState): QueuedMutation[] => {
     const patients = queue.listPatients().filter((patient) => !push.failedPatients.has(patient));
@@ -67,7 +69,7 @@ export async function pushMutations(
     push.failedPatients.clear();
     return 'finished';
   }
-  const { batch, body } = encodePush(mutations, push.size);
+  const { batch, body } = encodePush(mutations, push.size, rules);
   const keyMillis = Math.max(...batch.mutations.map(({ key }) => getKeyMillis(key)));
   if (keyMillis > sentKeyMillis) {
     await database.transactOrDefer(({ device }) => {
@@ -160,8 +162,9 @@ function listQueuedMutations(queue: UploadQueue, patients: readonly string[]): Q
 export function encodePush(
   mutations: readonly QueuedMutation[],
   limit: SizeLimit,
+  rules: ConflictRules = {},
 ): { batch: RequestBatch; body: Uint8Array<ArrayBuffer> } {
-  const encoder = new PushEncoder();
+  const encoder = new PushEncoder(rules);
   const batch = selectBatch(mutations, limit, (mutation) =>
     encoder.addMutation(addPlaceholders(mutation)),
   );

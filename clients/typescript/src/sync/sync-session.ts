@@ -122,7 +122,12 @@ export class SyncSession {
       this.needsFinalPull = true;
       this.runner.startTask(`push/${team ?? ''}`, team, async (attempt) => {
         const outcome = await this.pushConnections.runWithPermit(() =>
-          pushMutations(attempt, team, this.context.getTeamState(team).push),
+          pushMutations(
+            attempt,
+            team,
+            this.context.getTeamState(team).push,
+            this.context.config.conflictRules,
+          ),
         );
         // A patient's remaining mutations can have another team, whose task has already ended.
         if (outcome === 'finished') {

@@ -6,7 +6,7 @@ import { ByteWriter } from '../protocol/bytes.js';
 import type { Page } from '../protocol/events.js';
 import type { Identity } from '../protocol/identity.js';
 import { isPlainObject, parseObject } from '../protocol/json-text.js';
-import type { MutationResult, WriteStatus } from '../protocol/mutation.js';
+import type { AwaitingWrite, MutationResult, WriteStatus } from '../protocol/mutation.js';
 import { PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
 import { decodeResults, PushEncoder, PUSH_MEDIA_TYPE, RESULT_STATUSES } from '../protocol/push.js';
 import { decodeUtf8 } from '../protocol/utf8.js';
@@ -112,6 +112,19 @@ export class Transport {
     return pairResults(request.path, batch, statuses);
   }
 
+  async listAwaitingWrites(baseUrl: string, patient: string): Promise<AwaitingWrite[]> {
+    const path = `patients/${encodeURIComponent(patient)}/held`;
+    return (await readObjects(this.send({ baseUrl, path }), 'held')) as unknown as AwaitingWrite[];
+  }
+
+  async withdrawWrite(baseUrl: string, patient: string, key: string): Promise<void> {
+    const path = `patients/${encodeURIComponent(patient)}/held/withdraw`;
+    await readObjects(
+      this.send({ baseUrl, path, body: JSON.stringify({ keys: [key] }) }),
+      'results',
+    );
+  }
+
   /** Yields the pages after `request.cursor`, in batches for one transaction each. */
   async *pull(
     baseUrl: string,
@@ -153,7 +166,7 @@ export class Transport {
    */
   async probeConnection(baseUrl: string): Promise<void> {
     if (!this.context.isConnected) {
-      const body = new PushEncoder().encodeBody(0);
+      const body = new PushEncoder({}).encodeBody(0);
       await readBytes(this.send({ baseUrl, path: 'push', mediaType: PUSH_MEDIA_TYPE, body }));
     }
   }

@@ -16,11 +16,12 @@ export class TypeScriptApplication {
     this.#token = token;
   }
 
-  async open({ url, path }) {
+  async open({ url, path, conflictRules }) {
     this.#client = await SyncClient.open({
       baseUrls: [url],
       getToken: () => this.#token ?? Promise.reject(new Error('no user is signed in')),
       store: await openSqliteStore(path),
+      conflictRules,
       initialDelayMillis: 1,
       maxDelayMillis: 20,
     });
@@ -57,14 +58,30 @@ export class TypeScriptApplication {
     );
   }
 
-  write({ patient, operations, form, overwrites, newPatientTeam }) {
-    return this.#client.write({
+  write(edit) {
+    return this.#client.write(this.#createEdit(edit));
+  }
+
+  fetchAwaitingWrites({ patient }) {
+    return this.#client.fetchAwaitingWrites(patient);
+  }
+
+  withdrawWrite({ patient, key }) {
+    return this.#client.withdrawWrite(patient, key);
+  }
+
+  replaceWrite({ key, ...edit }) {
+    return this.#client.replaceWrite(key, this.#createEdit(edit));
+  }
+
+  #createEdit({ patient, operations, form, overwrites, newPatientTeam }) {
+    return {
       patient,
       operations,
       baseVersion: form && this.#versionsByForm.get(form),
       holdOnConflict: !overwrites,
       newPatientTeam,
-    });
+    };
   }
 
   async listWrites() {

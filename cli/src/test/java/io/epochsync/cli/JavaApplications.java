@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.epochsync.client.ClientConfig;
+import io.epochsync.client.ConflictRules;
 import io.epochsync.client.Edit;
 import io.epochsync.client.PatientView;
 import io.epochsync.client.SyncClient;
@@ -28,12 +29,13 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Runs applications of the Java client for clients/typescript/test/write-rules.test.js. Each line
- * of the standard input is a JSON command for one application, and gets a line with the same {@code
- * id}. typescript-application.js describes the commands.
+ * Runs applications of the Java client for the tests in clients/typescript/test. Each line of the
+ * standard input is a JSON command for one application, and gets a line with the same {@code id}.
+ * typescript-application.js describes the commands.
  */
 final class JavaApplications {
   private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
   private JavaApplications() {}
 
@@ -69,6 +71,21 @@ final class JavaApplications {
           case "write" -> response.put("result", client.write(createEdit(request)));
           case "listWrites" -> response.set("result", listWrites());
           case "dismissWrite" -> client.dismissWrite(request.get("key").asText());
+          case "fetchAwaitingWrites" ->
+              response.putPOJO(
+                  "result",
+                  client.fetchAwaitingWrites(request.get("patient").asText(), CALL_TIMEOUT).join());
+          case "withdrawWrite" ->
+              client
+                  .withdrawWrite(
+                      request.get("patient").asText(), request.get("key").asText(), CALL_TIMEOUT)
+                  .join();
+          case "replaceWrite" ->
+              response.put(
+                  "result",
+                  client
+                      .replaceWrite(request.get("key").asText(), createEdit(request), CALL_TIMEOUT)
+                      .join());
           case "wipe" -> client.wipe(request.get("force").asBoolean());
           default -> throw new IllegalArgumentException("unknown command in " + request);
         }
@@ -83,8 +100,22 @@ final class JavaApplications {
           ClientConfig.of(
                   List.of(request.get("url").asText()),
                   () -> Objects.requireNonNull(token, "no user is signed in"))
-              .withBackoff(new Backoff.Policy(1, 20)),
+              .withBackoff(new Backoff.Policy(1, 20))
+              .withConflictRules(parseRules(request.path("conflictRules"))),
           SqliteStorage.open(Path.of(request.get("path").asText())));
+    }
+
+    private static ConflictRules parseRules(JsonNode options) {
+      ConflictRules rules = ConflictRules.NONE;
+      for (JsonNode prefix : options.path("wholeRecords")) {
+        rules = rules.withWholeRecords(prefix.asText());
+      }
+      for (var fields : options.path("overwriteFields").properties()) {
+        for (JsonNode field : fields.getValue()) {
+          rules = rules.withOverwriteField(fields.getKey(), field.asText());
+        }
+      }
+      return rules;
     }
 
     private JsonNode readPatient(JsonNode request) {

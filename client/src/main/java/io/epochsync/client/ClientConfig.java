@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param teamRefreshInterval how often a following client looks for new teams and leaders
  * @param maxPageBytes the target size of a page, which is one transaction
  * @param user the user who must own the store, or null to take the user from the first token
+ * @param conflictRules the application's conflict policies
  */
 public record ClientConfig(
     List<String> baseUrls,
@@ -29,7 +30,8 @@ public record ClientConfig(
     Duration teamRefreshInterval,
     int maxPageBytes,
     Backoff.Policy backoff,
-    @Nullable String user) {
+    @Nullable String user,
+    ConflictRules conflictRules) {
   public ClientConfig {
     if (baseUrls.isEmpty()) {
       throw new IllegalArgumentException("baseUrls must contain at least one URL");
@@ -62,7 +64,8 @@ public record ClientConfig(
         Duration.ofSeconds(30),
         Limits.DEFAULT_PAGE_BYTES,
         Backoff.Policy.DEFAULT,
-        null);
+        null,
+        ConflictRules.NONE);
   }
 
   public ClientConfig withMaxOfflineDuration(Duration value) {
@@ -74,7 +77,8 @@ public record ClientConfig(
         teamRefreshInterval,
         maxPageBytes,
         backoff,
-        user);
+        user,
+        conflictRules);
   }
 
   public ClientConfig withRequestTimeout(Duration value) {
@@ -86,7 +90,8 @@ public record ClientConfig(
         teamRefreshInterval,
         maxPageBytes,
         backoff,
-        user);
+        user,
+        conflictRules);
   }
 
   public ClientConfig withTeamRefreshInterval(Duration value) {
@@ -98,7 +103,8 @@ public record ClientConfig(
         value,
         maxPageBytes,
         backoff,
-        user);
+        user,
+        conflictRules);
   }
 
   public ClientConfig withMaxPageBytes(int value) {
@@ -110,7 +116,8 @@ public record ClientConfig(
         teamRefreshInterval,
         value,
         backoff,
-        user);
+        user,
+        conflictRules);
   }
 
   public ClientConfig withBackoff(Backoff.Policy value) {
@@ -122,7 +129,8 @@ public record ClientConfig(
         teamRefreshInterval,
         maxPageBytes,
         value,
-        user);
+        user,
+        conflictRules);
   }
 
   public ClientConfig withUser(String value) {
@@ -134,6 +142,20 @@ public record ClientConfig(
         teamRefreshInterval,
         maxPageBytes,
         backoff,
+        value,
+        conflictRules);
+  }
+
+  public ClientConfig withConflictRules(ConflictRules value) {
+    return new ClientConfig(
+        baseUrls,
+        tokenSupplier,
+        maxOfflineDuration,
+        requestTimeout,
+        teamRefreshInterval,
+        maxPageBytes,
+        backoff,
+        user,
         value);
   }
 

@@ -39,7 +39,10 @@ final class DependencyTracker {
 
   private long lastReplayKeyMillis;
 
-  DependencyTracker(long lastKeyMillis) {
+  private final ConflictRules rules;
+
+  DependencyTracker(long lastKeyMillis, ConflictRules rules) {
+    this.rules = rules;
     completeSinceKeyMillis = lastKeyMillis;
   }
 
@@ -121,7 +124,7 @@ final class DependencyTracker {
     for (Operation operation : operations) {
       operation.set().forEach(field -> fields.add(field.name()));
       fields.addAll(operation.unset());
-      if (operation.kind() == Operation.Kind.DELETE) {
+      if (operation.kind() == Operation.Kind.DELETE || rules.isWholeRecord(record)) {
         fields.addAll(shown.fieldSources.keySet());
         fields.addAll(saved.fieldSources.keySet());
       }

@@ -68,7 +68,7 @@ final class MutationFactory {
             createsPatient || edit.newPatientTeam() != null,
             base.history,
             Collections.unmodifiableList(after));
-    requireSizeWithinLimit(mutation);
+    requireSizeWithinLimit(context.config.conflictRules().addPolicies(mutation));
     return mutation;
   }
 

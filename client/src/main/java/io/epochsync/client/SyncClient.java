@@ -4,6 +4,9 @@ import io.epochsync.client.runtime.BaseUrls;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
+import io.epochsync.client.wire.AwaitingWrite;
+import io.epochsync.client.wire.RequestEncoder;
+import io.epochsync.client.wire.ResponseDecoder;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
@@ -13,7 +16,8 @@ import java.util.function.Supplier;
 
 /**
  * The client of one user on one device. Reads and writes are local and work offline; the network is
- * used only during {@link #sync} and between {@link #startFollowing} and {@link #stopFollowing}.
+ * used only by the methods that take a timeout, and between {@link #startFollowing} and {@link
+ * #stopFollowing}.
  *
  * <p>Thread-safe. Every method can throw {@link StorageException}, and waits while a page is being
  * stored, so call none of them on a user interface thread. After a token of anyone but the store's
@@ -143,6 +147,46 @@ public final class SyncClient implements AutoCloseable {
     return callAsOwner(() -> patientReader.listHeldWrites(patient));
   }
 
+  /**
+   * Asks the server for the oldest 1,000 held writes of all users to {@code patient}. The future
+   * fails with {@link SyncException} after {@code timeout}, or if this device may not see the
+   * patient.
+   */
+  public CompletableFuture<List<AwaitingWrite>> fetchAwaitingWrites(
+      String patient, Duration timeout) {
+    Edit.requireIdentifier("patient", patient);
+    return callAsOwner(
+        () ->
+            engine.startCall(
+                RequestEncoder.getHeldPath(patient),
+                null,
+                ResponseDecoder::decodeAwaitingWrites,
+                timeout));
+  }
+
+  /**
+   * Has the server discard the user's held write {@code key}, and then deletes it from this device.
+   * The future fails with {@link SyncException} after {@code timeout}, if the device has lost the
+   * patient, or if a reviewer has released the write.
+   */
+  public CompletableFuture<Void> withdrawWrite(String patient, String key, Duration timeout) {
+    return sendWithdrawal(patient, key, timeout).thenRun(() -> dismissWrite(key));
+  }
+
+  /**
+   * Withdraws the held write {@code key}, and only then queues {@code edit}, whose key is the
+   * result.
+   */
+  public CompletableFuture<String> replaceWrite(String key, Edit edit, Duration timeout) {
+    return sendWithdrawal(edit.patient(), key, timeout)
+        .thenApply(
+            unused -> {
+              String newKey = write(edit);
+              dismissWrite(key);
+              return newKey;
+            });
+  }
+
   /** Makes a following client ask for the outcome of its held writes now. Each sync asks too. */
   public void recheckHeldWrites() {
     runLocked(
@@ -201,6 +245,18 @@ public final class SyncClient implements AutoCloseable {
         storage.completeErasure();
       }
     }
+  }
+
+  private CompletableFuture<?> sendWithdrawal(String patient, String key, Duration timeout) {
+    Edit.requireIdentifier("patient", patient);
+    Edit.requireIdentifier("key", key);
+    return callAsOwner(
+        () ->
+            engine.startCall(
+                RequestEncoder.getHeldPath(patient) + "/withdraw",
+                RequestEncoder.encodeWithdrawal(key),
+                body -> ResponseDecoder.decodeStatuses(body, 1),
+                timeout));
   }
 
   private void runLocked(Runnable action) {

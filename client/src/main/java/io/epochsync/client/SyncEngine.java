@@ -4,6 +4,7 @@ import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,7 @@ final class SyncEngine implements RequestLoop.Observer {
   private final Map<String, TeamPuller> pullers = new TreeMap<>();
   private final Map<String, TeamUploader> uploaders = new TreeMap<>();
   private final List<Sync> syncs = new ArrayList<>();
+  private final List<SingleCall<?>> calls = new ArrayList<>();
   private long requiredDirectoryGeneration;
   private boolean hasDirectoryFailed;
 
@@ -133,16 +136,29 @@ final class SyncEngine implements RequestLoop.Observer {
     return sync.future;
   }
 
+  /** Sends a GET, or a POST of {@code body}, whether or not the client syncs. */
+  <T> CompletableFuture<T> startCall(
+      String path, byte @Nullable [] body, Function<byte[], T> decoder, Duration timeout) {
+    ClientConfig.requirePositive("timeout", timeout);
+    SingleCall<T> call =
+        new SingleCall<>(context, this, directory.getReplicas(NO_TEAM), path, body, decoder);
+    calls.add(call);
+    return call.start(timeout.toMillis());
+  }
+
   /** Ends all requests and timers, and fails the unfinished syncs with {@code reason}. */
   void close(String reason) {
     context.isFollowing = false;
     new ArrayList<>(syncs).forEach(sync -> finishSync(sync, new SyncException(reason, null)));
+    calls.forEach(call -> call.fail(reason));
     cancelRequests();
     maintenance.close();
   }
 
   @Override
   public void advance() {
+    calls.removeIf(SingleCall::isFinished);
+    new ArrayList<>(calls).forEach(RequestLoop::poll);
     addRequeuedUploads();
     pullers.values().removeIf(puller -> puller.isTeamRemoved);
     if (isActive() && context.ownership.needsProof()) {
@@ -158,6 +174,10 @@ final class SyncEngine implements RequestLoop.Observer {
 
   @Override
   public void reportProblem(RequestLoop source, Problem problem, boolean isPermanent) {
+    if (source instanceof SingleCall<?> call) {
+      call.recordProblem(problem, isPermanent);
+      return;
+    }
     hasDirectoryFailed |= source instanceof TeamDirectory;
     for (Sync sync : syncs) {
       sync.lastProblem = problem;

@@ -64,7 +64,7 @@ final class WriteQueue {
     this.context = context;
     this.store = context.store;
     this.patientReader = patientReader;
-    tracker = new DependencyTracker(context.lastKeyMillis);
+    tracker = new DependencyTracker(context.lastKeyMillis, context.config.conflictRules());
     mutationFactory = new MutationFactory(context, patientReader, tracker);
     replayer =
         new WriteReplayer(context, tracker, write -> appliedGenerations.remove(write.sequence()));
@@ -147,6 +147,7 @@ final class WriteQueue {
               .orElse(write)
               .toPushedMutation());
     }
+    mutations.replaceAll(context.config.conflictRules()::addPolicies);
     return mutations;
   }
 

@@ -36,8 +36,21 @@ public final class RequestEncoder {
   }
 
   public static String getPullPath(String team) {
-    // '|' is the only character of an identifier that a URL path does not permit.
-    return TEAMS_PATH + "/" + team.replace("|", "%7C") + "/pull";
+    return TEAMS_PATH + "/" + encodeSegment(team) + "/pull";
+  }
+
+  public static String getHeldPath(String patient) {
+    return "/v1/patients/" + encodeSegment(patient) + "/held";
+  }
+
+  /** A key has no character that JSON escapes. */
+  public static byte[] encodeWithdrawal(String key) {
+    return toBytes("{\"keys\":[\"" + key + "\"]}");
+  }
+
+  /** '|' is the only character of an identifier that a URL path does not permit. */
+  private static String encodeSegment(String identifier) {
+    return identifier.replace("|", "%7C");
   }
 
   public static byte[] encodePull(PullRequest request) {

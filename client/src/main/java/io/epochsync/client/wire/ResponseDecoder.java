@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +84,10 @@ public final class ResponseDecoder {
       throw new MalformedDataException(
           "response of " + body.length + " bytes is not valid JSON", e);
     }
+  }
+
+  public static List<AwaitingWrite> decodeAwaitingWrites(byte[] body) {
+    return readArrayMember(body, "held", ResponseDecoder::readAwaitingWrite);
   }
 
   public static List<TeamRoute> decodeTeams(byte[] body) {
@@ -169,6 +175,25 @@ public final class ResponseDecoder {
         MutationResult.createFromResponse(
             status, reasonName, version, duplicate, conflicts, detail, purgedRecords),
         purgedRecords);
+  }
+
+  private static AwaitingWrite readAwaitingWrite(JsonParser parser) throws IOException {
+    requireToken(parser, JsonToken.START_OBJECT);
+    Map<String, String> texts = new HashMap<>();
+    List<MutationResult.Conflict> conflicts = null;
+    for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
+      switch (name) {
+        case "key", "user", "reason", "heldAt" -> texts.put(name, readString(parser));
+        case "conflicts" -> conflicts = readArray(parser, ResponseDecoder::readConflict);
+        default -> parser.skipChildren();
+      }
+    }
+    return new AwaitingWrite(
+        requireMember(texts.get("key"), "key"),
+        requireMember(texts.get("user"), "user"),
+        requireMember(texts.get("reason"), "reason"),
+        requireMember(texts.get("heldAt"), "heldAt"),
+        conflicts);
   }
 
   private static MutationResult.Conflict readConflict(JsonParser parser) throws IOException {
