@@ -227,11 +227,18 @@ it('finds a purge beyond the first page, and shows its status beside a long ID',
 
   for (const [text, expectedPatients] of [
     ['request 47', ['p3']],
-    ['p2', ['p2', 'p2']],
+    ['P2', ['p2', 'p2']],
   ]) {
     await searchPanel('Purges', text);
     await waitForTexts(targets, expectedPatients);
   }
+  const request = await page.waitForRequest('**/v1/admin/purges?*');
+  const nextRequest = await page.waitForRequest('**/v1/admin/purges?*');
+  assert.deepEqual(
+    [request, nextRequest].map((sent) => new URL(sent.url()).search),
+    ['?limit=10', '?limit=10'],
+    'a refresh reads only the newest purges',
+  );
   assert.equal(await getPanel('Purges').locator('dd').nth(2).textContent(), 'misfiled, mistyped-3');
 });
 

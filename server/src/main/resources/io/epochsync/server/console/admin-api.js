@@ -59,9 +59,30 @@ export class AdminApi {
 
   /** Returns the `sub` of the token, which the server records as the actor of each change. */
   getUser() {
-    const base64 = (this.#token.split('.')[1] ?? '').replaceAll('-', '+').replaceAll('_', '/');
-    const bytes = Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
-    return /** @type {{sub: string}} */ (parseJson(new TextDecoder().decode(bytes))).sub;
+    return this.#readClaims().sub ?? '';
+  }
+
+  /** Returns the teams that the token reviews, or undefined if it reviews none or may read all. */
+  findReviewTeams() {
+    const { scope = '' } = this.#readClaims();
+    const scopes = [scope].flat().flatMap((text) => text.split(' '));
+    const teams = scopes.flatMap((name) => /^review:(.+)/.exec(name)?.[1] ?? []);
+    return teams.length === 0 || scopes.some((name) => /^admin(:read)?$/.test(name))
+      ? undefined
+      : teams;
+  }
+
+  /** Returns no claims if the token is malformed, which the server then reports. */
+  #readClaims() {
+    try {
+      const base64 = (this.#token.split('.')[1] ?? '').replaceAll('-', '+').replaceAll('_', '/');
+      const bytes = Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
+      return /** @type {{sub?: string, scope?: string | string[]}} */ (
+        parseJson(new TextDecoder().decode(bytes)) ?? {}
+      );
+    } catch {
+      return {};
+    }
   }
 
   /** @param {readonly string[]} baseUrls further nodes to fail over to */

@@ -32,6 +32,8 @@ const CHECK_INTERVAL_MILLIS = 2000;
 let currentState;
 /** The outcome of an action is shown only if this has not changed since the action started. */
 let resetCount = 0;
+/** @type {string | undefined} */
+let returnFocusSelector;
 
 const element = document.body.appendChild(document.createElement('dialog'));
 element.setAttribute('aria-labelledby', 'dialog-title');
@@ -53,11 +55,24 @@ export function resetDialog() {
   closeDialog();
 }
 
+/**
+ * Makes the dialog give the focus to an element when it closes, instead of the one that opened it.
+ *
+ * @param {string} selector
+ */
+export function setReturnFocus(selector) {
+  returnFocusSelector = selector;
+}
+
 /** Closes the dialog, and removes its content from the page. */
 function closeDialog() {
   currentState = undefined;
   element.close();
   render(undefined, element);
+  if (returnFocusSelector) {
+    /** @type {HTMLElement | null} */ (document.querySelector(returnFocusSelector))?.focus();
+    returnFocusSelector = undefined;
+  }
 }
 
 /** @param {Step} step */

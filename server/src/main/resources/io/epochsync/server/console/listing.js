@@ -1,4 +1,5 @@
 import { html, nothing } from 'lit-html';
+import { formatCount } from './format.js';
 import { Poller, renderPanel } from './poller.js';
 
 export const PAGE_SIZE = 10;
@@ -6,7 +7,7 @@ export const MAX_LISTING_LIMIT = 10_000;
 
 /**
  * @template Item
- * @typedef {{items: Item[], next: string | undefined}} Page
+ * @typedef {{items: Item[], next: string | undefined, total?: number | undefined}} Page
  */
 
 /**
@@ -14,27 +15,31 @@ export const MAX_LISTING_LIMIT = 10_000;
  *
  * @param {import('./admin-api.js').AdminApi} api
  * @param {string} name the listing's path
- * @param {{limit: number, after?: string | undefined, patient?: string, status?: string}} query
+ * @param {{limit: number, after?: string | undefined} & Record<string, string | number | undefined>} query empty filters are left out
  * @param {string} member the member of a response that has its items
  * @returns {Promise<Page<unknown>>}
  */
-export async function readListing(api, name, { limit, after, patient, status }, member = name) {
+export async function readListing(api, name, { limit, after, ...filters }, member = name) {
   /** @type {unknown[]} */
   const items = [];
+  /** @type {number | undefined} */
+  let total;
   do {
     const query = new URLSearchParams({
       limit: String(limit - items.length),
       ...(after && { after }),
-      ...(patient && { patient }),
-      ...(status && { status }),
+      ...Object.fromEntries(
+        Object.entries(filters).flatMap(([name, value]) => (value ? [[name, String(value)]] : [])),
+      ),
     });
     const response = /** @type {Record<string, unknown>} */ (
       await api.getJson(`${name}?${query.toString()}`)
     );
     items.push(.../** @type {unknown[]} */ (response[member]));
+    total ??= /** @type {number | undefined} */ (response.total);
     after = /** @type {string | null} */ (response.next) ?? undefined;
   } while (after && items.length < limit);
-  return { items, next: after };
+  return { items, next: after, total };
 }
 
 /**
@@ -77,19 +82,22 @@ export class Listing {
   }
 
   /**
-   * @param {{title: string, searchLabel: string, emptyText: string}} texts
+   * @param {{title: string, searchLabel: string, noun: string, emptyText: string}} texts
    * @param {(items: Item[]) => unknown} renderItems
    * @param {unknown} filters further controls of the search
    */
-  render({ title, searchLabel, emptyText }, renderItems, filters = nothing) {
+  render({ title, searchLabel, noun, emptyText }, renderItems, filters = nothing) {
     return renderPanel(
       title,
       this.poller,
-      ({ items, next, positions, searchText }) => {
-        const searchHint = `${items.length > 0 ? 'Matches for' : 'Nothing matches'} "${searchText}".`;
-        const hint = searchText ? searchHint : items.length === 0 && emptyText;
+      ({ items, next, total, positions, searchText }) => {
+        const seenCount = positions.length * PAGE_SIZE + items.length;
+        const countText = `${next && total === undefined ? 'At least ' : ''}${formatCount(next ? Math.max(total ?? 0, seenCount) : seenCount, noun)}`;
+        const absenceText = searchText ? `Nothing matches "${searchText}".` : emptyText;
+        const hint =
+          items.length === 0 ? absenceText : `${countText}${searchText && ` for "${searchText}"`}.`;
         return [
-          hint ? html`<p class="hint">${hint}</p>` : nothing,
+          html`<p class="hint">${hint}</p>`,
           items.length > 0 ? renderItems(items) : nothing,
           positions.length > 0 || next ? this.#renderPageControls(positions, next) : nothing,
         ];

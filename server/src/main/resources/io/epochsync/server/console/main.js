@@ -29,7 +29,8 @@ function signIn(token) {
   session = { api, token };
   const cluster = new ClusterPanel(api);
   const storm = new StormPanel(() => cluster.getNodes());
-  panels = [storm, cluster, new PurgePanel(api), new HeldPanel(api)];
+  const held = new HeldPanel(api);
+  panels = api.findReviewTeams() ? [held] : [storm, cluster, new PurgePanel(api), held];
   panels.forEach(({ poller }) => poller.start(POLL_INTERVAL_MILLIS));
   updatePage();
 }

@@ -99,7 +99,7 @@ export function renderPanel(title, poller, renderValue, controls = nothing) {
       <span class="hint">${value === undefined ? 'No data yet' : age}</span>
     </header>
     ${controls}
-    <div class="content ${poller.isStale() ? 'stale' : ''}">
+    <div class="content ${poller.isStale() ? 'stale' : ''}" tabindex="-1">
       ${value === undefined ? nothing : renderValue(value)}
     </div>
     ${error === undefined ? nothing : renderAlert('error', formatError(error))}

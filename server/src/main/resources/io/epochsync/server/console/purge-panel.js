@@ -2,7 +2,8 @@ import { html, nothing } from 'lit-html';
 import { repeat } from 'lit-html/directives/repeat.js';
 import { joinPath } from './admin-api.js';
 import { formatCount, formatTime } from './format.js';
-import { Listing, MAX_LISTING_LIMIT, PAGE_SIZE, readListing } from './listing.js';
+import { Listing, PAGE_SIZE, readListing } from './listing.js';
+import { PurgeSearch } from './purge-search.js';
 import { renderBadge, renderTable } from './view.js';
 
 /**
@@ -18,6 +19,7 @@ import { renderBadge, renderTable } from './view.js';
 const TEXTS = {
   title: 'Purges',
   searchLabel: 'Patient ID, purge ID or reference',
+  noun: 'purge',
   emptyText: 'Nothing has been purged.',
 };
 
@@ -26,10 +28,12 @@ export class PurgePanel {
   #listing = new Listing((searchText, after) => this.#loadPage(searchText, after));
   poller = this.#listing.poller;
   #api;
+  #search;
 
   /** @param {import('./admin-api.js').AdminApi} api */
   constructor(api) {
     this.#api = api;
+    this.#search = new PurgeSearch(api);
   }
 
   render() {
@@ -44,19 +48,19 @@ export class PurgePanel {
    * @param {string | undefined} after
    */
   async #loadPage(searchText, after) {
-    const { items, next } = await (searchText
+    const { items, ...page } = await (searchText
       ? this.#readMatches(searchText, Number(after ?? 0))
-      : this.#readPurges(PAGE_SIZE, after));
-    const details = items.map(({ purge }) => this.#api.getJson(joinPath('purges', purge)));
-    return { items: /** @type {PurgeDetail[]} */ (await Promise.all(details)), next };
+      : this.#readPurges(after));
+    const details = items.map((purge) => this.#api.getJson(joinPath('purges', purge)));
+    return { ...page, items: /** @type {PurgeDetail[]} */ (await Promise.all(details)) };
   }
 
-  /**
-   * @param {number} limit
-   * @param {string | undefined} after
-   */
-  #readPurges(limit, after) {
-    return /** @type {Promise<PurgePage>} */ (readListing(this.#api, 'purges', { limit, after }));
+  /** @param {string | undefined} after */
+  async #readPurges(after) {
+    const page = /** @type {PurgePage} */ (
+      await readListing(this.#api, 'purges', { limit: PAGE_SIZE, after })
+    );
+    return { ...page, items: page.items.map(({ purge }) => purge) };
   }
 
   /**
@@ -64,27 +68,13 @@ export class PurgePanel {
    * @param {number} startIndex
    */
   async #readMatches(searchText, startIndex) {
-    const matches = await this.#findPurges(searchText);
+    const matches = await this.#search.findPurges(searchText);
     const endIndex = startIndex + PAGE_SIZE;
     return {
       items: matches.slice(startIndex, endIndex),
       next: endIndex < matches.length ? String(endIndex) : undefined,
+      total: matches.length,
     };
-  }
-
-  /** @param {string} text a whole ID, or a part of a reference */
-  async #findPurges(text) {
-    const isMatch = (/** @type {Purge} */ { purge, patient, reference }) =>
-      purge === text || patient === text || reference?.toLowerCase().includes(text.toLowerCase());
-    /** @type {Purge[]} */
-    const matches = [];
-    /** @type {PurgePage | undefined} */
-    let page;
-    do {
-      page = await this.#readPurges(MAX_LISTING_LIMIT, page?.next);
-      matches.push(...page.items.filter(isMatch));
-    } while (page.next);
-    return matches;
   }
 }
 

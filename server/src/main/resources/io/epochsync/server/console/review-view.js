@@ -36,6 +36,11 @@ const REASONS = {
 };
 const OPERATION_VERBS = { create: 'Writes', update: 'Changes', delete: 'Deletes' };
 
+/** The label of each reason for which a write can be held. */
+export const HOLD_REASON_LABELS = Object.entries(REASONS).flatMap(([reason, [label]]) =>
+  reason === 'discarded' ? [] : [/** @type {[string, string]} */ ([reason, label])],
+);
+
 /** @param {Origin} write */
 export function renderReasonBadge({ reason }) {
   const label = REASONS[reason]?.[0] ?? reason.replaceAll('_', ' ');

@@ -159,7 +159,10 @@ export class Review {
   #createDecisionStep(review, notice = '') {
     if (review.status === 'discarded') {
       const run = () => this.#createPurgeStep(review);
-      return this.#createStep(review, notice, [{ label: 'Purge', className: 'danger', run }]);
+      const actions = this.#api.findReviewTeams()
+        ? []
+        : [{ label: 'Purge', className: 'danger', run }];
+      return this.#createStep(review, notice, actions);
     }
     const { group } = review;
     const quantity = group.length === 1 ? '' : ` all ${group.length}`;
@@ -259,11 +262,7 @@ export class Review {
     const { results } = await this.#sendGroupDecision(
       needsCopy(review) ? 'copy' : 'release',
       review,
-      {
-        version: review.version,
-        history: review.history,
-        onConflict: hasConflicts(review) ? 'overwrite' : undefined,
-      },
+      createReleaseOptions(review),
     );
     if (results.some(({ duplicate }) => duplicate)) {
       return this.#createDecidedStep();
@@ -324,6 +323,19 @@ export class Review {
   }
 }
 
+/**
+ * Returns the members of a release that confirm what `review` shows.
+ *
+ * @param {HeldReview} review
+ */
+export function createReleaseOptions(review) {
+  return {
+    version: review.version,
+    history: review.history,
+    onConflict: hasConflicts(review) ? 'overwrite' : undefined,
+  };
+}
+
 /** @param {HeldReview} review */
 function needsCopy({ group }) {
   return group.some(({ action }) => action === 'copy');
@@ -339,7 +351,7 @@ function hasConflicts({ group }) {
  *
  * @param {HeldReview} review
  */
-function listRisks(review) {
+export function listRisks(review) {
   const risks = review.records.flatMap(({ record, current, result }) => {
     if (current && !result) {
       return `This deletes record ${record}.`;
