@@ -94,10 +94,9 @@ it('releases only the reviewed write, at the reviewed version, after double clic
   await getButton(dialog, 'Release to the chart').click({ clickCount: 3, delay: 150 });
 
   await dialog.getByText('Applied as').waitFor();
-  assert.deepEqual(
-    changes.map((request) => request.postDataJSON()),
-    [{ keys: ['second'], version }],
-  );
+  const bodies = changes.map((request) => request.postDataJSON());
+  assert.match(bodies[0].history, /./);
+  assert.deepEqual(bodies, [{ keys: ['second'], version, history: bodies[0].history }]);
   await getButton(dialog, 'Review the next').click();
   await waitForTexts(dialog.locator('.key'), ['third']);
   await getButton(dialog, 'Cancel').click();
