@@ -62,7 +62,7 @@ public record HomeWriter(
    * Returns what {@code decision} appends to {@code copy} at {@code version}, or null if nothing.
    */
   @Nullable JournalEntry createEntry(
-      PatientCopy copy, long version, Mutation mutation, Decision decision) {
+      PatientCopy copy, long version, long lastHeldAtMillis, Mutation mutation, Decision decision) {
     return switch (decision) {
       case Decision.Apply apply ->
           createChange(
@@ -72,8 +72,9 @@ public record HomeWriter(
               mutation.operations(),
               apply.conflicts());
       case Decision.HoldWithBasis hold ->
-          createHold(copy, version, mutation, hold.reason(), hold.basis());
-      case Decision.Hold hold -> createHold(copy, version, mutation, hold.reason(), null);
+          createHold(copy, version, lastHeldAtMillis, mutation, hold.reason(), hold.basis());
+      case Decision.Hold hold ->
+          createHold(copy, version, lastHeldAtMillis, mutation, hold.reason(), null);
       case Decision.Respond _, Decision.Skip _ -> null;
     };
   }
@@ -81,7 +82,9 @@ public record HomeWriter(
   /** Carries out {@code decision}, which must hold for {@code copy}, and returns its result. */
   MutationResult storeDecision(
       PatientCopy copy, Mutation mutation, Decision decision, long commitMillis) {
-    JournalEntry entry = createEntry(copy, copy.getVersion(), mutation, decision);
+    JournalEntry entry =
+        createEntry(
+            copy, copy.getVersion(), copy.getHeldTotals().lastHeldAtMillis(), mutation, decision);
     MutationResult result;
     if (entry == null) {
       result = ((Decision.Respond) decision).result();
@@ -150,16 +153,14 @@ public record HomeWriter(
   private JournalEntry createHold(
       PatientCopy copy,
       long version,
+      long lastHeldAtMillis,
       Mutation mutation,
       MutationResult.Reason reason,
       @Nullable Basis basis) {
     Operations operations =
         mutation.operations().excludeRecords(copy.findPurgedRecords(mutation.operations()));
     // Increasing times keep the order of arrival within an entry, and across leaders' clocks.
-    long heldAtMillis =
-        hasInitialRules() || copy.getHeldTotals().isEmpty()
-            ? timeMillis
-            : Math.max(timeMillis, copy.getHeldTotals().lastHeldAtMillis() + 1);
+    long heldAtMillis = hasInitialRules() ? timeMillis : Math.max(timeMillis, lastHeldAtMillis + 1);
     long statedVersion =
         mutation.baseVersion() == Mutation.NO_BASE_VERSION ? version : mutation.baseVersion();
     return new JournalEntry(

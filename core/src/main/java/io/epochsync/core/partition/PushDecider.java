@@ -243,7 +243,12 @@ final class PushDecider {
         WriteView view = copy.getView();
         JournalEntry entry =
             Objects.requireNonNull(writer)
-                .createEntry(copy, view.getVersion(), candidate.mutation, decision);
+                .createEntry(
+                    copy,
+                    view.getVersion(),
+                    view.getLastHeldAtMillis(),
+                    candidate.mutation,
+                    decision);
         if (entry != null) {
           reservation.addPendingEntry(view, entry, candidate.hashed);
         }

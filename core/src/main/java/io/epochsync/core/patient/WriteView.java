@@ -31,6 +31,7 @@ public final class WriteView extends Cache.Item {
   private long pendingVersion;
   private int pendingHeldCount;
   private long pendingHeldBytes;
+  private long pendingHeldAtMillis;
 
   /** The pending entries after this many of the copy will never be applied. */
   private long abandonedEntryCount = Long.MAX_VALUE;
@@ -65,6 +66,10 @@ public final class WriteView extends Cache.Item {
 
   public long getHeldBytes() {
     return copy.getHeldBytes() - copy.getHeldTotals().discardedBytes() + pendingHeldBytes;
+  }
+
+  public long getLastHeldAtMillis() {
+    return pendingHeldCount > 0 ? pendingHeldAtMillis : copy.getHeldTotals().lastHeldAtMillis();
   }
 
   public PatientImage getImage() {
@@ -114,6 +119,9 @@ public final class WriteView extends Cache.Item {
     }
     pendingVersion = entry.version();
     countHeldWrite(entry, 1);
+    if (entry.held() != null) {
+      pendingHeldAtMillis = entry.held().heldAtMillis();
+    }
     applyEntry(entry, hashes);
   }
 

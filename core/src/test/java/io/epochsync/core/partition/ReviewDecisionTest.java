@@ -18,6 +18,7 @@ import io.epochsync.core.message.Outbox;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.HeldTotals;
+import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReplica;
 import io.epochsync.protocol.Field;
@@ -27,6 +28,7 @@ import io.epochsync.protocol.MutationResult.Conflict;
 import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -82,6 +84,19 @@ final class ReviewDecisionTest {
     assertThat(((CommandResult.Written) results.getLast()).outcomes())
         .containsExactly(
             new WriteOutcome.Conflicting(1, List.of(new Conflict("record-a", "dose"))));
+  }
+
+  @Test
+  void reviewExpectsTheArrivalTimesThatPendingHoldsGet() {
+    List<Command> commands = new ArrayList<>();
+    for (String key : List.of("e", "d", "c")) {
+      commands.add(prepareCommand(createPush(key, Operation.update("record-" + key))));
+    }
+    commands.add(prepareCommand(createReview(Action.DISCARD, "a", "admin", null)));
+    cluster.commitEntry(NORTH.partition(), commands);
+
+    PatientCopy copy = cluster.getTeam(NORTH).findCopy("p1");
+    assertThat(copy.getHeldTotals()).isEqualTo(HeldTotals.of(copy.listHeldWrites()));
   }
 
   @Test
