@@ -86,7 +86,6 @@ final class MutationApplier {
                 writer.storeDecision(copy, decoded.mutation(), decoded.decision(), timeMillis)));
       }
     }
-    partition.storage.viewUpdates.applyUpdates();
     return finishPush(team, headOffset, outcomes);
   }
 

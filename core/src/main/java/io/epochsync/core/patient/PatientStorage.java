@@ -10,7 +10,6 @@ public final class PatientStorage {
   public final CachedStore store;
   public final Hashes hashes;
   public final TeamSegments segments = new TeamSegments();
-  public final ViewUpdates viewUpdates = new ViewUpdates();
   final ContentSizes sizes;
   final ChangeTracker changes;
   public final LongSupplier appliedIndex;

@@ -147,7 +147,6 @@ public final class WriteView extends Cache.Item {
   /** Follows the copy, which has appended {@code entry}. */
   void followEntry(JournalEntry entry) {
     if (!hasPendingEntries()) {
-      storage.viewUpdates.applyUpdates();
       applyEntry(entry, new HashedEntry(entry, storage.hashes));
       return;
     }
@@ -155,15 +154,14 @@ public final class WriteView extends Cache.Item {
     finishPendingEntry(entry.key().hashCode());
   }
 
-  /** As {@link #followEntry}. A replica that has not decided it follows in {@link ViewUpdates}. */
+  /** As {@link #followEntry}. Only a replica that has not decided {@code change} decodes it. */
   void followChange(EncodedChange change) {
     if (hasPendingEntries()) {
       finishPendingEntry(change.keyCode);
       return;
     }
     JournalEntry entry = change.decodeEntry();
-    storage.viewUpdates.addUpdate(
-        this,
+    applyEntry(
         entry,
         new HashedEntry(
             storage.hashes.hashText(entry.key()),
@@ -208,7 +206,7 @@ public final class WriteView extends Cache.Item {
     }
   }
 
-  void applyEntry(JournalEntry entry, HashedEntry hashes) {
+  private void applyEntry(JournalEntry entry, HashedEntry hashes) {
     index.applyEntry(entry, hashes);
     if (index.isOnHeap()) {
       chargeIndex();
