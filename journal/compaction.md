@@ -18,6 +18,11 @@ With segments, checkpoints took 3.3 to 4.0 of 48 cores in the full-size wave, an
 | Roster pages; writing batches; blocks | 1.5; 1.2; 0.3 | None |
 
 The table has the cost that each change addresses. Their gains were not measured one by one at full size.
+In the next full-size run, which had all of them and the tiers, the maintenance threads had 1.7% of the wave's samples instead of 12.3%.
+
+In that run's storm they had 5.6%, although the segments stayed below their budget: on one node they peaked at 618 of 721 MB, and fell from 15 s on. A shard's queues had been empty for a
+second, which counted as the end of the storm. `BurstDetector` now bridges such pauses while the machine is busy. That postpones the flushes, as
+the free third of the budget intends, and does not remove them.
 
 ## Design
 

@@ -44,6 +44,7 @@ public final class CheckpointScheduler {
   private final StateCaches caches;
   private final BulkLoad bulkLoad;
   private final BulkWriteScheduler bulkWrites;
+  private final BurstDetector bursts = new BurstDetector();
   private int runningCount;
   private boolean isSaving;
 
@@ -77,6 +78,8 @@ public final class CheckpointScheduler {
         INTERVAL_MILLIS,
         () -> {
           caches.trimAll();
+          bursts.recordInterval(
+              INTERVAL_MILLIS, bulkLoad.isUnderBulkLoad(), loop.getBatchingMillis() > 0);
           startCheckpoint();
           boundReplay();
           schedule();
@@ -109,7 +112,7 @@ public final class CheckpointScheduler {
     }
     long bufferedBytes = sumValues(machines, CheckpointScheduler::getBufferedBytes);
     switch (selectAction(
-        usedBytes - bufferedBytes, bufferedBytes, budgetBytes, bulkLoad.isUnderBulkLoad())) {
+        usedBytes - bufferedBytes, bufferedBytes, budgetBytes, bursts.isInBurst())) {
       case CHECKPOINT ->
           findLargest(machines, CheckpointScheduler::getBufferedBytes)
               .ifPresent(this::runCheckpoint);
@@ -171,7 +174,7 @@ public final class CheckpointScheduler {
     long maxCost = Math.min(MAX_REPLAY_COST, config.checkpointBytes());
     List<PartitionStateMachine> machines = listMachines();
     if (isSaving
-        || bulkLoad.isUnderBulkLoad()
+        || bursts.isInBurst()
         || host.getLogStatus().isReplaying()
         || sumValues(machines, PartitionStateMachine::getReplayCost) < maxCost * 7 / 8) {
       return;
