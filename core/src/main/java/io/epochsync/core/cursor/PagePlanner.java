@@ -74,9 +74,10 @@ public final class PagePlanner {
     member = Objects.requireNonNull(team.findMember(reader.user()));
   }
 
-  /** Returns the states of the patients that cursors from the horizon on have gained. */
-  public static List<SharedBuild<Payload>> listGainedStates(Team team) {
+  /** Returns the states that cursors from the horizon on have gained after {@code accessEpoch}. */
+  public static List<SharedBuild<Payload>> listGainedStates(Team team, long accessEpoch) {
     return team.streamLoadedAdmissions()
+        .takeWhile(copy -> copy.getAdmission().epoch() > accessEpoch)
         .takeWhile(copy -> copy.getAdmission().offset() > team.getFeed().getHorizon())
         .filter(copy -> copy.getRecordBytesBound() <= Limits.DEFAULT_PAGE_BYTES)
         .limit(MAX_VISITED_COPIES)

@@ -15,9 +15,11 @@ import io.epochsync.core.team.Team;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds, while no page waits, what returning tablets will need from the teams that this node
@@ -27,12 +29,16 @@ import java.util.stream.Stream;
  * are rebuilt slowly. Owned by the event loop.
  */
 public final class CacheWarmer {
-  private static final long PASS_INTERVAL_MILLIS = 200;
-  private static final long BUSY_DELAY_MILLIS = 100;
-  private static final int BUILDS_PER_STEP = 16;
+  private static final long CHECK_INTERVAL_MILLIS = 200;
+
+  /** Keeps the workers busy for an iteration of a saturated loop, which starts the next builds. */
+  private static final int MAX_RUNNING_BUILDS = 16;
 
   /** The limit for all teams together that have had no access change other than purges. */
-  private static final int PACED_BUILDS_PER_PASS = 8;
+  private static final int PACED_BUILDS_PER_CHECK = 8;
+
+  /** Bounds the duration of a task that finds nothing to build. */
+  private static final int MAX_TEAMS_PER_TASK = 8;
 
   /** Unchanged teams are checked this often, because the cache can lose their entries. */
   private static final long RECHECK_MILLIS = 30_000;
@@ -45,25 +51,36 @@ public final class CacheWarmer {
   private final PartitionTable<PartitionReplica> replicas;
   private final SharedBuilds builds;
   private final BulkLoad bulkLoad;
-  private final Deque<Target> remainingTeams = new ArrayDeque<>();
-  private final Deque<SharedBuild<Payload>> remainingBuilds = new ArrayDeque<>();
+  private final SequencedSet<Target> waitingTargets = new LinkedHashSet<>();
   private Map<Team, Target> targets = new LinkedHashMap<>();
-  private long lastPassMillis;
+  private @Nullable Visit visit;
+  private long lastCheckMillis;
   private int remainingPacedBuilds;
+  private int runningBuildCount;
   private boolean isInWave;
+  private boolean isTaskScheduled;
 
-  /** A team, and its access epochs at the last pass and when its builds were last completed. */
+  /** Few tablets need the older half of a feed, so it waits for the newer halves of all teams. */
+  private enum Stage {
+    STATES,
+    NEWER_BLOCKS,
+    ALL_BLOCKS
+  }
+
+  /** The builds that have yet to start for {@code target} to reach {@code stage}. */
+  private record Visit(
+      Target target, long accessEpoch, Stage stage, Deque<SharedBuild<Payload>> builds) {}
+
+  /** A team, and its access epochs at the last check and when it last reached each stage. */
   private static final class Target {
     final PartitionReplica replica;
     final Partition state;
     final Team team;
     long observedEpoch;
     long statesEpoch = -1;
+    long newerBlocksEpoch = -1;
     long blocksEpoch = -1;
     long completionMillis;
-
-    /** Few tablets need the older half of a feed, so it waits for the newer halves of all teams. */
-    boolean defersOldBlocks;
 
     Target(PartitionReplica replica, Team team) {
       this.replica = replica;
@@ -91,10 +108,12 @@ public final class CacheWarmer {
   }
 
   public void schedule() {
-    loop.schedule(PASS_INTERVAL_MILLIS, this::startPass);
+    loop.schedule(CHECK_INTERVAL_MILLIS, this::checkTeams);
   }
 
-  private void startPass() {
+  /** Runs also while builds do, so that it detects the end of a wave within one interval. */
+  private void checkTeams() {
+    schedule();
     updateTargets();
     long nowMillis = loop.getMonotonicMillis();
     int changedCount = 0;
@@ -102,18 +121,17 @@ public final class CacheWarmer {
       changedCount += target.observedEpoch == target.team.getAccessEpoch() ? 0 : 1;
       target.observedEpoch = target.team.getAccessEpoch();
     }
-    double elapsedSeconds = Math.min(1, (nowMillis - lastPassMillis) / 1e3);
+    double elapsedSeconds = Math.min(1, (nowMillis - lastCheckMillis) / 1e3);
     isInWave = changedCount > 1 + WAVE_TEAM_FRACTION_PER_SECOND * elapsedSeconds * targets.size();
-    lastPassMillis = nowMillis;
-    remainingPacedBuilds = PACED_BUILDS_PER_PASS;
+    lastCheckMillis = nowMillis;
+    remainingPacedBuilds = PACED_BUILDS_PER_CHECK;
     for (Target target : targets.values()) {
       if (target.observedEpoch != (isInWave ? target.statesEpoch : target.blocksEpoch)
           || nowMillis - target.completionMillis > RECHECK_MILLIS) {
-        target.defersOldBlocks = !isInWave && !target.isPaced();
-        remainingTeams.add(target);
+        waitingTargets.add(target);
       }
     }
-    visitNextTeam();
+    scheduleTask();
   }
 
   private void updateTargets() {
@@ -128,60 +146,88 @@ public final class CacheWarmer {
     }
   }
 
-  private void visitNextTeam() {
-    Target target = remainingTeams.poll();
-    while (target != null && getStepLimit(target) == 0) {
-      target = remainingTeams.poll();
+  private void scheduleTask() {
+    if (!isTaskScheduled && (visit != null || !waitingTargets.isEmpty())) {
+      isTaskScheduled = true;
+      loop.executeBulk(this::runTask);
     }
-    if (target == null) {
-      schedule();
+  }
+
+  private void runTask() {
+    isTaskScheduled = false;
+    if (bulkLoad.isUnderBulkLoad() || host.getLogStatus().isReplaying()) {
       return;
     }
-    remainingBuilds.clear();
-    remainingBuilds.addAll(PagePlanner.listGainedStates(target.team));
-    if (!isInWave) {
-      List<SharedBuild<Payload>> blocks = target.team.getFeed().listSealedBlocks();
-      remainingBuilds.addAll(
-          target.defersOldBlocks ? blocks.subList(0, blocks.size() / 2) : blocks);
+    for (int count = 0; count < MAX_TEAMS_PER_TASK; count++) {
+      if (visit == null && !waitingTargets.isEmpty()) {
+        visit = createVisit(waitingTargets.removeFirst());
+      }
+      if (visit != null && !startBuilds(visit)) {
+        return;
+      }
+      visit = null;
     }
-    remainingBuilds.removeIf(build -> !builds.isWorthPreparing(build));
-    runStep(target, target.team.getAccessEpoch());
+    scheduleTask();
   }
 
-  private int getStepLimit(Target target) {
-    return target.isPaced() ? remainingPacedBuilds : BUILDS_PER_STEP;
+  private @Nullable Visit createVisit(Target target) {
+    Team team = target.team;
+    if (!target.equals(targets.get(team)) || !mayStartBuild(target)) {
+      return null;
+    }
+    Stage stage = Stage.ALL_BLOCKS;
+    if (isInWave) {
+      stage = Stage.STATES;
+    } else if (!target.isPaced() && target.newerBlocksEpoch != team.getAccessEpoch()) {
+      stage = Stage.NEWER_BLOCKS;
+    }
+    Deque<SharedBuild<Payload>> missing =
+        new ArrayDeque<>(PagePlanner.listGainedStates(team, isInWave ? target.statesEpoch : -1));
+    if (stage != Stage.STATES) {
+      List<SharedBuild<Payload>> blocks = team.getFeed().listSealedBlocks();
+      missing.addAll(stage == Stage.ALL_BLOCKS ? blocks : blocks.subList(0, blocks.size() / 2));
+    }
+    missing.removeIf(build -> !builds.isWorthPreparing(build));
+    return new Visit(target, team.getAccessEpoch(), stage, missing);
   }
 
-  private void runStep(Target target, long accessEpoch) {
-    // After another access change, the list can name a patient that has left.
-    if (target.team.getAccessEpoch() != accessEpoch || !target.replica.isServing(target.state)) {
-      loop.executeBulk(this::visitNextTeam);
-    } else if (remainingBuilds.isEmpty() && target.defersOldBlocks) {
-      target.defersOldBlocks = false;
-      remainingTeams.add(target);
-      loop.executeBulk(this::visitNextTeam);
-    } else if (remainingBuilds.isEmpty()) {
-      target.statesEpoch = accessEpoch;
-      target.blocksEpoch = isInWave ? target.blocksEpoch : accessEpoch;
-      target.completionMillis = loop.getMonotonicMillis();
-      loop.executeBulk(this::visitNextTeam);
-    } else if (getStepLimit(target) == 0) {
-      loop.executeBulk(this::visitNextTeam);
-    } else if (bulkLoad.isUnderBulkLoad() || host.getLogStatus().isReplaying()) {
-      loop.schedule(BUSY_DELAY_MILLIS, () -> runStep(target, accessEpoch));
-    } else {
-      List<SharedBuild<Payload>> stepBuilds =
-          Stream.generate(remainingBuilds::remove)
-              .limit(Math.min(getStepLimit(target), remainingBuilds.size()))
-              .toList();
-      remainingPacedBuilds -= target.isPaced() ? stepBuilds.size() : 0;
+  private boolean mayStartBuild(Target target) {
+    return target.replica.isServing(target.state)
+        && (!target.isPaced() || remainingPacedBuilds > 0);
+  }
+
+  /** Returns false if {@code current} must continue when a running build ends. */
+  private boolean startBuilds(Visit current) {
+    Target target = current.target;
+    while (!current.builds.isEmpty()) {
+      // After another access change, the list can name a patient that has left.
+      if (target.team.getAccessEpoch() != current.accessEpoch || !mayStartBuild(target)) {
+        return true;
+      }
+      if (runningBuildCount >= MAX_RUNNING_BUILDS) {
+        return false;
+      }
+      runningBuildCount++;
+      remainingPacedBuilds -= target.isPaced() ? 1 : 0;
       Futures.onComplete(
           loop,
-          Futures.callAll(
-              stepBuilds,
-              build -> builds.load(target.replica.store, build, EventLoop.Priority.BULK_READ)),
-          _ -> loop.executeBulk(() -> runStep(target, accessEpoch)),
-          _ -> loop.executeBulk(this::visitNextTeam));
+          builds.load(target.replica.store, current.builds.remove(), EventLoop.Priority.BULK_READ),
+          _ -> finishBuild(),
+          _ -> finishBuild());
     }
+    target.statesEpoch = current.accessEpoch;
+    target.completionMillis = loop.getMonotonicMillis();
+    if (current.stage == Stage.NEWER_BLOCKS) {
+      target.newerBlocksEpoch = current.accessEpoch;
+      waitingTargets.addLast(target);
+    } else if (current.stage == Stage.ALL_BLOCKS) {
+      target.blocksEpoch = current.accessEpoch;
+    }
+    return true;
+  }
+
+  private void finishBuild() {
+    runningBuildCount--;
+    scheduleTask();
   }
 }

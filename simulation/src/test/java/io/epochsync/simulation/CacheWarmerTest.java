@@ -1,0 +1,62 @@
+package io.epochsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.client.Edit;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.SimulatedCluster;
+import io.epochsync.simulation.workload.DirectReader;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class CacheWarmerTest {
+  /** Two full blocks, so that the feed has no tail. */
+  private static final int CHANGE_COUNT = 4_096;
+
+  private static final int PUSH_SIZE = 128;
+
+  /** More than the warmer builds at once. */
+  private static final int GAIN_COUNT = 40;
+
+  private final Scenario scenario = new Scenario(1);
+  private final DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+
+  @Test
+  void catchUpAfterAWaveNeedsNoJob() {
+    List<String> gained = IntStream.range(0, GAIN_COUNT).mapToObj(index -> "g" + index).toList();
+    gained.forEach(patient -> scenario.importPatient(patient, "south"));
+    scenario.importPatient("p0", "north");
+    scenario.importPatient("p1", "north");
+    scenario.pullEvents(reader, scenario.leader);
+    for (int start = 0; start < CHANGE_COUNT; start += PUSH_SIZE) {
+      scenario.awaitResult(
+          scenario.cluster.pushMutations(
+              scenario.leader,
+              SimulatedCluster.ADMINISTRATOR,
+              IntStream.range(start, start + PUSH_SIZE).mapToObj(this::createMutation).toList()));
+    }
+    scenario.awaitResult(scenario.administrator.assignPatient("p0", List.of("south")));
+    scenario.awaitResult(
+        Futures.callAll(
+            gained, patient -> scenario.administrator.assignPatient(patient, List.of("north"))));
+    scenario.scheduler.runFor(2_000);
+
+    scenario.leader.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.READ, true);
+
+    // One removal, a resync and a state for each gain, and the changes of p1.
+    assertThat(scenario.pullEvents(reader, scenario.leader))
+        .hasSize(1 + 2 * GAIN_COUNT + CHANGE_COUNT / 2);
+  }
+
+  private Mutation createMutation(int index) {
+    return Mutation.of(
+        "key-" + index,
+        "p" + index % 2,
+        Operations.of(Operation.update("chart", Edit.createTextField("note", "n" + index))));
+  }
+}
