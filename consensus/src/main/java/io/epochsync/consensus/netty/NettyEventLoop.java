@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -54,7 +55,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
   private final RandomGenerator random = new SecureRandom();
   private final AtomicBoolean isStopped;
-  private final int pacedTaskCount;
+
+  /** The tasks of all shards in their last windows. */
+  private final AtomicInteger nodeTaskCount;
+
   private final Consumer<Throwable> haltHandler;
   private final WorkerPools workers;
   private final Thread thread;
@@ -63,6 +67,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private volatile long pacedBatchingMillis;
   private long windowStartNanos = System.nanoTime();
   private int windowTaskCount;
+  private int lastWindowTaskCount;
 
   /**
    * Starts the only state thread of a process.
@@ -71,18 +76,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * @param haltHandler called once, on any thread, when the node halts; it should end the process
    */
   public NettyEventLoop(int workerCount, Consumer<Throwable> haltHandler) {
-    this(1, new WorkerPools(workerCount, 1), new AtomicBoolean(), haltHandler);
+    this(new WorkerPools(workerCount, 1), new AtomicBoolean(), new AtomicInteger(), haltHandler);
   }
 
   private NettyEventLoop(
-      int shardCount,
       WorkerPools workers,
       AtomicBoolean isStopped,
+      AtomicInteger nodeTaskCount,
       Consumer<Throwable> haltHandler) {
     this.haltHandler = haltHandler;
     this.workers = workers;
     this.isStopped = isStopped;
-    this.pacedTaskCount = PACED_TASKS_PER_WINDOW / shardCount;
+    this.nodeTaskCount = nodeTaskCount;
     this.thread = new DefaultThreadFactory("state").newThread(this::runIterations);
     this.ioLoop =
         new ManualIoEventLoop(
@@ -106,7 +111,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       int shardCount, int workerCount, Consumer<Throwable> haltHandler) {
     WorkerPools workers = new WorkerPools(workerCount, shardCount);
     AtomicBoolean isStopped = new AtomicBoolean();
-    return Stream.generate(() -> new NettyEventLoop(shardCount, workers, isStopped, haltHandler))
+    AtomicInteger nodeTaskCount = new AtomicInteger();
+    return Stream.generate(() -> new NettyEventLoop(workers, isStopped, nodeTaskCount, haltHandler))
         .limit(shardCount)
         .toList();
   }
@@ -128,6 +134,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       ioLoop.wakeup();
     } else if (!isCurrentThread()) {
       LockSupport.unpark(thread);
+    }
+  }
+
+  @Override
+  public void executeWithNextBatch(Runnable task) {
+    urgentTasks.add(task);
+    if (!isPaced) {
+      ioLoop.wakeup();
     }
   }
 
@@ -310,7 +324,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private void updatePacing() {
     long nowNanos = System.nanoTime();
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      isPaced = windowTaskCount >= pacedTaskCount || workers.hasBacklog();
+      int taskCount = nodeTaskCount.addAndGet(windowTaskCount - lastWindowTaskCount);
+      lastWindowTaskCount = windowTaskCount;
+      isPaced = taskCount >= PACED_TASKS_PER_WINDOW || workers.hasBacklog();
       windowStartNanos = nowNanos;
       windowTaskCount = 0;
     }

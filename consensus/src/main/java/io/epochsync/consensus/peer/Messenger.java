@@ -223,7 +223,7 @@ public final class Messenger implements PeerRpc {
     if (shard.isMain()) {
       transport.sendMessages(envelopes);
     } else {
-      shard.sendTask(Shard.MAIN_INDEX, () -> transport.sendMessages(envelopes));
+      transport.queueMessages(envelopes);
     }
   }
 

@@ -86,6 +86,13 @@ public final class PeerTransport implements Network.Receiver {
     return messengers.get(shardIndex);
   }
 
+  /**
+   * Lets {@code envelopes} share the frames of the next iteration. Any thread may call this method.
+   */
+  void queueMessages(List<Envelope> envelopes) {
+    loop.executeWithNextBatch(() -> sendMessages(envelopes));
+  }
+
   void sendMessages(List<Envelope> envelopes) {
     for (Envelope envelope : envelopes) {
       ByteBuf frame =

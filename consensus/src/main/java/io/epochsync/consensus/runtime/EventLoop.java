@@ -43,6 +43,14 @@ public interface EventLoop {
   }
 
   /**
+   * As {@link #executeUrgent}, but a busy loop is not woken before its next iteration. Any thread
+   * may call this method.
+   */
+  default void executeWithNextBatch(Runnable task) {
+    execute(task);
+  }
+
+  /**
    * Queues a {@code task} of a catch-up, which the tasks of {@link #execute} may overtake. Call it
    * on the loop.
    */
