@@ -19,6 +19,7 @@ With segments, checkpoints took 3.3 to 4.0 of 48 cores in the full-size wave, an
 
 The table has the cost that each change addresses. Their gains were not measured one by one at full size.
 In the next full-size run, which had all of them and the tiers, the maintenance threads had 1.7% of the wave's samples instead of 12.3%.
+That was 0.3 of 48 cores, and no compaction ran. Its nodes had started from a saved copy 80 s earlier, so a wave directly after a load will cost more.
 
 In that run's storm they had 5.6%, although the segments stayed below their budget: on one node they peaked at 618 of 721 MB, and fell from 15 s on. A shard's queues had been empty for a
 second, which counted as the end of the storm. `BurstDetector` now bridges such pauses while the machine is busy. That postpones the flushes, as
@@ -90,6 +91,12 @@ The 20 teams of `peers.yaml` receive equal numbers of writes, so their segments 
 and the later ones 4.7 to 6.7. Its profile had 5.1 s of flushes and folds, and no compaction. Over all rounds, the maintenance threads
 had 2.6 µs for each write on each replica, a fifth of the servers' CPU time. An expensive round of the single writes had 4.4 s of checkpoints and flushes, and 5 s of
 compaction of the data that was loaded before.
+
+## Restart
+
+Full-size nodes that started together, without load, were ready after 9.5 to 11.7 s. On one of them, the JVM took 3.5 s and loading the partitions about 7 s. On a quarter-size
+node, three quarters of that loading restored the segments, and over half of that read their roster pages. That node was killed under its live load, and was ready after 11.8 s, with
+a profiler and on four cores that the generator shared. Only stored chain heads would avoid reading the pages; they were not built.
 
 ## Tried and dropped
 
