@@ -16,6 +16,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.testing.Conditions;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.core.testing.TestCluster;
+import io.epochsync.protocol.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -175,6 +176,17 @@ final class BackupTest {
         .hasMessageContaining("the key is wrong");
     assertThat(target.readManifest().progress().source()).isEmpty();
     assertThat(target.batchCount).isZero();
+  }
+
+  @Test
+  void refusesASecondWriterOfOneBackup() throws Exception {
+    runOnce(DAY);
+    BackupState state = readNewestState();
+    BackupState next = state.advance(0, true, state.manifestMillis(), state.streams());
+    archive.appendSegment(next, null, new ByteWriter());
+
+    assertThatThrownBy(() -> archive.appendSegment(next, null, new ByteWriter()))
+        .hasMessageContaining("is another backup writing");
   }
 
   @Test

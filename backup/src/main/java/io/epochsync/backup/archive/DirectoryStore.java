@@ -3,6 +3,7 @@ package io.epochsync.backup.archive;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -80,8 +81,10 @@ record DirectoryStore(Path root) implements FileStore {
       syncDirectory(root);
     }
     Path temporary = Files.createTempFile(directory, "unfinished", ".tmp");
-    try {
-      return Files.write(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
+      Channels.newOutputStream(channel).write(content);
+      channel.force(true);
+      return temporary;
     } catch (IOException e) {
       Files.delete(temporary);
       throw new IOException("cannot write " + file + ": " + e.getMessage(), e);

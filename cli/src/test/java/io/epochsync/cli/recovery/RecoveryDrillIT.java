@@ -34,7 +34,8 @@ final class RecoveryDrillIT {
   private static final JsonMapper JSON = new JsonMapper();
   private static final List<String> JVM_OPTIONS = List.of("-Xmx512m", "-XX:TieredStopAtLevel=1");
   private static final String ARCHIVE = " s3://backups/drill --key-file key";
-  private static final String BACKUP = "epochsync backup run" + ARCHIVE + " --data-dir old";
+  private static final String BACKUP =
+      "epochsync backup run" + ARCHIVE + " --data-dir old --retention 1s";
   private static final String EXPORT = "epochsync export changes.jsonl --data-dir old";
 
   @TempDir private Path directory;
@@ -176,6 +177,10 @@ final class RecoveryDrillIT {
       }
     }
     shell.runScript("epochsync backup run" + ARCHIVE + " --data-dir new --once");
+    assertThat(
+            JSON.readTree(shell.runScript("epochsync backup list --json" + ARCHIVE)).get("backups"))
+        .as("the old backup has expired")
+        .hasSize(1);
     admin.runSuccessfully("restore open");
   }
 
