@@ -99,6 +99,27 @@ The team listing and the pull's body no longer go through Jackson's object mappe
 thread's samples; the gain was not measured by itself. BoringSSL negotiates the hybrid ML-KEM key exchange with clients that
 offer it. The whole exchange is 1% of a storm's samples, so it stays on.
 
+## Batching
+
+A live push cost the HTTP threads 130 to 165 µs, and no function more than a few. Three threads each woke for single requests, with cold caches.
+
+Two nodes ran at once on the same 3 cores, together with their generators. Each had 2,000 pushes/s and 133 polls/s. The table has each
+variant's CPU time relative to three threads that do not wait, in the last 10 s of one run.
+
+| I/O threads | Wait between polls | HTTP | State thread | HTTP wake-ups |
+| --- | --- | --- | --- | --- |
+| 1 | None | 0.83 | 0.95 | 0.66 |
+| 3 | 5 ms | 0.84 | 0.92 | 0.40 |
+| 1 | 5 ms | 0.60 | 0.78 | 0.17 |
+| **2** | **Until about 16 events, at most 10 ms** | **0.71** | **0.83** | 0.30 |
+
+The last row also has a later build's other changes: socket queries reuse their buffer, which had been 3% of the HTTP samples, and constant paths
+are looked up in a map.
+
+An earlier attempt on separate machines, with three threads and 4 ms, had gained too little to keep. One thread is cheapest, but in a storm it
+would also run every handshake and all egress, so the default is one for two processors. A loop waits only while the machine is over 50% busy and
+it has no bulk work. That adds up to 20 ms to a live write, whose latency was not measured by itself.
+
 ## Parsing pushes
 
 CPU time and allocation per mutation of 206 bytes, in pushes of 108, parser alone, three alternating runs:
