@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -56,7 +57,8 @@ final class ErasureIT {
                     NODE_COUNT,
                     8,
                     LocalClusterOptions.findFreeBasePort(NODE_COUNT))
-                .withJvmOptions(List.of("-Xmx512m")));
+                .withConfigOverrides(Map.of("threads", Map.of("shards", 2)))
+                .withJvmOptions(List.of("-Xmx512m", "-ea:io.epochsync...")));
     admin = new AdminRunner("--data-dir", clusterDirectory.toString());
     for (String team : List.of("north", "south", "east")) {
       admin.runSuccessfully("team create", team);

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,7 +47,9 @@ final class FaultHistoryIT {
                 NODE_COUNT,
                 8,
                 LocalClusterOptions.findFreeBasePort(NODE_COUNT))
-            .withJvmOptions(List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
+            // The nodes have 1, 2 and 3 shards.
+            .withNodeConfigOverrides(node -> Map.of("threads", Map.of("shards", 1 + node % 3)))
+            .withJvmOptions(List.of("-Xmx512m", "-ea:io.epochsync...", "-XX:TieredStopAtLevel=1"));
     try (LocalCluster cluster = LocalCluster.start(options)) {
       HistoryRecorder.recordHistory(
           new HistoryRecorder.Options(
