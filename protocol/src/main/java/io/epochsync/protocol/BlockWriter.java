@@ -71,6 +71,7 @@ final class BlockWriter {
       }
     }
     content.addRange(cursor, endChange);
+    releaseLargeBuffers();
     return isModified;
   }
 
@@ -98,11 +99,16 @@ final class BlockWriter {
     ByteWriter payload = PAYLOAD.acquireWriter(columns.getMaxRawBytes());
     columns.writeSection(
         payload.writeByte(ChangeBlock.FORMAT_VERSION).writeVarint(content.changeCount));
+    releaseLargeBuffers();
+    return payload.toByteArray();
+  }
+
+  /** Makes the thread drop this writer after its current use, if its buffers have grown large. */
+  private void releaseLargeBuffers() {
     if (content.estimateBytes() + source.estimateBytes() + columns.getMaxRawBytes()
         > MAX_RETAINED_BYTES) {
       INSTANCE.remove();
     }
-    return payload.toByteArray();
   }
 
   private void writeScalars(ByteWriter gaps, ByteWriter commitTimes, ByteWriter firstVersions) {
