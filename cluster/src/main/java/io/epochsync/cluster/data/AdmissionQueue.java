@@ -66,7 +66,7 @@ public final class AdmissionQueue {
       Supplier<CompletableFuture<T>> task,
       CompletableFuture<T> result) {}
 
-  AdmissionQueue(
+  public AdmissionQueue(
       EventLoop loop, String name, LongSupplier window, long maxQueuedWeight, long maxHoldMillis) {
     this(loop, name, window, maxQueuedWeight, () -> maxHoldMillis);
   }

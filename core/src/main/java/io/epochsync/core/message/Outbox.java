@@ -7,6 +7,8 @@ import io.epochsync.core.store.Persistent;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.ScratchArray;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -17,6 +19,7 @@ import java.util.function.IntFunction;
  */
 public final class Outbox extends Persistent {
   private static final int MAX_FRAGMENT_BYTES = 256 << 10;
+  private static final ScratchArray ENCODING = new ScratchArray();
   private static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
 
   private final int destination;
@@ -79,13 +82,15 @@ public final class Outbox extends Persistent {
   }
 
   public void append(Message message) {
-    byte[] bytes = Message.CODEC.encode(message);
-    for (int start = 0; start < bytes.length; start += MAX_FRAGMENT_BYTES) {
-      int length = Math.min(MAX_FRAGMENT_BYTES, bytes.length - start);
+    // A write sends a message to each mirror, so its fragments are the only copy that is allocated.
+    ByteWriter encoded = ENCODING.acquireWriter(Limits.MAX_MUTATION_BYTES);
+    Message.CODEC.write(message, encoded);
+    for (int start = 0; start < encoded.size(); start += MAX_FRAGMENT_BYTES) {
+      int length = Math.min(MAX_FRAGMENT_BYTES, encoded.size() - start);
       addFragment(
           new ByteWriter(length + 1)
-              .writeBoolean(start + length == bytes.length)
-              .writeRaw(bytes, start, length)
+              .writeBoolean(start + length == encoded.size())
+              .writeRaw(encoded.getArray(), start, length)
               .getArray());
     }
     changes.getDigest().add(destination, getLastSequence());

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,11 @@ import org.jspecify.annotations.Nullable;
  * bulk. Owned by the event loop.
  */
 public final class OutboxShipper {
-  private static final int MAX_BATCH_BYTES = 512 << 10;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** The time for which a large batch to a stalled destination can delay one to another. */
+  private static final long MAX_HOLD_MILLIS = 200;
+
   private static final long TRIM_DELAY_MILLIS = 1_000;
   private static final long RETRY_DELAY_MILLIS = 50;
 
@@ -36,6 +42,11 @@ public final class OutboxShipper {
   private final CommandQueue commands;
   private final PartitionTable<Link> links = new PartitionTable<>();
   private final long maxUntrimmedBytes;
+
+  /**
+   * Sends full batches in turn, so that a large write to many teams does not saturate every node.
+   */
+  private final AdmissionQueue fullBatches;
 
   /** The bytes that were delivered since the last trim, which still count toward the budget. */
   private long untrimmedBytes;
@@ -65,6 +76,8 @@ public final class OutboxShipper {
     this.router = router;
     this.source = source;
     this.commands = commands;
+    fullBatches =
+        new AdmissionQueue(loop, "full outbox batches", () -> 1, Long.MAX_VALUE, MAX_HOLD_MILLIS);
     maxUntrimmedBytes = new OutboxBudget(view.getPartitionCount()).getPartitionBytes() / 8;
   }
 
@@ -105,9 +118,16 @@ public final class OutboxShipper {
             source,
             link.deliveredSequence + 1,
             link.outbox.getFragmentsAfter(link.deliveredSequence, MAX_BATCH_BYTES));
+    Supplier<CompletableFuture<CommandResult>> call =
+        () ->
+            closure != null
+                ? failedFuture(closure)
+                : router.callLeader(link.outbox.getDestination(), PartitionLeader.EXECUTE, batch);
+    boolean isFull =
+        batch.fragments().stream().mapToLong(fragment -> fragment.length).sum() >= MAX_BATCH_BYTES;
     Futures.onComplete(
         loop,
-        router.callLeader(link.outbox.getDestination(), PartitionLeader.EXECUTE, batch),
+        isFull ? fullBatches.submit(1, call) : call.get(),
         result -> finishBatch(link, batch, ((CommandResult.Delivered) result).sequence()),
         failure -> {
           failWaiters(link, failure);
