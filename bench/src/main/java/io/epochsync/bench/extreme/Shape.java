@@ -26,6 +26,10 @@ public enum Shape {
   KEYS,
   HELD_PATIENTS,
   PURGES,
+  READERS,
+  REASSIGNMENTS,
+  PURGED_RECORDS,
+  ACTIVE_TEAMS,
   TEAMS;
 
   @Override
@@ -57,6 +61,10 @@ public enum Shape {
       case KEYS -> QuantityShapes::checkKeys;
       case HELD_PATIENTS -> QuantityShapes::checkHeldPatients;
       case PURGES -> QuantityShapes::checkPurges;
+      case READERS -> ChurnShapes::checkReaders;
+      case REASSIGNMENTS -> ChurnShapes::checkReassignments;
+      case PURGED_RECORDS -> ChurnShapes::checkPurgedRecords;
+      case ACTIVE_TEAMS -> ChurnShapes::checkActiveTeams;
       case TEAMS -> QuantityShapes::checkTeams;
     };
   }

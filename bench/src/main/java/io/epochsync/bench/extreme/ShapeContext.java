@@ -37,6 +37,16 @@ final class ShapeContext {
     token = api.createToken(user, "tablet");
   }
 
+  private ShapeContext(ShapeContext owner, String token, String team) {
+    api = owner.api;
+    factor = owner.factor;
+    random = owner.random;
+    user = owner.user;
+    patient = owner.patient;
+    this.team = team;
+    this.token = token;
+  }
+
   /** Creates the team with its member and its patient. */
   void createTeam() {
     api.runCalls(
@@ -119,6 +129,16 @@ final class ShapeContext {
     return events;
   }
 
+  /** Returns the number of records in the states that the tablet gets since its last pull. */
+  int countPulledRecords() {
+    return pullEvents("state").stream().mapToInt(state -> state.path("records").size()).sum();
+  }
+
+  /** As {@link #countPulledRecords()}, for the first sync of another tablet. Thread-safe. */
+  int countFirstSyncRecords(String readerToken, String readTeam) {
+    return new ShapeContext(this, readerToken, readTeam).countPulledRecords();
+  }
+
   /** Checks that the explanation of the tablet's cursor announces a catch-up. */
   void checkCursorIsBehind() {
     Object query =
@@ -136,9 +156,7 @@ final class ShapeContext {
     assignPatients(List.of(patient), createTeams(1));
     assignPatients(List.of(patient), List.of(team));
     writeField(record, "value", 0, "applied");
-    int pulledCount =
-        pullEvents("state").stream().mapToInt(state -> state.path("records").size()).sum();
-    checkEqual("the number of pulled records", pulledCount, recordCount + 1);
+    checkEqual("the number of pulled records", countPulledRecords(), recordCount + 1);
     JsonNode stored = api.callAdmin("GET", "patients/" + patient, "");
     checkEqual("the number of stored records", stored.path("records").size(), recordCount + 1);
     api.callAdmin("POST", "purges", Map.of("scope", "patient", "patient", patient));

@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     name = "extreme",
     sortOptions = false,
     description =
-        "Try each limit and large quantities on three nodes with small heaps. Exits with 1 if an answer is wrong, a node exits or an unrelated write is slow.")
+        "Try each limit and large quantities on three nodes with small heaps. Exits with 1 if an answer is wrong, a node exits or retains too much memory, or an unrelated write is slow.")
 public final class ExtremeCommand implements Callable<Integer> {
   private static final int NODE_COUNT = 3;
 
@@ -104,6 +104,10 @@ public final class ExtremeCommand implements Callable<Integer> {
           requireRunningNodes(cluster);
         }
       }
+      spec.commandLine().getOut().println("NODE  LIVE HEAP  CHARGED  POOL  RESIDENT  (MiB)");
+      for (int node = 0; node < NODE_COUNT; node++) {
+        hasPassed &= reportMemory(node, RetainedMemory.measure(cluster, node));
+      }
       return hasPassed ? 0 : 1;
     }
   }
@@ -139,6 +143,22 @@ public final class ExtremeCommand implements Callable<Integer> {
         Objects.requireNonNullElse(result.failure(), isSlow ? "slow" : "ok"));
     output.flush();
     return result.failure() == null && !isSlow;
+  }
+
+  /** Prints one row, and returns whether the node is within its bounds. */
+  private boolean reportMemory(int node, RetainedMemory memory) {
+    boolean isWithinBounds = memory.isWithinBounds((long) heapMebibytes << 20);
+    PrintWriter output = spec.commandLine().getOut();
+    output.printf(
+        "%4d %10d %8d %5d %9d  %s%n",
+        node,
+        memory.liveHeapBytes() >> 20,
+        memory.chargedBytes() >> 20,
+        memory.poolBytes() >> 20,
+        memory.residentBytes() >> 20,
+        isWithinBounds ? "bounded" : "exceeded");
+    output.flush();
+    return isWithinBounds;
   }
 
   private static void requireRunningNodes(LocalCluster cluster) throws IOException {

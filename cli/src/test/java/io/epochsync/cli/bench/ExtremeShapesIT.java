@@ -32,5 +32,6 @@ final class ExtremeShapesIT {
     assertThat(exitCode).as(output.toString()).isZero();
     assertThat(output.toString().lines().filter(line -> line.endsWith(" ok")))
         .hasSize(Shape.values().length - SLOW_SHAPES.size());
+    assertThat(output.toString().lines().filter(line -> line.endsWith(" bounded"))).hasSize(3);
   }
 }
