@@ -43,7 +43,7 @@ what was on the screen. The rules were checked in a separate model; these are th
 | How is a restore detected before a pull? | A push lists its forms' cursors once, and each mutation has an index. The receiving node checks them against its own replica. | A stamp for each patient would change every state and change event. A node's cache of confirmed timelines would be wrong after the loss of a majority. |
 | Which base versions survived? | Those committed by the cursor's time, and by the divergence (see below). | The log index of the fork is unknown if the cursor's whole term is lost, and is not comparable across partitions. Holding every write with a lost cursor would hold a day's notes of all tablets. Times alone would be trusted on every write, not only after a restore. |
 | Where are a change's user and time? | In a commit log of the ledger: about 4 bytes a version, at most 64 KiB, never decoded by a fold. | In each field's stamp, they would change the record pages. The key table forgets after 14 days, and has only hashes of authors. |
-| Who decides a release? | Every replica, from one plan that the review shows too. | The leader's decision would spare followers the image of a rare call, but log the operations again, and the old path must stay for replay. |
+| Who decides a release? | At first every replica, from one plan that the review shows too. | The leader, as [now](team-reviews.md). |
 | What does a held write store of `after`? | Keys, versions and hashes of names. | Names would have to be erased by a record purge. |
 | On what does a mutation without `after` depend? | On the device's held writes to its records that no other of them depends on. | Listing all of them is quadratic in a revoked device's queue. |
 | How is a discarded write purged? | As a record purge of the ID `~key`, which takes no version. | A new operation would repeat the directory's ledger, the fence and the sweep. |

@@ -197,6 +197,13 @@ final class Simulator {
         .as("I6: held writes")
         .containsExactlyElementsOf(
             checkers.writes().listHeldWrites().stream().map(Mutation::key).toList());
+    assertThat(
+            callCluster(
+                    "count held writes",
+                    process -> process.getHeldWriteService().countHeldWrites(null))
+                .total())
+        .as("I6: the count of held writes")
+        .isEqualTo(writes.size());
   }
 
   /** The checkers compare each replica's pages with the model. */

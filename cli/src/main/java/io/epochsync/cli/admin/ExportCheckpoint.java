@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What {@code epochsync export} has written. It has IDs but no record data.
  *
  * @param output the absolute path of the output file, or the empty string for standard output
- * @param sequences for each patient, the {@code sequence} of its last written event
+ * @param sequences for each patient, the sequence number of its last written event
  */
 record ExportCheckpoint(
     int format,

@@ -94,12 +94,24 @@ final class ReportsIT {
         .contains("held release 'dosed' 'k1' --overwrite 1");
     assertThat(admin.runUnsuccessfully("held release dosed k1")).contains("record order");
     assertThat(admin.runUnsuccessfully("held copy dosed k1")).contains("cannot be copied");
+    assertThat(admin.runSuccessfully("held teams")).contains("OLDEST HELD AT");
+    assertThat(admin.runSuccessfully("held list --reason access_revoked --user locum"))
+        .contains("k1");
+    assertThat(admin.runSuccessfully("held list --reason conflict --patient dosed"))
+        .doesNotContain("k1");
     admin.runSuccessfully("held discard dosed k1");
     assertThat(admin.runSuccessfully("held list --discarded --patient dosed")).contains("k1");
     admin.runSuccessfully("purge write dosed k1");
     assertThat(admin.readJson("patient show dosed").findValuesAsText("dose")).containsExactly("4");
     admin.runSuccessfully("held release dosed k3 k2 --overwrite 1");
     assertThat(admin.readJson("patient show dosed").findValuesAsText("dose")).containsExactly("3");
+  }
+
+  @Test
+  void lateNoteSettingIsChangedAndShown() throws Exception {
+    admin.runSuccessfully("team create late");
+    admin.runSuccessfully("team late-notes late --accept true");
+    assertThat(admin.readJson("team late-notes late").get("isEnabled").asBoolean()).isTrue();
   }
 
   @Test

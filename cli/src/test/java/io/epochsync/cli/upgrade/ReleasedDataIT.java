@@ -140,6 +140,16 @@ final class ReleasedDataIT {
       heldCount += status.equals("held") ? 1 : 0;
     }
     assertThat(ApiCall.ofAdminRead("held").send(cluster, 0).get("held")).hasSize(heldCount);
+    JsonNode counts = ApiCall.ofAdminRead("held/teams").send(cluster, 0);
+    assertThat(counts.get("total").asInt()).isEqualTo(heldCount);
+    assertThat(counts.get("teams")).isNotEmpty();
+    for (JsonNode queue : counts.get("teams")) {
+      assertThat(
+              ApiCall.ofAdminRead("held?team=" + queue.get("team").asText())
+                  .send(cluster, 0)
+                  .get("held"))
+          .hasSize(queue.get("count").asInt());
+    }
   }
 
   /** The purges were fenced at the kill. */
@@ -169,7 +179,6 @@ final class ReleasedDataIT {
     assertThat(listPatients(cluster, "destination")).isEmpty();
   }
 
-  /** The stored field versions still detect a conflict. */
   /** A cursor of these releases names no device, so it could be that of the revoked one. */
   private static void assertOldCursorNeedsNoTokenUntilADeviceIsRevoked(
       LocalCluster cluster, List<Exchange> reads) throws Exception {
@@ -194,6 +203,7 @@ final class ReleasedDataIT {
     assertThat(tokenless.send(cluster, 0).path("detail").asText()).contains("names device tablet");
   }
 
+  /** The stored field versions still detect a conflict. */
   private static void assertStaleWritesAreHeld(LocalCluster cluster) throws Exception {
     String operation = ApiCall.formatOperation("update", "chart", "8 mg");
     for (String patient : List.of("a-single", "b-shared")) {

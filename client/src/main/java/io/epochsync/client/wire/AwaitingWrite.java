@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A held write of any user, without its values.
  *
- * @param reason why it is held, such as {@code conflict}
+ * @param reason why it is held, such as {@code access_revoked}
  * @param heldAt its arrival at the server, in RFC 3339 format
  * @param conflicts what its release would replace, or null unless this client's user wrote it
  */

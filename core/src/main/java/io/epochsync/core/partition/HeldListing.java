@@ -29,6 +29,7 @@ public final class HeldListing {
   private final Partition partition;
   private final PagedMap<Row, RowValue<Row>> rows;
   private final PagedMap<TeamRow, RowValue<TeamRow>> teamRows;
+  private long lastDepartureMillis;
 
   /**
    * A patient whose held writes {@code teams} review.
@@ -76,6 +77,14 @@ public final class HeldListing {
     return streamFrom(teamRows, createTeamKey(team, firstPatient))
         .takeWhile(row -> row.team.equals(team))
         .map(TeamRow::entry);
+  }
+
+  /**
+   * Returns the time of the last entry that ended a listed patient's handoff since this replica was
+   * loaded, or 0.
+   */
+  public long getLastDepartureMillis() {
+    return lastDepartureMillis;
   }
 
   public PatientCopy getCopy(Entry entry) {
@@ -149,10 +158,11 @@ public final class HeldListing {
     }
   }
 
-  void finishHandoff(String patient, long handoffId) {
+  void finishHandoff(String patient, long handoffId, long timeMillis) {
     Row row = findRow(patient);
     if (row != null && Objects.equals(Objects.requireNonNull(row.entry).handoffId, handoffId)) {
       removeRow(row);
+      lastDepartureMillis = timeMillis;
     }
   }
 

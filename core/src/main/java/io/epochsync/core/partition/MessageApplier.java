@@ -129,10 +129,10 @@ final class MessageApplier {
   /**
    * A home that keeps the patient reports only now, so that no later operation can overtake this.
    */
-  void finishHandoff(long id) {
+  void finishHandoff(long id, long timeMillis) {
     Handoff.Plan plan = partition.getOutgoingHandoffs().removeHandoff(id);
     if (plan != null) {
-      partition.getHeldListing().finishHandoff(plan.patient(), id);
+      partition.getHeldListing().finishHandoff(plan.patient(), id, timeMillis);
     }
     if (plan != null && plan.finalRole() != null) {
       PatientCopy.Role role = plan.finalRole();

@@ -475,7 +475,7 @@ public final class Partition {
       case Command.StageChunk stage -> {
         return incomingHandoffs.stageChunk(stage, messageApplier::adoptContent);
       }
-      case Command.FinishHandoff finish -> messageApplier.finishHandoff(finish.id());
+      case Command.FinishHandoff finish -> messageApplier.finishHandoff(finish.id(), timeMillis);
       case Command.StartTerm start ->
           timeline.startTerm(
               new Timeline.Position(start.timelineId(), appliedIndex),

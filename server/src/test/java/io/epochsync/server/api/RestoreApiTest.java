@@ -62,6 +62,17 @@ class RestoreApiTest {
           .as(call)
           .isEqualTo(503);
     }
+    assertThat(sendAsNurse("GET /v1/patients/" + patient.id + "/held", "", Map.of()).statusCode())
+        .isEqualTo(503);
+    for (String path :
+        List.of("held/teams", "held?team=" + patient.id, "patients/" + patient.id + "/held/k")) {
+      assertThat(
+              node.sendRequest(
+                      "GET /v1/admin/" + path, "", node.createAdminToken("review:" + patient.id))
+                  .statusCode())
+          .as(path)
+          .isEqualTo(503);
+    }
     assertThat(
             node.callAsAdmin("POST /v1/admin/cluster/restores", "{'name':'drill'}")
                 .get("reason")

@@ -35,13 +35,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists held or discarded writes. Owned by the event loop. */
 public final class HeldWriteListing {
-  public static final PartitionCall<Query, Answer> LIST =
+  public static final PartitionCall<Query, Reply> LIST =
       PartitionCall.create(
-          RpcTypes.LIST_HELD_WRITES, Query.class, Answer.class, HeldWriteListing::listInPartition);
+          RpcTypes.LIST_HELD_WRITES, Query.class, Reply.class, HeldWriteListing::listInPartition);
 
   /** The patient, arrival time and key of a held write. No identifier contains a tilde. */
   private static final Pattern POSITION = Pattern.compile("([^~]*)~([0-9]{1,18})~(.*)");
@@ -61,6 +62,7 @@ public final class HeldWriteListing {
           .thenComparingLong(HeldSummary::heldAtMillis)
           .thenComparing(HeldSummary::key);
 
+  private final EventLoop loop;
   private final PartitionRouter router;
   private final Directories directories;
 
@@ -76,13 +78,17 @@ public final class HeldWriteListing {
   /** The writes up to the position of {@code end}, or all if that is null. */
   record Answer(List<HeldSummary> writes, @Nullable HeldSummary end, boolean isMoving) {}
 
+  /** {@code departureAgeMillis} is the time since a listed patient last left the partition. */
+  record Reply(Answer answer, long departureAgeMillis) {}
+
   /** A home with matching writes, whose ledger any thread can read. */
   private record Home(String patient, @Nullable TeamRef admissionTeam, ContentSnapshot content) {}
 
   /** The homes of one answer, which ends after {@code endPatient} unless that is null. */
   private record Selection(List<Home> homes, @Nullable String endPatient, boolean isMoving) {}
 
-  HeldWriteListing(PartitionRouter router, Directories directories) {
+  HeldWriteListing(EventLoop loop, PartitionRouter router, Directories directories) {
+    this.loop = loop;
     this.router = router;
     this.directories = directories;
   }
@@ -124,25 +130,40 @@ public final class HeldWriteListing {
   }
 
   /**
-   * Asks again if a home has left its partition during the call, because its new partition may have
-   * answered before it arrived.
+   * If a home has left its partition during the call, its new partition may have answered before it
+   * arrived. A second round then finds it.
    */
   private CompletableFuture<List<Answer>> listAtAllHomes(Query query) {
+    long startMillis = loop.getMonotonicMillis();
+    return callAllPartitions(query)
+        .thenCompose(
+            replies -> {
+              long elapsedMillis = loop.getMonotonicMillis() - startMillis;
+              return replies.stream().allMatch(reply -> reply.departureAgeMillis > elapsedMillis)
+                  ? completedFuture(replies)
+                  : callAllPartitions(query)
+                      .thenApply(later -> Stream.concat(replies.stream(), later.stream()).toList());
+            })
+        .thenApply(replies -> replies.stream().map(Reply::answer).toList());
+  }
+
+  /** Asks again if the content of a selected home was deleted before it was read. */
+  private CompletableFuture<List<Reply>> callAllPartitions(Query query) {
     return router
         .callAllLeaders(LIST, query)
         .thenCompose(
-            answers ->
-                answers.stream().anyMatch(Answer::isMoving)
-                    ? listAtAllHomes(query)
-                    : completedFuture(answers));
+            replies ->
+                replies.stream().anyMatch(reply -> reply.answer.isMoving)
+                    ? callAllPartitions(query)
+                    : completedFuture(replies));
   }
 
   /** Awaits the end of a handoff. */
   private CompletableFuture<List<Answer>> listAtHome(
       String patient, Function<@Nullable String, Query> createQuery) {
     return directories
-        .callHomeLeader(patient, LIST, createQuery, answer -> !answer.isMoving)
-        .thenApply(answer -> List.of(answer))
+        .callHomeLeader(patient, LIST, createQuery, reply -> !reply.answer.isMoving)
+        .thenApply(reply -> List.of(reply.answer))
         .exceptionallyCompose(
             failure ->
                 ApiCalls.toApiException(failure).getCode() == ErrorCode.NOT_FOUND
@@ -150,7 +171,7 @@ public final class HeldWriteListing {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static CompletableFuture<Answer> listInPartition(PartitionReplica replica, Query query) {
+  private static CompletableFuture<Reply> listInPartition(PartitionReplica replica, Query query) {
     return replica
         .getGroup()
         .confirmLeadership()
@@ -160,7 +181,15 @@ public final class HeldWriteListing {
                 selection.homes.isEmpty()
                     ? completedFuture(finishAnswer(selection, List.of()))
                     : replica.store.runJob(
-                        EventLoop.Priority.READ, store -> readWrites(store, selection, query)));
+                        EventLoop.Priority.READ, store -> readWrites(store, selection, query)))
+        .thenApply(answer -> new Reply(answer, measureDepartureAge(replica)));
+  }
+
+  private static long measureDepartureAge(PartitionReplica replica) {
+    long departureMillis = replica.getState().getHeldListing().getLastDepartureMillis();
+    return replica.isLeader()
+        ? Math.max(0, replica.getLeadership().commands.readClock().wallMillis() - departureMillis)
+        : 0;
   }
 
   private static Selection selectHomes(Partition state, Query query) {

@@ -12,6 +12,7 @@ import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
@@ -88,11 +89,12 @@ public final class HeldWrites implements HeldWriteService {
     return ApiCalls.runOnLoop(
         loop,
         () ->
-            checkFilter(filter, reviewerTeams)
+            requireOpenCluster(reviewerTeams != null)
+                .thenCompose(_ -> checkFilter(filter, reviewerTeams))
                 .thenCompose(
                     isVisible ->
                         isVisible
-                            ? new HeldWriteListing(router, directories)
+                            ? new HeldWriteListing(loop, router, directories)
                                 .listWrites(filter, after, limit)
                             : completedFuture(
                                 new AdminService.Listing<HeldSummary>(List.of(), null))));
@@ -101,7 +103,10 @@ public final class HeldWrites implements HeldWriteService {
   @Override
   public CompletableFuture<QueueSummary> countHeldWrites(@Nullable List<String> reviewerTeams) {
     return ApiCalls.runOnLoop(
-        loop, () -> new HeldWriteCounts(view, router).countWrites(reviewerTeams));
+        loop,
+        () ->
+            requireOpenCluster(reviewerTeams != null)
+                .thenCompose(_ -> new HeldWriteCounts(view, router).countWrites(reviewerTeams)));
   }
 
   @Override
@@ -254,6 +259,13 @@ public final class HeldWrites implements HeldWriteService {
         call, Target.ofPatient(patient), AccessOperation.CreatePatient.createEmpty(team));
   }
 
+  /** After a restore, the teams of patients and users are outdated until the cluster is opened. */
+  private CompletableFuture<Void> requireOpenCluster(boolean dependsOnTeams) {
+    return dependsOnTeams && view.getHistory().isClosed()
+        ? CompletableFuture.failedFuture(HistoryRecord.createClosedError())
+        : CompletableFuture.allOf();
+  }
+
   /** Returns false if {@code filter} names a patient whom the caller does not review. */
   private CompletableFuture<Boolean> checkFilter(
       Filter filter, @Nullable List<String> reviewerTeams) {
@@ -283,7 +295,8 @@ public final class HeldWrites implements HeldWriteService {
   /** The refusal does not say whether a patient of another team exists. */
   private CompletableFuture<Access> requireAccess(
       String patient, String key, @Nullable List<String> reviewerTeams) {
-    return fetchAccess(patient)
+    return requireOpenCluster(reviewerTeams != null)
+        .thenCompose(_ -> fetchAccess(patient))
         .thenApply(
             access -> {
               if (reviewerTeams != null && Collections.disjoint(reviewerTeams, access.teams)) {
@@ -295,8 +308,8 @@ public final class HeldWrites implements HeldWriteService {
 
   /** Returns the teams through which the tablet of {@code caller} has {@code patient}. */
   private CompletableFuture<List<String>> requireSharedTeams(Caller caller, String patient) {
-    return directories
-        .readPatients(List.of(patient))
+    return requireOpenCluster(true)
+        .thenCompose(_ -> directories.readPatients(List.of(patient)))
         .thenCombine(
             directories.readUser(caller.user()),
             (entries, user) -> {
