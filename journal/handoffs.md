@@ -39,6 +39,20 @@ These single runs also include paged content.
 | 60 MiB, a ninth of it random text, goes to 64 teams | 11.5 s | 0.12 s |
 | 60 MiB of random text goes to 8 teams | 9.7 s | 0.23 s |
 
+## Moves
+
+A move between two single teams took ten commits, of which eight ran in sequence. The target was four; it takes six, with five in sequence.
+These are counts, and the CPU time of a wave was not measured.
+
+| Commit | Why it could go |
+| --- | --- |
+| The old home's report | The new home's report implies it. |
+| The activation, and its report | They order a new home's changes behind those that mirrors still await, and there is no mirror. |
+| The completion of the fence | The old home's leader awaits the fence while the announcement travels. A new leader repeats it. |
+
+The patient now takes no writes until that fence ends, which lasts up to 1.7 s after a replica has gone silent. The announcement and the end of the
+handoff remain. Without the first, a chunk cannot be told from a late duplicate. The second is not awaited.
+
 ## Limits
 
 - The patient takes no writes for the whole time in that table.

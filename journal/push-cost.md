@@ -81,7 +81,7 @@ A storm's push causes about 16 small commands, and 5% of the live writes take th
 | Mirrored and moved patients start beside the commit of the others | Up to 9 round trips in sequence | Up to 6, by count |
 | A mirror checks the membership under its lease, and a command waits at most 20 ms to share an entry | Live write p99 of 300 ms at a round trip of 50 ms | 235 ms. The state thread took 16% more time under live writes alone, in one pair of runs. |
 
-Two changes were not built. One call for all small commands to a node would save only a timer and a future for each: their frames and
+[encoded-writes.md](encoded-writes.md) continues this. Two changes were not built at first. One call for all small commands to a node would save only a timer and a future for each: their frames and
 entries are already shared, and handling all received peer messages is now about 10% of the state thread. A binary push would save part of
 the parser's 1.5 µs for each write, and about 16 KB for each push.
 
