@@ -65,5 +65,14 @@ Old and new code alternated in one JVM, on spans of about 7,700 changes from whi
 
 ## After a wave, against PostgreSQL
 
-The required ratio allows about 1.1 CPU-seconds for a round of 23 million changes. Sending, filtering and states take about 0.95 of them. The compilers,
-the 200 reassignments and the idle time of three nodes take at least as much again, so the ratio stays missed.
+The required ratio allows about 1.1 CPU-seconds for a round of 23 million changes. Sending, filtering and states take about 0.95 of them (derived).
+The compilers, the 200 reassignments and the idle time of three nodes take at least as much again.
+
+| Mean of rounds 5 to 8, CPU-seconds | First pair | Second pair |
+| --- | --- | --- |
+| Before this work | 2.35 | 1.99 |
+| After it, with the later storage and shard changes too | 2.65 | 2.46 |
+
+**The round did not get cheaper.** Single rounds ranged from 1.3 to 3.1. In the second pair, workers took the same time in both builds, although a profile
+of each had shown half. The later build also ran a checkpoint of the loaded backlog within those rounds, which took 0.24 s per round, and its state threads took
+0.25 s more.
