@@ -74,7 +74,7 @@ public interface DataPlane {
   /** Any thread may call this method. */
   ExportService getExportService();
 
-  /** Returns the number of pulls that this node has passed to a follower. */
+  /** Returns the number of pulls that this shard has passed to a follower. */
   default long getMovedReaderCount() {
     return 0;
   }
@@ -88,6 +88,6 @@ public interface DataPlane {
     return List.of();
   }
 
-  /** Returns the age of the oldest purge in this node's directories that is not erased, or 0. */
+  /** Returns the age of the oldest purge in this shard's directories that is not erased, or 0. */
   long getOldestUnerasedPurgeAgeMillis();
 }

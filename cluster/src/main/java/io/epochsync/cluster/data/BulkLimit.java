@@ -1,10 +1,10 @@
 package io.epochsync.cluster.data;
 
 /**
- * The bytes of bulk writes that a node parses or commits at a time. Live writes commit behind them,
- * so the limit grows while live writes are fast, and shrinks while they are slow. It also grows
- * while the backlog drains too slowly, because the network or other work can make live writes slow
- * at any limit. See journal/push-admission.md. Owned by the event loop.
+ * The bytes of bulk writes that a shard parses or commits at a time. Live writes commit behind
+ * them, so the limit grows while live writes are fast, and shrinks while they are slow. It also
+ * grows while the backlog drains too slowly, because the network or other work can make live writes
+ * slow at any limit. See journal/push-admission.md. Owned by the event loop.
  */
 final class BulkLimit {
   static final long MIN_BYTES = 32 << 10;

@@ -9,11 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Admits a node's bulk writes under one {@link BulkLimit}. Unparsed pushes and the commands of its
+ * Admits a shard's bulk writes under one {@link BulkLimit}. Unparsed pushes and the commands of its
  * leaders wait in one queue, by the arrival of their requests, so a push is parsed just before its
  * commands can start. Nothing counts while it waits for another node's queue or for a mirror.
  *
- * <p>A slow command stops counting for the node, so that its partition blocks no other. It counts
+ * <p>A slow command stops counting for the shard, so that its partition blocks no other. It counts
  * for its partition until it ends, so a slow partition gets no more work. Owned by the event loop.
  */
 public final class BulkWriteScheduler {
@@ -32,7 +32,7 @@ public final class BulkWriteScheduler {
   private final EventLoop loop;
   private final long maxQueuedBytes;
   private final BulkLimit limit = new BulkLimit();
-  private final AdmissionQueue nodeQueue;
+  private final AdmissionQueue shardQueue;
   private final PartitionTable<AdmissionQueue> partitionQueues = new PartitionTable<>();
   private double meanCommandMillis;
   private long unparsedBytes;
@@ -43,7 +43,7 @@ public final class BulkWriteScheduler {
   BulkWriteScheduler(EventLoop loop, long maxQueuedBytes) {
     this.loop = loop;
     this.maxQueuedBytes = maxQueuedBytes;
-    nodeQueue =
+    shardQueue =
         new AdmissionQueue(loop, "writes", limit::getBytes, maxQueuedBytes, this::getHoldMillis);
     loop.schedule(ADJUSTMENT_INTERVAL_MILLIS, this::adjustLimit);
   }
@@ -53,7 +53,7 @@ public final class BulkWriteScheduler {
       int bodyBytes, RequestDeadline deadline, Supplier<CompletableFuture<T>> parse) {
     unparsedBytes += bodyBytes;
     unparsedPushCount++;
-    return nodeQueue
+    return shardQueue
         .submit(Math.ceilDiv(bodyBytes, BODY_BYTES_PER_WEIGHT), deadline, parse)
         .whenComplete(
             (_, _) -> {
@@ -68,7 +68,7 @@ public final class BulkWriteScheduler {
     return partitionQueues
         .computeIfAbsent(partition, this::createPartitionQueue)
         .submit(
-            weight, deadline, () -> nodeQueue.submit(weight, deadline, () -> runCommand(commit)));
+            weight, deadline, () -> shardQueue.submit(weight, deadline, () -> runCommand(commit)));
   }
 
   /** Records a live push that was answered {@code delayMillis} after its arrival. */
@@ -86,11 +86,11 @@ public final class BulkWriteScheduler {
   }
 
   public boolean isPaused() {
-    return nodeQueue.isPaused();
+    return shardQueue.isPaused();
   }
 
   public void setPaused(boolean isPaused) {
-    nodeQueue.setPaused(isPaused);
+    shardQueue.setPaused(isPaused);
   }
 
   boolean hasLivePushes() {
@@ -98,7 +98,7 @@ public final class BulkWriteScheduler {
   }
 
   boolean wasRecentlyBusy() {
-    return nodeQueue.wasRecentlyBusy();
+    return shardQueue.wasRecentlyBusy();
   }
 
   /** Returns whether more than a few pushes have recently waited to be parsed. */
@@ -109,7 +109,7 @@ public final class BulkWriteScheduler {
 
   /** Includes what waits for a single partition. */
   QueueStatistics collectStatistics() {
-    QueueStatistics node = nodeQueue.collectStatistics();
+    QueueStatistics node = shardQueue.collectStatistics();
     List<QueueStatistics> partitions =
         partitionQueues.values().stream().map(AdmissionQueue::collectStatistics).toList();
     return new QueueStatistics(
@@ -155,8 +155,8 @@ public final class BulkWriteScheduler {
     if (unparsedBytes > BulkLimit.MAX_BYTES) {
       lastBacklogMillis = nowMillis;
     }
-    long waitMillis = nodeQueue.getWaitMillis();
-    drainMillis = nodeQueue.estimateDrainMillis();
+    long waitMillis = shardQueue.getWaitMillis();
+    drainMillis = shardQueue.estimateDrainMillis();
     for (AdmissionQueue queue : partitionQueues.values()) {
       waitMillis = Math.max(waitMillis, queue.getWaitMillis());
       drainMillis = Math.max(drainMillis, queue.estimateDrainMillis());
@@ -164,7 +164,7 @@ public final class BulkWriteScheduler {
     }
     // A larger limit would only start a burst when the pause ends.
     limit.adjustLimit(nowMillis, waitMillis, isPaused() ? 0 : drainMillis);
-    nodeQueue.scheduleDrain();
+    shardQueue.scheduleDrain();
     loop.schedule(ADJUSTMENT_INTERVAL_MILLIS, this::adjustLimit);
   }
 }

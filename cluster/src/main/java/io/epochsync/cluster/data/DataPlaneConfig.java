@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * The timing and limits of one node's data plane.
+ * The timing and limits of one node's or shard's data plane.
  *
  * @param leaseMillis the length of a serving lease, which must be the same on every node
  * @param requestTimeoutMillis how long a request is retried inside the cluster

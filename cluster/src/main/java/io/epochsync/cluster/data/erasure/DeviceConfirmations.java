@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records the pulls that this node serves, and finds the devices that may still hold removed data.
+ * Records the pulls that this shard serves, and finds the devices that may still hold removed data.
  * A pull only adds to a buffer, which is committed in batches. Owned by the event loop.
  */
 public final class DeviceConfirmations {

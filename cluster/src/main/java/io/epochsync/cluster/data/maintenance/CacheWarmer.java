@@ -22,7 +22,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds, while no page waits, what returning tablets will need from the teams that this node
+ * Builds, while no page waits, what returning tablets will need from the teams that this shard
  * leads: blocks without removed patients, and the states of gained ones. A reassignment wave is
  * then paid for before the tablets reconnect. Blocks wait for the end of a wave, because each
  * further removal would make them stale again. No storm is expected after purges, so their teams

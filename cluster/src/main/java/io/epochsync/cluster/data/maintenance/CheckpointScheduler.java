@@ -24,8 +24,8 @@ import java.util.function.ToLongFunction;
  * largest segments, and pauses bulk writes while checkpoints fall behind. A third of the budget is
  * kept free for bursts, which then need no checkpoint. Owned by the event loop.
  *
- * <p>It also bounds the log that a restart replays, by checkpointing and syncing while the node has
- * no bulk load. Under bulk load, the budget and the size of the log are the bounds.
+ * <p>It also bounds the log that a restart replays, by checkpointing and syncing while the shard
+ * has no bulk load. Under bulk load, the budget and the size of the log are the bounds.
  */
 public final class CheckpointScheduler {
   private static final long INTERVAL_MILLIS = 200;

@@ -16,8 +16,8 @@ import io.epochsync.core.store.StateCaches;
 import java.lang.management.ManagementFactory;
 
 /**
- * Samples the usage of the node's memory pool, and resizes the block cache's heap to what the other
- * consumers leave. Owned by the event loop.
+ * Samples the usage of the shard's memory pool, and resizes the block cache's heap to what the
+ * other consumers leave. Owned by the event loop.
  */
 public final class MemoryMonitor {
   private static final long INTERVAL_MILLIS = 200;

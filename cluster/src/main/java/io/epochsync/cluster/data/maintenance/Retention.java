@@ -44,7 +44,7 @@ public final class Retention {
 
   private Retention() {}
 
-  /** Truncates the partitions that this node leads at every interval. */
+  /** Truncates the partitions that this shard leads at every interval. */
   public static void schedule(
       EventLoop loop, DataPlaneConfig config, PartitionTable<PartitionReplica> replicas) {
     loop.schedule(

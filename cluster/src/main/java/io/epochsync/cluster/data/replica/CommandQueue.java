@@ -30,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches a leader's commands into log entries. Bulk commands first pass the node's admission
+ * Batches a leader's commands into log entries. Bulk commands first pass the shard's admission
  * queue, so that live writes overtake them. Owned by the event loop.
  */
 public final class CommandQueue {

@@ -10,9 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * The partitions that have stopped committing this node's handoff chunks. Their handoffs wait here,
- * without memory, and not in the export queues that all destinations share. Owned by the event
- * loop.
+ * The partitions that have stopped committing this shard's handoff chunks. Their handoffs wait
+ * here, without memory, and not in the export queues that all destinations share. Owned by the
+ * event loop.
  */
 public final class StalledDestinations {
   private final Set<Integer> partitions = new HashSet<>();

@@ -140,7 +140,7 @@ final class PushJob {
     dispatch(homeQueues);
   }
 
-  /** Returns null unless this node leads {@code team} and has its roster in memory. */
+  /** Returns null unless this shard leads {@code team} and has its roster in memory. */
   private @Nullable PatientCopy @Nullable [] findLocalCopies(
       TeamRef team, List<PatientQueue> queues) {
     PartitionReplica leader = router.findLocalLeader(team.partition());

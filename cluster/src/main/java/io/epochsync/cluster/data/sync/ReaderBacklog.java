@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The changes and gained patients that this node still has to send, and the rate at which it sends
+ * The changes and gained patients that this shard still has to send, and the rate at which it sends
  * them. Resyncs are not included, because their builds have a lower priority. Owned by the event
  * loop.
  */

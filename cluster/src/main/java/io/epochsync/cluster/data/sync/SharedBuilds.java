@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The node's cache of built blocks and states. Concurrent readers of one value share one job. The
+ * One shard's cache of built blocks and states. Concurrent readers of one value share one job. The
  * payloads use all native memory that the indexes leave. Values that only concurrent readers need
  * get a sixteenth, so that they do not evict the others. The states of resyncs get the unused
  * memory, and at least a quarter. Owned by the event loop, with a deterministic eviction order.
