@@ -3,10 +3,19 @@ import { awaitWithTimeout, runAsPromise } from '../promises.js';
 import { parseObject } from '../protocol/json-text.js';
 import type { Topology } from './topology.js';
 
-/** A request starts a watch after each silence of this length. */
-const SILENCE_MILLIS = 5_000;
+const SHORT_REQUEST_SILENCE_MILLIS = 5_000;
+/** A busy node queues these, and each watch costs another node a TLS handshake. */
+const BULK_REQUEST_SILENCE_MILLIS = 11_000;
+const MIN_BULK_BODY_BYTES = 1_024;
 /** A node responds to a watch within about 15 s. */
 const TIMEOUT_MILLIS = 20_000;
+
+/** Returns the silence after each of which a request starts a watch. */
+export function getSilenceMillis(isPull: boolean, bodyBytes: number): number {
+  return isPull || bodyBytes >= MIN_BULK_BODY_BYTES
+    ? BULK_REQUEST_SILENCE_MILLIS
+    : SHORT_REQUEST_SILENCE_MILLIS;
+}
 
 /**
  * Asks another node whether a silent one has failed, until `signal` aborts. A request to a failed
@@ -26,6 +35,7 @@ export class PeerWatcher {
   async awaitWhileReachable<T>(
     result: Promise<T>,
     baseUrl: string,
+    silenceMillis: number,
     createError: () => Error,
   ): Promise<T> {
     let timer: ReturnType<typeof setInterval> | undefined;
@@ -38,7 +48,7 @@ export class PeerWatcher {
               reject(createError());
             }
           });
-        }, SILENCE_MILLIS);
+        }, silenceMillis);
       });
     } finally {
       clearInterval(timer);

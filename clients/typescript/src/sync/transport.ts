@@ -11,7 +11,7 @@ import { PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
 import { decodeResults, PushEncoder, PUSH_MEDIA_TYPE, RESULT_STATUSES } from '../protocol/push.js';
 import { decodeUtf8 } from '../protocol/utf8.js';
 import { batchPages } from './page-batches.js';
-import { PeerWatcher } from './peer-watcher.js';
+import { getSilenceMillis, PeerWatcher } from './peer-watcher.js';
 import type { RequestBatch } from './size-limit.js';
 import type { SyncContext } from './sync-context.js';
 import type { TeamRoute } from './topology.js';
@@ -237,6 +237,7 @@ export class Transport {
         : this.peerWatcher.awaitWhileReachable(
             timedResult,
             baseUrl,
+            getSilenceMillis(mediaType === PAGES_MEDIA_TYPE, body?.length ?? 0),
             abandonNode(`the cluster cannot reach ${baseUrl}`),
           ));
       topology.recordAnswer(baseUrl);

@@ -187,10 +187,7 @@ abstract class RequestLoop {
     sentHistory = getHistory();
     int bufferedBytes = body == null ? 0 : Math.min(body.length, MAX_BUFFERED_UPLOAD_BYTES);
     Exchange started =
-        new Exchange(
-            selectBaseUrl(),
-            accept.equals(Frame.MEDIA_TYPE),
-            bufferedBytes / MIN_UPLOAD_BYTES_PER_MILLI);
+        new Exchange(selectBaseUrl(), accept.equals(Frame.MEDIA_TYPE), bufferedBytes);
     exchange = started;
     started.request =
         context
@@ -244,6 +241,7 @@ abstract class RequestLoop {
     private final String baseUrl;
     private final boolean acceptsPages;
     private final long uploadMillis;
+    private final long watchSilenceMillis;
     private final PageReader pageReader = new PageReader();
     private final ByteWriter body = new ByteWriter();
     private @Nullable Cancellable request;
@@ -257,10 +255,11 @@ abstract class RequestLoop {
     private volatile @Nullable String history;
     private volatile long lastActivityMillis = context.getMonotonicMillis();
 
-    Exchange(String baseUrl, boolean acceptsPages, long uploadMillis) {
+    Exchange(String baseUrl, boolean acceptsPages, int bufferedBytes) {
       this.baseUrl = baseUrl;
       this.acceptsPages = acceptsPages;
-      this.uploadMillis = uploadMillis;
+      uploadMillis = bufferedBytes / MIN_UPLOAD_BYTES_PER_MILLI;
+      watchSilenceMillis = PeerWatcher.getTabletSilenceMillis(acceptsPages, bufferedBytes);
     }
 
     @Override
@@ -401,12 +400,11 @@ abstract class RequestLoop {
         abandonNode("request to " + baseUrl + " received nothing for " + timeoutMillis + " ms");
         return;
       }
-      long watchDelayMillis =
-          PeerWatcher.TABLET_SILENCE_MILLIS - silenceMillis % PeerWatcher.TABLET_SILENCE_MILLIS;
+      long watchDelayMillis = watchSilenceMillis - silenceMillis % watchSilenceMillis;
       timer =
           context.startTimer(
               Math.min(timeoutMillis - silenceMillis, watchDelayMillis), this::checkTimeout);
-      if (silenceMillis >= PeerWatcher.TABLET_SILENCE_MILLIS && !isWaitingForEvents()) {
+      if (silenceMillis >= watchSilenceMillis && !isWaitingForEvents()) {
         context.peerWatcher.watchNode(baseUrl, route.getReplicas()).thenAccept(this::finishWatch);
       }
     }

@@ -15,8 +15,12 @@ import java.util.concurrent.CompletableFuture;
  * node share one watch. Thread-safe.
  */
 public final class PeerWatcher {
-  /** A tablet's request starts a watch after each silence of this length. */
-  public static final long TABLET_SILENCE_MILLIS = 5_000;
+  private static final long SHORT_REQUEST_SILENCE_MILLIS = 5_000;
+
+  /** A busy node queues these, and each watch costs another node a TLS handshake. */
+  private static final long BULK_REQUEST_SILENCE_MILLIS = 11_000;
+
+  private static final int MIN_BULK_BODY_BYTES = 1_024;
 
   /** Administrators are few, so their watches cost little, and a revoke is urgent. */
   public static final long ADMIN_SILENCE_MILLIS = 1_000;
@@ -35,6 +39,13 @@ public final class PeerWatcher {
 
   public PeerWatcher(Sender sender) {
     this.sender = sender;
+  }
+
+  /** Returns the silence after each of which a tablet's request starts a watch. */
+  public static long getTabletSilenceMillis(boolean isPull, int bodyBytes) {
+    return isPull || bodyBytes >= MIN_BULK_BODY_BYTES
+        ? BULK_REQUEST_SILENCE_MILLIS
+        : SHORT_REQUEST_SILENCE_MILLIS;
   }
 
   /**
