@@ -17,15 +17,17 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The calls of a backup and of a restore. Thread-safe. */
-final class ClusterExport implements ExportSource, RestoreTarget {
-  static final String JSON = "application/json";
+/** The calls of an export, a backup and a restore. Thread-safe. */
+final class ClusterExport implements ExportMerger.Source, ExportSource, RestoreTarget {
+  private static final String JSON = "application/json";
   private static final String BINARY = "application/octet-stream";
   private static final long RETRY_MILLIS = 1_000;
 
   private final AdminClient client;
   private final Output output;
   private final boolean waitsForever;
+
+  /** Where each stream's last page said to ask next, leader first. */
   private final Map<Integer, List<String>> replicasByStream = new ConcurrentHashMap<>();
 
   /** With {@code waitsForever}, the client's timeout does not end a call. */
@@ -52,7 +54,7 @@ final class ClusterExport implements ExportSource, RestoreTarget {
     try {
       ExportPage page =
           ExportPage.CODEC.decode(requestPage(stream, cursor, 0, ExportPage.MEDIA_TYPE));
-      setReplicas(stream, page.replicas());
+      replicasByStream.put(stream, page.replicas());
       return page;
     } catch (AdminClient.RequestException e) {
       if (e.problem.hasCode(ErrorCode.EXPORT_CURSOR_EXPIRED)) {
@@ -97,7 +99,20 @@ final class ClusterExport implements ExportSource, RestoreTarget {
     sendBinary("POST", "/cluster/restore-items", RestoreBatch.CODEC.encode(batch));
   }
 
-  byte[] requestPage(int stream, String cursor, int waitSeconds, String mediaType)
+  @Override
+  public JsonPage readJsonPage(int stream, String cursor, int waitSeconds) throws IOException {
+    JsonPage page = JsonPage.parse(requestPage(stream, cursor, waitSeconds, JSON));
+    replicasByStream.put(stream, page.replicas());
+    return page;
+  }
+
+  @Override
+  public @Nullable JsonPage readJsonPatient(String patient) throws IOException {
+    byte[] page = requestPatient(patient, JSON);
+    return page == null ? null : JsonPage.parse(page);
+  }
+
+  private byte[] requestPage(int stream, String cursor, int waitSeconds, String mediaType)
       throws IOException {
     return sendRequest(
         "POST",
@@ -108,13 +123,8 @@ final class ClusterExport implements ExportSource, RestoreTarget {
         replicasByStream.getOrDefault(stream, List.of()));
   }
 
-  /** Sends the next requests of {@code stream} to {@code replicas}, which start with the leader. */
-  void setReplicas(int stream, List<String> replicas) {
-    replicasByStream.put(stream, replicas);
-  }
-
   /** Returns the page with the patient's state, or null if it was purged. */
-  byte @Nullable [] requestPatient(String patient, String mediaType) throws IOException {
+  private byte @Nullable [] requestPatient(String patient, String mediaType) throws IOException {
     try {
       String path = AdminSubcommand.buildPath("/export/patients/{}", patient);
       return sendRequest("GET", path, JSON, mediaType, new byte[0], List.of());

@@ -29,7 +29,7 @@ final class ExportMerger implements AutoCloseable {
   private static final int MAX_SNAPSHOT_READS = 6;
   private static final int WAIT_SECONDS = 1;
 
-  private final ClusterExport cluster;
+  private final Source source;
   private final OutputStream output;
   private final Map<String, Long> sequences;
   private final List<Reader> readers = new ArrayList<>();
@@ -37,6 +37,14 @@ final class ExportMerger implements AutoCloseable {
   private final BlockingQueue<Reader> finishedReads = new LinkedBlockingQueue<>();
   private int runningReadCount;
   private boolean hasSnapshot;
+
+  /** The cluster. Thread-safe. */
+  interface Source {
+    JsonPage readJsonPage(int stream, String cursor, int waitSeconds) throws IOException;
+
+    /** Returns the page with the patient's state, or null if it was purged. */
+    @Nullable JsonPage readJsonPatient(String patient) throws IOException;
+  }
 
   private static final class Reader {
     final int stream;
@@ -54,8 +62,8 @@ final class ExportMerger implements AutoCloseable {
   }
 
   /** Continues at {@code checkpoint}, and updates its {@code sequences}. */
-  ExportMerger(ClusterExport cluster, ExportCheckpoint checkpoint, OutputStream output) {
-    this.cluster = cluster;
+  ExportMerger(Source source, ExportCheckpoint checkpoint, OutputStream output) {
+    this.source = source;
     this.output = output;
     sequences = checkpoint.sequences();
     checkpoint.streams().forEach(position -> readers.add(new Reader(readers.size(), position)));
@@ -88,7 +96,7 @@ final class ExportMerger implements AutoCloseable {
     JsonPage page = Tasks.awaitResult(requireNonNull(reader.read));
     reader.read = null;
     reader.page = page;
-    cluster.setReplicas(reader.stream, page.replicas());
+
     if (page.isSnapshot()) {
       writePage(reader, page);
     } else if (!hasSnapshot && readers.stream().allMatch(other -> other.page != null)) {
@@ -116,8 +124,7 @@ final class ExportMerger implements AutoCloseable {
         threads.submit(
             () -> {
               try {
-                return JsonPage.parse(
-                    cluster.requestPage(reader.stream, cursor, waitSeconds, ClusterExport.JSON));
+                return source.readJsonPage(reader.stream, cursor, waitSeconds);
               } finally {
                 finishedReads.add(reader);
               }
@@ -181,11 +188,11 @@ final class ExportMerger implements AutoCloseable {
             .map(Map.Entry::getKey)
             .toList();
     for (String patient : patients) {
-      byte[] page = cluster.requestPatient(patient, ClusterExport.JSON);
+      JsonPage page = source.readJsonPatient(patient);
       if (page == null) {
         sequences.put(patient, PURGED);
       } else {
-        tryWriteEvent(JsonPage.parse(page).events().getFirst(), true);
+        tryWriteEvent(page.events().getFirst(), true);
       }
     }
   }

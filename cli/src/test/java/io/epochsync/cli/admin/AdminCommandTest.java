@@ -80,6 +80,27 @@ final class AdminCommandTest {
   }
 
   @Test
+  void readsTheTokenFileAgainWhenItsTokenIsRefused() {
+    server.createContext(
+        "/v1/admin/teams",
+        exchange -> {
+          boolean isRenewed =
+              exchange.getRequestHeaders().getFirst("Authorization").equals("Bearer d.e.f");
+          Files.writeString(directory.resolve("token"), "d.e.f");
+          byte[] body =
+              (isRenewed
+                      ? "{\"changed\":true}"
+                      : "{\"code\":\"unauthenticated\",\"detail\":\"expired\"}")
+                  .getBytes(StandardCharsets.UTF_8);
+          exchange.sendResponseHeaders(isRenewed ? 200 : 401, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+
+    assertThat(admin.run("team create north").exitCode()).isZero();
+  }
+
+  @Test
   void importResumesAfterInterruption() throws IOException {
     Path file = interruptImport();
     assertThat(admin.runSuccessfully("import", file)).contains("created: 1000", "existing: 9000");
