@@ -28,7 +28,7 @@ final class DrillLoad implements AutoCloseable {
   static final int TEAM_COUNT = 3;
   static final int PATIENT_COUNT = 12;
 
-  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(2);
 
   /** One tablet for each team, and a last one in team 0 that is revoked. */
   final List<SyncClient> tablets = new ArrayList<>();
