@@ -231,7 +231,8 @@ public final class Node implements AutoCloseable {
             clusterNode::getHeldWriteService,
             clusterNode::getExportService,
             clusterNode::getClusterService,
-            clusterNode::getReadiness);
+            clusterNode::getReadiness,
+            clusterNode::getClientUrls);
     HttpServer.Dependencies dependencies =
         new HttpServer.Dependencies(
             authenticator,

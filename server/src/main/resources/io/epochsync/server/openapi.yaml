@@ -434,6 +434,24 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/TeamQueues"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/session:
+    get:
+      operationId: readSession
+      summary: Read what the token permits, and the URLs of the nodes
+      security:
+        - {token: ["admin:access"]}
+        - {token: ["admin:read"]}
+        - {token: ["admin:write"]}
+        - {token: ["admin:purge"]}
+        - {token: ["admin:export"]}
+        - {token: ["admin:cluster"]}
+        - {token: ["review:TEAM"]}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Session"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/import:
     post:
       operationId: importPatients
@@ -1207,6 +1225,14 @@ components:
       properties:
         count: {type: integer}
         held: {type: array, items: {$ref: "#/components/schemas/HeldWrite"}}
+    Session:
+      type: object
+      required: [user, scopes, reviewTeams, nodeUrls]
+      properties:
+        user: {type: string}
+        scopes: {type: array, items: {type: string}}
+        reviewTeams: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        nodeUrls: {type: array, items: {type: string}}
     TeamQueues:
       type: object
       required: [teams, total]

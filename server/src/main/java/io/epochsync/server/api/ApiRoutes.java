@@ -31,6 +31,7 @@ public final class ApiRoutes {
             new BackupRoutes(services).getRoutes(),
             new ReportRoutes(services).getRoutes(),
             new ClusterRoutes(services.cluster()).getRoutes(),
+            List.of(SessionRoute.createRoute(services.nodeUrls())),
             FileRoutes.createRoutes(),
             new PublicRoutes(services.readiness(), services.cluster(), registry).getRoutes())
         .flatMap(List::stream)

@@ -8,6 +8,7 @@ import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.protocol.ApiException;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -21,4 +22,5 @@ public record Services(
     Supplier<HeldWriteService> heldWrites,
     Supplier<ExportService> export,
     Supplier<ClusterService> cluster,
-    Supplier<Readiness> readiness) {}
+    Supplier<Readiness> readiness,
+    Supplier<List<String>> nodeUrls) {}

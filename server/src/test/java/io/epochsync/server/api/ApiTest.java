@@ -59,6 +59,7 @@ class ApiTest {
             Assertions::fail,
             Assertions::fail,
             Assertions::fail,
+            Assertions::fail,
             Assertions::fail);
     List<Route> routes =
         ApiRoutes.createRoutes(
