@@ -81,6 +81,6 @@ in that pass, as these runs did, gained nothing measurable. It was reverted, bec
 
 ## Left
 
-- The restore cutoff compares the clocks of two partitions' leaders. If the home's is behind by more than the restore took, a new version can pass.
+- The restore cutoff compared the clocks of two partitions' leaders. [restores.md](restores.md) has its replacement.
 - Discarded writes have no limit, and each fold of their patient copies them.
 - A release runs in one step of the state thread, also for a group of 100,000 writes.

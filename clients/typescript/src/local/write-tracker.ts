@@ -99,7 +99,7 @@ export class WriteTracker {
 
   /** Stores the results of a push. */
   recordResults(answers: readonly Answer<MutationResult>[]): void {
-    const resolved = answers.filter(({ mutation: { key }, result }) => {
+    const resolved = answers.filter(({ mutation: { key, team }, result }) => {
       const mutation = this.queue.get(key);
       if (!mutation || mutation.result || result.status === 'retry') {
         return false;
@@ -107,8 +107,10 @@ export class WriteTracker {
       // A version that a copy had before the push can be another change, from before a restore.
       const ownsVersion = (result.version ?? 0) > (this.versionsAtPush.get(key) ?? Infinity);
       this.versionsAtPush.delete(key);
+      // A note before an admission is pushed to that admission's team, which will deliver it.
       const answered = {
         ...mutation,
+        team,
         ownsVersion,
         needsReview: false,
         retainedAtMillis: undefined,

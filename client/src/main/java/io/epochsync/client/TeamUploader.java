@@ -82,7 +82,7 @@ final class TeamUploader extends BatchLoop {
       send(
           RequestEncoder.PUSH_PATH,
           PushCodec.MEDIA_TYPE,
-          PushCodec.encodePush(writeQueue.createPushedMutations(batch)));
+          PushCodec.encodePush(writeQueue.pushes.createPushedMutations(batch)));
     } else if (!deferredPatients.isEmpty()) {
       endDeferral();
     } else {

@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteQueue {
   final WriteReplayer replayer;
   final HistoryTracker history;
+  final PushPreparer pushes;
   private final RetainedWrites retainedWrites;
 
   private final SyncContext context;
@@ -53,9 +53,6 @@ final class WriteQueue {
 
   /** By team, the patients whose copies an unfinished resync deleted. They are not lost yet. */
   private final Map<String, Set<String>> resyncedPatients = new HashMap<>();
-
-  /** By sequence, the newest version of a pushed write's patient when the push was built. */
-  private final Map<Long, Long> versionsAtPush = new HashMap<>();
 
   private long lastSequence;
   private boolean hasUncheckedLoss;
@@ -77,7 +74,8 @@ final class WriteQueue {
         tracker.recordResult(write);
       }
     }
-    addMissingHistories();
+    pushes = new PushPreparer(context, patientReader);
+    pushes.addMissingHistories();
   }
 
   long getLastSequence() {
@@ -125,32 +123,6 @@ final class WriteQueue {
     return write;
   }
 
-  /**
-   * Returns the mutations to push for {@code batch}. A write that is queued before its patient's
-   * admission creates the patient too, so its outcome does not depend on where a batch ends.
-   */
-  List<Mutation> createPushedMutations(List<LocalWrite> batch) {
-    Map<String, Optional<LocalWrite>> admissions = new HashMap<>();
-    List<Mutation> mutations = new ArrayList<>();
-    for (LocalWrite write : batch) {
-      versionsAtPush.put(
-          write.sequence(),
-          store.getCopies(write.mutation().patient()).stream()
-              .mapToLong(PatientCopy::getVersion)
-              .max()
-              .orElse(0));
-      mutations.add(
-          admissions
-              .computeIfAbsent(write.mutation().patient(), this::findQueuedAdmission)
-              .filter(admission -> admission.sequence() > write.sequence())
-              .map(admission -> write.withAdmission(admission.mutation()))
-              .orElse(write)
-              .toPushedMutation());
-    }
-    mutations.replaceAll(context.config.conflictRules()::addPolicies);
-    return mutations;
-  }
-
   /** Stores the results of a push by sequence. None has the status {@code RETRY}. */
   void storeResults(Map<Long, MutationResult> results) {
     history.startReplayIfDue();
@@ -162,10 +134,7 @@ final class WriteQueue {
                 // A purge during the push may have resolved the write.
                 LocalWrite write = store.getWrites().getWrite(sequence);
                 if (write != null && write.isQueued()) {
-                  // A version that a copy had before the push can be another change, from before a
-                  // restore.
-                  boolean ownsVersion =
-                      result.version() > versionsAtPush.getOrDefault(sequence, Long.MAX_VALUE);
+                  boolean ownsVersion = pushes.ownsVersion(sequence, result);
                   replaceWrite(
                       write,
                       excludeReportedPurges(
@@ -179,7 +148,7 @@ final class WriteQueue {
               });
           patients.forEach(this::storeDependencyVersions);
         });
-    versionsAtPush.keySet().removeAll(results.keySet());
+    pushes.forgetWrites(results.keySet());
     context.notifyPatientsChanged(patients);
     if (results.keySet().stream().anyMatch(this::needsNewPull)) {
       context.generation++;
@@ -337,30 +306,6 @@ final class WriteQueue {
     store.deleteAll();
     appliedGenerations.clear();
     resyncedPatients.clear();
-  }
-
-  private Optional<LocalWrite> findQueuedAdmission(String patient) {
-    return store.getWrites().listWrites(patient).stream()
-        .filter(write -> write.isQueued() && write.mutation().createPatient())
-        .findFirst();
-  }
-
-  /** Gives the writes of an earlier release a history, so that a later restore is detected. */
-  private void addMissingHistories() {
-    List<LocalWrite> updatedWrites = new ArrayList<>();
-    for (LocalWrite write : store.getWrites().listWrites()) {
-      Mutation mutation = write.mutation();
-      if (mutation.after() == null && mutation.history() == null) {
-        Mutation.History history =
-            patientReader.getHistory(patientReader.findBaseCopy(mutation.patient()));
-        if (history != null) {
-          updatedWrites.add(write.withHistory(history));
-        }
-      }
-    }
-    if (!updatedWrites.isEmpty()) {
-      context.tryUpdate(() -> updatedWrites.forEach(store.getWrites()::putWrite));
-    }
   }
 
   /** Stores the versions of acknowledged dependencies, whose keys the server may forget. */

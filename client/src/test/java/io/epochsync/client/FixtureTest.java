@@ -197,7 +197,7 @@ final class FixtureTest {
   private void pushWrites(JsonNode step) throws IOException {
     List<LocalWrite> batch = client.listWrites().stream().filter(LocalWrite::isQueued).toList();
     assertThat(client.queue.history.tryRecordSending(batch)).isTrue();
-    byte[] body = PushCodec.encodePush(client.queue.createPushedMutations(batch));
+    byte[] body = PushCodec.encodePush(client.queue.pushes.createPushedMutations(batch));
     JsonNode push = JSON.readTree(PushJson.formatPush(body));
     JsonNode mutations = push.get("mutations");
     for (JsonNode mutation : mutations) {

@@ -11,7 +11,11 @@ import io.epochsync.client.store.StorageException;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Page;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -125,6 +129,28 @@ final class FullDiskTest extends ScriptedClientTest {
     assertThat(transport.getOpen(PULL).getBody())
         .contains("\"c4\"")
         .doesNotContain("isErasurePending");
+  }
+
+  @Test
+  void storageThatFailsToLoadIsClosed() {
+    List<String> calls = new ArrayList<>();
+    InvocationHandler failingLoad =
+        (proxy, method, arguments) -> {
+          calls.add(method.getName());
+          if (method.getName().equals("load")) {
+            throw new StorageException("the file is corrupt", new IOException());
+          }
+          return method.invoke(storage, arguments);
+        };
+    Storage broken =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Storage.class}, failingLoad);
+
+    assertThatThrownBy(
+            () -> SyncClient.open(config, broken, new ClientRuntime(transport, scheduler, random)))
+        .isInstanceOf(StorageException.class);
+    assertThat(calls).endsWith("close");
   }
 
   private void storePatients(int patientCount) {

@@ -42,7 +42,7 @@ final class ManualTransport implements Transport {
 
     void respond(int status, String retryAfter, byte[] body) {
       openExchanges.remove(this);
-      handler.onHeaders(status, retryAfter);
+      sendHeaders(status, retryAfter);
       handler.onData(
           ByteBuffer.wrap(
               status == 200 && isPush() ? PushJson.encodeResults(request.body(), body) : body));
@@ -51,7 +51,7 @@ final class ManualTransport implements Transport {
 
     /** Sends {@code page} and leaves the response open. */
     void streamPage(Page page) {
-      handler.onHeaders(200, null);
+      sendHeaders(200, null);
       handler.onData(ByteBuffer.wrap(Pages.encode(page)));
     }
 
@@ -66,6 +66,13 @@ final class ManualTransport implements Transport {
       }
     }
 
+    private void sendHeaders(int status, String retryAfter) {
+      if (history != null) {
+        handler.onHistory(history);
+      }
+      handler.onHeaders(status, retryAfter);
+    }
+
     private boolean isPush() {
       return request.getContentType().equals(PushCodec.MEDIA_TYPE);
     }
@@ -75,6 +82,9 @@ final class ManualTransport implements Transport {
       handler.onFailure("connection reset");
     }
   }
+
+  /** The header {@code Epochsync-History} of the responses, or null. */
+  String history;
 
   private final List<Exchange> openExchanges = new ArrayList<>();
 

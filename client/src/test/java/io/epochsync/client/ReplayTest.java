@@ -1,0 +1,43 @@
+package io.epochsync.client;
+
+import static io.epochsync.client.Pages.createPage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** The requests of a client around a restore. The fixtures have the rules of the replay itself. */
+final class ReplayTest extends ScriptedClientTest {
+  private static final String APPLIED = "{'results':[{'status':'applied','version':4}]}";
+
+  @Test
+  void refusedPushIsFollowedAtOnceByTheReplay() {
+    transport.history = "0";
+    startFollowing();
+    String firstKey = writePulse(70);
+    transport.getOpen(PUSH).respond(200, APPLIED);
+    transport.getOpen(PULL).streamPage(createPage("c2", createPulseChange(4, 70)));
+    String secondKey = writePulse(71);
+    assertThat(transport.getOpen(PUSH).request.history()).isEqualTo("0");
+
+    transport.history = "a1";
+    transport.getOpen(PUSH).respond(409, "{'code':'history_changed'}");
+
+    assertThat(transport.getOpen(PUSH).request.history()).isEqualTo("a1");
+    assertThat(transport.getOpen(PUSH).getBody()).containsSubsequence(firstKey, secondKey);
+    assertThat(problems).isEmpty();
+  }
+
+  @Test
+  void writeFromTheOutageIsNotSentUntilAProbeIsAnswered() {
+    transport.history = "0";
+    startFollowing();
+    transport.getOpen(PULL).resetConnection();
+    String key = writePulse(70);
+    assertThat(transport.getOpen(PUSH).getBody()).doesNotContain(key);
+
+    transport.history = "a1";
+    transport.getOpen(PUSH).respond(409, "{'code':'history_changed'}");
+
+    assertThat(transport.getOpen(PUSH).getBody()).contains(key).doesNotContain("needsReview");
+  }
+}
