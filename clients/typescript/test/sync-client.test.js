@@ -46,6 +46,12 @@ it('names the invalid member of an edit and queues nothing', async (context) => 
 it('refuses invalid options', async (context) => {
   await assert.rejects(openClient(context, {}, { baseUrls: ['http://sync.invalid'] }), /https/);
   await assert.rejects(openClient(context, {}, { maxPageBytes: 1 }), /maxPageBytes is 1/);
+  for (const [conflictRules, message] of [
+    [{ wholeRecord: [] }, /unknown member "wholeRecord"/],
+    [{ overwriteFields: { chart: 'lastVisit' } }, /overwriteFields must map/],
+  ]) {
+    await assert.rejects(openClient(context, {}, { conflictRules }), message);
+  }
   await assert.rejects(openClient(context, {}, { maxOfflineDuration: 1 }), /unknown member/);
   await assert.rejects(openClient(context, {}, { store: Promise.resolve() }), /awaited result/);
 });

@@ -144,8 +144,13 @@ final class AccessRules {
     }
     TeamRef home = kept.contains(old.home()) ? old.home() : teams.getFirst();
     Assignment assignment = new Assignment(old.epoch() + 1, home, teams);
-    if (home.isUnassigned() && featureLevel.getAsInt() >= FeatureLevel.DEPENDENT_WRITES) {
-      entry.lastTeams = old.getTeamNames();
+    if (featureLevel.getAsInt() >= FeatureLevel.DEPENDENT_WRITES) {
+      TeamRef admissionTeam = patient.findAdmissionTeam();
+      if (admissionTeam != null) {
+        entry.lastTeams = List.of(admissionTeam.name());
+      } else if (home.isUnassigned()) {
+        entry.lastTeams = old.getTeamNames();
+      }
     }
     entry.patient =
         new PatientEntry(

@@ -112,7 +112,8 @@ public final class Directory {
 
   /**
    * Returns the teams that review the held writes of {@code patient} while its home has no team:
-   * those that discharged it, or the one that awaits its admission.
+   * those that discharged it, or the one that asked for its admission. They stay the same until the
+   * home has moved.
    */
   public List<String> listLastTeams(String patient) {
     DirectoryEntry entry = findEntry(Target.ofPatient(patient));
@@ -121,7 +122,7 @@ public final class Directory {
     }
     TeamRef admissionTeam = entry.patient.findAdmissionTeam();
     return admissionTeam == null
-        ? Objects.requireNonNullElse(entry.lastTeams, entry.patient.assignment().getTeamNames())
+        ? Objects.requireNonNullElse(entry.lastTeams, List.of())
         : List.of(admissionTeam.name());
   }
 

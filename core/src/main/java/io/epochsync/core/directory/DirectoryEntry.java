@@ -26,10 +26,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
   /** The recent operations of administrators, which {@link CallLedger} maintains. */
   List<CallLedger.Operation> operations = List.of();
 
-  /**
-   * The teams from which the patient was last discharged, or null if feature level 3 has seen no
-   * discharge.
-   */
+  /** See {@link Directory#listLastTeams}. Only feature level 3 sets it. */
   @Nullable List<String> lastTeams;
 
   record Row(

@@ -161,6 +161,21 @@ final class ReviewDecisionTest {
     assertThat(Stream.of(NORTH, SOUTH, EAST).map(this::countHeldWrites)).containsExactly(0, 3, 3);
   }
 
+  @Test
+  void admissionTeamReviewsUntilThePatientHasMoved() {
+    cluster.runOperation(Target.ofPatient("p2"), new AccessOperation.RequestAdmission(EAST));
+    cluster.startOperation(
+        Target.ofPatient("p2"), new AccessOperation.AssignPatient(List.of(SOUTH), null));
+
+    assertThat(
+            cluster
+                .getLeader(cluster.getDirectoryPartition("p2"))
+                .getPartition()
+                .getDirectory()
+                .listLastTeams("p2"))
+        .containsExactly(EAST.name());
+  }
+
   private void holdWrite(TeamRef home, String key) {
     Mutation mutation =
         Mutation.of(
