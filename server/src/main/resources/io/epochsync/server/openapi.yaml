@@ -1314,7 +1314,7 @@ components:
         version: {type: integer, format: int64, minimum: 0, description: The reviewed patient version. Required for overwrite.}
         history: {type: string, description: The history of the review. Required for overwrite after a declared restore.}
       examples:
-        - {keys: [k2, k3], onConflict: overwrite, version: 6}
+        - {keys: [k2, k3], onConflict: overwrite, version: 6, history: 0-41-5c1f09ab}
     JointDiscard:
       type: object
       required: [keys]
