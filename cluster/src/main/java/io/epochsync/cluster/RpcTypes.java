@@ -60,6 +60,11 @@ public final class RpcTypes {
   public static final int EXECUTE_COMMAND_BEFORE = 97;
   public static final int RUN_ADMIN_CALL = 98;
   public static final int FIND_DEVICE = 99;
+  public static final int READ_USER_LISTING = 100;
+  public static final int SCAN_DEVICE = 101;
+  public static final int READ_LEGAL_HOLD = 102;
+  public static final int LIST_DIRECTORY_PATIENTS = 103;
+
   public static final int CONFIRM_POSITION = 107;
 
   // Export, backup and restore.

@@ -35,7 +35,9 @@ public enum ErrorCode implements WireName {
   /** The body has a {@code Content-Encoding}. Send it uncompressed. */
   UNSUPPORTED_ENCODING(415),
   /** The push names a history that a restore has ended. Replay, and then push again. */
-  HISTORY_CHANGED(409);
+  HISTORY_CHANGED(409),
+  /** A legal hold blocks the purge. Repeat it with a new key after the release of the hold. */
+  LEGAL_HOLD(409);
 
   private final int httpStatus;
 

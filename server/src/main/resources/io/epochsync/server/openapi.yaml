@@ -246,6 +246,111 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/DeviceRevocation"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/users/{user}:
+    parameters:
+      - $ref: "#/components/parameters/user"
+    get:
+      operationId: getUser
+      summary: Read a user's teams and devices
+      security: [{token: ["admin:access"]}, {token: ["admin:read"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/User"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/users/{user}/suspension:
+    parameters:
+      - $ref: "#/components/parameters/user"
+    put:
+      operationId: suspendUser
+      summary: Suspend a user, and wait for the fence
+      security: [{token: ["admin:access"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SuspensionResult"}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: resumeUser
+      summary: End a suspension
+      security: [{token: ["admin:access"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SuspensionResult"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/devices/{device}:
+    parameters:
+      - $ref: "#/components/parameters/device"
+    get:
+      operationId: getDevice
+      summary: Read a device's users and teams
+      security: [{token: ["admin:access"]}, {token: ["admin:read"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/DeviceReport"}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: revokeSharedDevice
+      summary: Revoke a device for all users, and wait for the fence
+      security: [{token: ["admin:access"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/DeviceRevocation"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients:
+    get:
+      operationId: listAllPatients
+      summary: List all patients in ID order
+      security: [{token: ["admin:access"]}, {token: ["admin:read"]}]
+      parameters: [{$ref: "#/components/parameters/after"}, {$ref: "#/components/parameters/limit"}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/DirectoryList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}/legal-hold:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+    get:
+      operationId: getLegalHold
+      summary: Read a patient's legal hold
+      security: [{token: ["admin:legal-hold"]}, {token: ["admin:purge"]}, {token: ["admin:read"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/LegalHoldStatus"}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: placeLegalHold
+      summary: Block every purge of a patient
+      security: [{token: ["admin:legal-hold"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/LegalHoldRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: releaseLegalHold
+      summary: Permit purges of a patient again
+      security: [{token: ["admin:legal-hold"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/patients/{patient}:
     parameters:
       - $ref: "#/components/parameters/patient"
@@ -923,7 +1028,7 @@ components:
       required: [status, code, detail]
       properties:
         status: {type: integer}
-        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, unsupported_encoding, patient_purged, conflict, incomplete_group, export_cursor_expired, history_changed, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
+        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, unsupported_encoding, patient_purged, legal_hold, conflict, incomplete_group, export_cursor_expired, history_changed, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
         detail: {type: string}
         serverTime: {$ref: "#/components/schemas/Time"}
         replicas: {type: array, items: {type: string}}
@@ -1175,6 +1280,64 @@ components:
         changed: {type: boolean}
         reason: {$ref: "#/components/schemas/UnchangedReason"}
         isMember: {type: boolean}
+        isSuspended: {const: true, description: The grant takes effect when the user's suspension ends.}
+    SuspensionResult:
+      type: object
+      required: [changed, affectedTeams]
+      properties:
+        changed: {type: boolean}
+        reason: {$ref: "#/components/schemas/UnchangedReason"}
+        affectedTeams: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    User:
+      type: object
+      required: [user, teams, formerTeams, isSuspended, suspendedTeams, revokedDevices, devices]
+      properties:
+        user: {$ref: "#/components/schemas/Id"}
+        teams: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        formerTeams: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        isSuspended: {type: boolean}
+        suspendedTeams: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        revokedDevices: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+    DeviceReport:
+      type: object
+      required: [device, isRevoked, devices]
+      properties:
+        device: {$ref: "#/components/schemas/Id"}
+        isRevoked: {type: boolean, description: Whether it is revoked for all users.}
+        devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+    DirectoryList:
+      type: object
+      required: [patients, next]
+      properties:
+        patients:
+          type: array
+          items:
+            type: object
+            required: [patient, teams, assignmentEpoch, hasLegalHold]
+            properties:
+              patient: {$ref: "#/components/schemas/Id"}
+              teams: {type: array, items: {$ref: "#/components/schemas/Id"}}
+              assignmentEpoch: {type: integer, format: int64}
+              hasLegalHold: {type: boolean}
+        next: {type: [string, "null"]}
+    LegalHoldRequest:
+      type: object
+      properties:
+        reference: {type: string, maxLength: 256}
+      examples:
+        - {reference: matter-17}
+    LegalHoldStatus:
+      type: object
+      required: [legalHold]
+      properties:
+        legalHold:
+          type: [object, "null"]
+          required: [actor, placedAt, reference]
+          properties:
+            actor: {$ref: "#/components/schemas/Id"}
+            placedAt: {$ref: "#/components/schemas/Time"}
+            reference: {type: [string, "null"]}
     DeviceRevocation:
       type: object
       required: [changed, wasSeen]
@@ -1440,7 +1603,7 @@ components:
         action: {enum: [patient_created, patient_assigned, patient_purged, records_purged, membership_granted,
           membership_revoked, device_revoked, late_notes_enabled, late_notes_disabled, late_note_accepted,
           held_write_released, held_write_discarded, admission_requested,
-          discarded_write_purged]}
+          discarded_write_purged, user_suspended, user_resumed, legal_hold_placed, legal_hold_released]}
         patient: {type: [string, "null"]}
         user: {type: [string, "null"]}
         teams: {type: array, items: {$ref: "#/components/schemas/Id"}}

@@ -30,6 +30,8 @@ final class FenceTest {
     MOVE,
     MEMBERSHIP_REVOKE,
     DEVICE_REVOKE,
+    SHARED_DEVICE_REVOKE,
+    SUSPENSION,
     PATIENT_PURGE,
     RECORD_PURGE
   }
@@ -147,6 +149,9 @@ final class FenceTest {
       case REASSIGNMENT, MOVE -> administrator.assignPatient("p1", List.of("south"));
       case MEMBERSHIP_REVOKE -> administrator.setMembership("north", Scenario.NURSE.user(), false);
       case DEVICE_REVOKE -> administrator.revokeDevice(Scenario.NURSE);
+      case SHARED_DEVICE_REVOKE ->
+          administrator.revokeSharedDevice(Scenario.NURSE.device(), List.of(Scenario.NURSE));
+      case SUSPENSION -> administrator.setSuspension(Scenario.NURSE.user(), true);
       case PATIENT_PURGE -> administrator.purgePatient("p1", List.of());
       case RECORD_PURGE -> administrator.purgePatient("p1", List.of("visit"));
     };

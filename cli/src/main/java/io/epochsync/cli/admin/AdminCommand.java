@@ -11,10 +11,12 @@ import picocli.CommandLine.ScopeType;
     description = "Manage teams, patients, purges and nodes.",
     subcommands = {
       TeamCommands.class,
+      UserCommands.class,
       DeviceCommands.class,
       PatientCommands.class,
       HeldCommands.class,
       PurgeCommands.class,
+      LegalHoldCommands.class,
       AuditCommand.class,
       ExplainCursorCommand.class,
       ImportCommand.class,

@@ -38,6 +38,11 @@ final class PatientCommands extends AdminSubcommand {
     return assignPatient(patient, List.of(), sourceVersion);
   }
 
+  @Command(name = "list", description = "List all patients, including those without a team.")
+  void listPatients() throws IOException {
+    printListing("/patients", "patients");
+  }
+
   @Command(name = "show", description = "Print a patient's teams, version and records.")
   void showPatient(@Parameters(paramLabel = "PATIENT") String patient) throws IOException {
     getOutput().printDocument(getClient().send("GET", buildPath("/patients/{}", patient)));

@@ -41,10 +41,16 @@ final class ResultCheck {
               "the purge blocks the IDs, but the patient has never had these records: "
                   + String.join(", ", listTexts(response.path("missingRecords")))));
     }
+    if (response.path("isSuspended").asBoolean()) {
+      return Optional.of(
+          new Finding(false, "the user is suspended, and becomes a member only when resumed"));
+    }
+    if (response.has("affectedTeams") && response.path("affectedTeams").isEmpty()) {
+      return Optional.of(new Finding(false, "the user has no team; check the ID"));
+    }
     return response.path("wasSeen").asBoolean(true)
         ? Optional.empty()
-        : Optional.of(
-            new Finding(false, "this device of the user has never pulled a team; check both IDs"));
+        : Optional.of(new Finding(false, "this device has never pulled a team; check each ID"));
   }
 
   static List<String> listTexts(JsonNode array) {

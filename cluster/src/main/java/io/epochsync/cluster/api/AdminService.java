@@ -1,12 +1,14 @@
 package io.epochsync.cluster.api;
 
 import io.epochsync.core.directory.AccessResult;
+import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Operations;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +94,16 @@ public interface AdminService {
   CompletableFuture<AccessResult> setMembership(
       AdminCall call, String team, String user, boolean isMember, @Nullable Long sourceVersion);
 
-  CompletableFuture<DeviceRevocation> revokeDevice(AdminCall call, String user, String device);
+  /** Revokes {@code device} for {@code user}, or for all users if that is null. */
+  CompletableFuture<DeviceRevocation> revokeDevice(
+      AdminCall call, @Nullable String user, String device);
+
+  CompletableFuture<AccessResult> setSuspension(AdminCall call, String user, boolean isSuspended);
+
+  CompletableFuture<AccessResult> setLegalHold(
+      AdminCall call, String patient, boolean isActive, @Nullable String reference);
+
+  CompletableFuture<Optional<LegalHold>> readLegalHold(String patient);
 
   CompletableFuture<AccessResult> assignPatient(
       AdminCall call, String patient, List<String> teams, @Nullable Long sourceVersion);

@@ -2,6 +2,7 @@ package io.epochsync.cluster.api;
 
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.cursor.CursorExplanation;
+import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
@@ -24,6 +25,20 @@ public interface ReportService {
 
   /** The text of a cursor, and the team and reader that would pull with it. */
   record CursorQuery(String team, Author reader, String cursor) {}
+
+  /** A user's entry, and the stores that have ever pulled one of the user's teams. */
+  record UserReport(Directory.UserListing user, List<DeviceSync> stores) {}
+
+  /** Whether a device is revoked for all users, and its stores that have ever pulled a team. */
+  record DeviceReport(boolean isRevoked, List<DeviceSync> stores) {}
+
+  CompletableFuture<UserReport> readUser(String user);
+
+  CompletableFuture<DeviceReport> readDevice(String device);
+
+  /** Returns all patients that are not purged, with or without a team, in ID order. */
+  CompletableFuture<AdminService.Listing<Directory.PatientListing>> listAllPatients(
+      @Nullable String after, int limit);
 
   /** Returns members in order of user ID. */
   CompletableFuture<AdminService.Listing<Member>> listMembers(

@@ -20,6 +20,7 @@ import io.epochsync.cluster.data.admin.HeldWriteListing;
 import io.epochsync.cluster.data.admin.HeldWrites;
 import io.epochsync.cluster.data.admin.NodeAdminService;
 import io.epochsync.cluster.data.admin.NodeReportService;
+import io.epochsync.cluster.data.admin.PatientListing;
 import io.epochsync.cluster.data.admin.PatientRead;
 import io.epochsync.cluster.data.admin.PurgeListing;
 import io.epochsync.cluster.data.admin.Purges;
@@ -88,6 +89,10 @@ final class ShardDataPlane implements DataPlane {
           AccessDriver.RUN_CALL,
           AdminRouter.READ_CLOCK,
           DeviceLookup.FIND,
+          DeviceLookup.READ_USER,
+          DeviceLookup.SCAN,
+          PatientListing.LIST,
+          Purges.READ_LEGAL_HOLD,
           LeaseGrantor.REQUEST_LEASE,
           LeaseGrantor.AWAIT_FENCE,
           Directories.READ_PATIENTS,

@@ -36,7 +36,11 @@ public record AuditEvent(
     DISCARDED_WRITE_PURGED,
     LATE_NOTES_ENABLED,
     LATE_NOTES_DISABLED,
-    LATE_NOTE_ACCEPTED
+    LATE_NOTE_ACCEPTED,
+    USER_SUSPENDED,
+    USER_RESUMED,
+    LEGAL_HOLD_PLACED,
+    LEGAL_HOLD_RELEASED
   }
 
   /** Returns the event of a request that has finished and has changed {@code target}. */
@@ -74,6 +78,14 @@ public record AuditEvent(
           case AccessOperation.SetMembership membership -> {
             teams = List.of(membership.team());
             yield membership.isMember() ? Action.MEMBERSHIP_GRANTED : Action.MEMBERSHIP_REVOKED;
+          }
+          case AccessOperation.SetSuspension(boolean isSuspended) ->
+              isSuspended ? Action.USER_SUSPENDED : Action.USER_RESUMED;
+          case AccessOperation.SetLegalHold hold ->
+              hold.isActive() ? Action.LEGAL_HOLD_PLACED : Action.LEGAL_HOLD_RELEASED;
+          case AccessOperation.RevokeSharedDevice _ -> {
+            device = target.id();
+            yield Action.DEVICE_REVOKED;
           }
           case AccessOperation.RevokeDevice revocation -> {
             device = revocation.device();

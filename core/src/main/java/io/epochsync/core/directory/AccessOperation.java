@@ -41,4 +41,13 @@ public sealed interface AccessOperation {
 
   /** Revokes one of a user's devices in all teams. */
   record RevokeDevice(String device) implements AccessOperation {}
+
+  /** Revokes the target device for every present and future user, in all partitions. */
+  record RevokeSharedDevice() implements AccessOperation {}
+
+  /** Ends all memberships of a user and defers later grants, or grants them again. */
+  record SetSuspension(boolean isSuspended) implements AccessOperation {}
+
+  /** Makes the directory refuse every purge of a patient, or accept purges again. */
+  record SetLegalHold(boolean isActive, @Nullable String reference) implements AccessOperation {}
 }

@@ -22,7 +22,9 @@ public record AccessOutcome(Status status, long assignmentEpoch, @Nullable Strin
     /** The patient has never had any of the records of a purge. */
     NO_SUCH_RECORDS,
     /** The call has run before, and the {@link CallLedger} no longer has its result. */
-    RESULT_EXPIRED
+    RESULT_EXPIRED,
+    /** A legal hold has prevented the purge. */
+    LEGAL_HOLD
   }
 
   static AccessOutcome of(Status status, long assignmentEpoch) {

@@ -7,7 +7,7 @@ import java.util.List;
  * What the caller of an operation is told, also when it repeats the call.
  *
  * @param teams the patient's teams after the operation. For a membership, its team if the user is
- *     then a member, and otherwise none.
+ *     then a member, and otherwise none. For a suspension or its end, the teams that it affects.
  * @param missingRecords the records of a purge that the patient has never had
  */
 public record AccessResult(

@@ -8,10 +8,12 @@ import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.LegacyImage;
 import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.team.RevokedDevices;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts access operations: updates the directory entry and sends the first messages. */
@@ -19,17 +21,23 @@ final class AccessRules {
   private static final byte[] EMPTY_IMAGE = LegacyImage.encodeEmptyPatient();
 
   private final TeamRef unassignedTeam;
+  private final int partitionCount;
   private final MessageSender sender;
+  private final RevokedDevices revokedSharedDevices;
   private final Predicate<String> isPurgeRecorded;
   private final IntSupplier featureLevel;
 
   AccessRules(
       int partition,
+      int partitionCount,
       MessageSender sender,
       Predicate<String> isPurgeRecorded,
+      RevokedDevices revokedSharedDevices,
       IntSupplier featureLevel) {
     this.unassignedTeam = TeamRef.getUnassigned(partition);
+    this.partitionCount = partitionCount;
     this.sender = sender;
+    this.revokedSharedDevices = revokedSharedDevices;
     this.isPurgeRecorded = isPurgeRecorded;
     this.featureLevel = featureLevel;
   }
@@ -69,6 +77,21 @@ final class AccessRules {
       case AccessOperation.SetMembership membership ->
           isRepeat ? leaveUserUnchanged() : setMembership(entry, membership);
       case AccessOperation.RevokeDevice revocation -> revokeDevice(entry, revocation.device());
+      case AccessOperation.RevokeSharedDevice _ -> revokeSharedDevice(entry.target.id());
+      case AccessOperation.SetSuspension(boolean isSuspended) ->
+          isRepeat ? leaveUserUnchanged() : setSuspension(entry, isSuspended);
+      case AccessOperation.SetLegalHold hold -> {
+        if (patient == null) {
+          yield Progress.finish(AccessOutcome.of(AccessOutcome.Status.PATIENT_UNKNOWN, 0));
+        }
+        if (isRepeat || patient.isPurged() || hold.isActive() == (entry.legalHold != null)) {
+          yield leaveUnchanged(patient);
+        }
+        entry.legalHold =
+            hold.isActive() ? new LegalHold(request.actor(), timeMillis, hold.reference()) : null;
+        yield Progress.finish(
+            AccessOutcome.of(AccessOutcome.Status.CHANGED, patient.assignment().epoch()));
+      }
     };
   }
 
@@ -187,6 +210,9 @@ final class AccessRules {
               assignment.epoch(),
               keepsId ? purge.purge() : patient.purge()));
     }
+    if (entry.legalHold != null) {
+      return Progress.finish(AccessOutcome.of(AccessOutcome.Status.LEGAL_HOLD, assignment.epoch()));
+    }
     TeamRef home = assignment.home();
     if (purge.records().isEmpty()) {
       sender.sendMessage(home.partition(), new Message.Evict(home.name(), entry.target.id(), true));
@@ -215,11 +241,12 @@ final class AccessRules {
   private Progress setMembership(DirectoryEntry entry, AccessOperation.SetMembership membership) {
     UserEntry user = entry.user;
     TeamRef team = membership.team();
+    List<TeamRef> teams = Objects.requireNonNullElse(entry.suspendedTeams, user.teams());
     List<UserEntry.SourceVersion> versions = user.sourceVersions();
     if (membership.sourceVersion() != null) {
       List<UserEntry.SourceVersion> stored =
           versions.stream().filter(version -> version.team().equals(team.name())).toList();
-      boolean addsAccess = membership.isMember() && !user.teams().contains(team);
+      boolean addsAccess = membership.isMember() && !teams.contains(team);
       if (!stored.isEmpty()
           && isOutdated(membership.sourceVersion(), stored.getFirst().value(), addsAccess)) {
         return Progress.finish(AccessOutcome.of(AccessOutcome.Status.OUTDATED, 0));
@@ -229,34 +256,55 @@ final class AccessRules {
               Lists.subtract(versions, stored),
               new UserEntry.SourceVersion(team.name(), membership.sourceVersion()));
     }
-    if (user.teams().contains(team) == membership.isMember()) {
-      entry.user = new UserEntry(user.teams(), user.formerTeams(), user.revokedDevices(), versions);
+    entry.user = user.withSourceVersions(versions);
+    if (teams.contains(team) == membership.isMember()) {
       return leaveUserUnchanged();
     }
-    if (membership.isMember()) {
-      entry.user =
-          new UserEntry(
-              Lists.append(user.teams(), team),
-              Lists.subtract(user.formerTeams(), List.of(team)),
-              user.revokedDevices(),
-              versions);
+    List<TeamRef> newTeams =
+        membership.isMember() ? Lists.append(teams, team) : Lists.subtract(teams, List.of(team));
+    if (entry.suspendedTeams == null) {
+      return setUserTeams(entry, newTeams);
+    }
+    entry.suspendedTeams = newTeams;
+    return Progress.finish(AccessOutcome.of(AccessOutcome.Status.CHANGED, 0));
+  }
+
+  private Progress setSuspension(DirectoryEntry entry, boolean isSuspended) {
+    List<TeamRef> suspendedTeams = entry.suspendedTeams;
+    if (isSuspended == (suspendedTeams != null)) {
+      return leaveUserUnchanged();
+    }
+    entry.suspendedTeams = isSuspended ? entry.user.teams() : null;
+    return setUserTeams(entry, Objects.requireNonNullElse(suspendedTeams, List.of()));
+  }
+
+  private Progress setUserTeams(DirectoryEntry entry, List<TeamRef> teams) {
+    UserEntry user = entry.user;
+    entry.user = user.withTeams(teams);
+    List<TeamRef> gained = Lists.subtract(teams, user.teams());
+    List<TeamRef> lost = Lists.subtract(user.teams(), teams);
+    for (TeamRef team : gained) {
       sender.sendMessage(
           team.partition(),
           new Message.Grant(team.name(), entry.target.id(), user.revokedDevices()));
-    } else {
-      entry.user =
-          new UserEntry(
-              Lists.subtract(user.teams(), List.of(team)),
-              Lists.append(user.formerTeams(), team),
-              user.revokedDevices(),
-              versions);
+    }
+    for (TeamRef team : lost) {
       sender.sendMessage(team.partition(), new Message.Revoke(team.name(), entry.target.id()));
     }
     return Progress.await(
-        AccessOutcome.of(AccessOutcome.Status.CHANGED, 0),
-        1,
-        null,
-        membership.isMember() ? List.of() : List.of(team));
+        AccessOutcome.of(AccessOutcome.Status.CHANGED, 0), gained.size() + lost.size(), null, lost);
+  }
+
+  private Progress revokeSharedDevice(String device) {
+    if (revokedSharedDevices.containsDevice(device)) {
+      return leaveUserUnchanged();
+    }
+    List<Integer> partitions = IntStream.range(0, partitionCount).boxed().toList();
+    for (int partition : partitions) {
+      sender.sendMessage(partition, new Message.RevokeSharedDevice(device));
+    }
+    return new Progress(
+        AccessOutcome.of(AccessOutcome.Status.CHANGED, 0), partitionCount, null, partitions);
   }
 
   private Progress revokeDevice(DirectoryEntry entry, String device) {
@@ -264,13 +312,11 @@ final class AccessRules {
     if (user.revokedDevices().contains(device)) {
       return leaveUserUnchanged();
     }
-    List<String> revokedDevices = Lists.append(user.revokedDevices(), device);
-    entry.user =
-        new UserEntry(user.teams(), user.formerTeams(), revokedDevices, user.sourceVersions());
+    entry.user = user.withRevokedDevice(device);
     for (TeamRef team : user.teams()) {
       sender.sendMessage(
           team.partition(),
-          new Message.RevokeDevices(team.name(), entry.target.id(), revokedDevices));
+          new Message.RevokeDevices(team.name(), entry.target.id(), entry.user.revokedDevices()));
     }
     return Progress.await(
         AccessOutcome.of(AccessOutcome.Status.CHANGED, 0), user.teams().size(), null, user.teams());

@@ -4,6 +4,7 @@ import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.message.MessageSender;
+import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.model.TeamRef;
@@ -14,19 +15,19 @@ import io.epochsync.core.store.PagedMap;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
+import io.epochsync.core.team.RevokedDevices;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The patient and user directories of one partition. Each target runs one operation at a time, and
- * all progress is replicated, so an operation finishes even if its caller or its leader disappears.
- * Owned by the state thread.
+ * The patient, user and device directories of one partition. Each target runs one operation at a
+ * time, and all progress is replicated, so an operation finishes even if its caller or its leader
+ * disappears. Owned by the state thread.
  */
 public final class Directory {
   /** A delayed copy of a submission is recognized until this many later ones have started. */
@@ -42,6 +43,8 @@ public final class Directory {
   private final AccessRules rules;
   private final PagedMap<DirectoryEntry.Row, DirectoryEntry> patients;
   private final PagedMap<DirectoryEntry.Row, DirectoryEntry> users;
+  private final PagedMap<DirectoryEntry.Row, DirectoryEntry> devices;
+  private final RevokedDevices revokedDevices;
   private final Map<Target, PendingFence> pendingFences = new LinkedHashMap<>();
   private final AssignmentInterner assignments = new AssignmentInterner();
   private final PurgeLedger purges;
@@ -60,19 +63,24 @@ public final class Directory {
   public interface ChangeListener {
     void onPatientChanged(PatientListing patient);
 
-    void onUserChanged(String user, UserEntry entry);
+    void onUserChanged(UserListing user);
 
     void onPurgeFenced(Purge purge);
   }
 
   /** A patient's entry, and the teams that discharged it last, which review its held writes. */
-  public record PatientListing(String patient, PatientEntry entry, List<String> lastTeams) {}
+  public record PatientListing(
+      String patient, PatientEntry entry, List<String> lastTeams, @Nullable LegalHold legalHold) {}
+
+  /** A user's entry. {@code suspendedTeams} is null unless the user is suspended. */
+  public record UserListing(String user, UserEntry entry, @Nullable List<TeamRef> suspendedTeams) {}
 
   /** A request that only awaits the fences of {@code partitions}. */
   public record PendingFence(Target target, long requestId, List<Integer> partitions) {}
 
   public Directory(
       int partition,
+      int partitionCount,
       CachedStore store,
       MessageSender sender,
       Listener listener,
@@ -83,13 +91,17 @@ public final class Directory {
     changes = store.changes;
     patients = createEntries(store, Target.Kind.PATIENT);
     users = createEntries(store, Target.Kind.USER);
+    devices = createEntries(store, Target.Kind.DEVICE);
+    revokedDevices = new RevokedDevices(changes);
     this.sender = sender;
     this.listener = listener;
     this.changeListener = changeListener;
     this.auditLog = auditLog;
     purges = new PurgeLedger(store);
     calls = new CallLedger(changes);
-    rules = new AccessRules(partition, sender, purges::containsPurge, featureLevel);
+    rules =
+        new AccessRules(
+            partition, partitionCount, sender, purges::containsPurge, revokedDevices, featureLevel);
   }
 
   public void load(Store store) {
@@ -100,6 +112,7 @@ public final class Directory {
     }
     Table.PENDING_FENCE.loadRows(
         store, FENCE_CODEC, fence -> pendingFences.put(fence.target, fence));
+    revokedDevices.load(store);
     purges.load(store);
     calls.load(store);
   }
@@ -126,9 +139,28 @@ public final class Directory {
         : List.of(admissionTeam.name());
   }
 
-  public UserEntry getUser(String user) {
+  public UserListing getUser(String user) {
     DirectoryEntry entry = findEntry(Target.ofUser(user));
-    return entry == null ? UserEntry.EMPTY : entry.user;
+    return entry == null ? new UserListing(user, UserEntry.EMPTY, null) : entry.toUserListing();
+  }
+
+  /**
+   * Returns the entry of {@code author}, in which a revocation for all users counts as the user's.
+   */
+  public UserEntry getAccess(Author author) {
+    UserEntry user = getUser(author.user()).entry;
+    return revokedDevices.containsDevice(author.device())
+        ? user.withRevokedDevice(author.device())
+        : user;
+  }
+
+  public RevokedDevices getRevokedDevices() {
+    return revokedDevices;
+  }
+
+  public @Nullable LegalHold findLegalHold(String patient) {
+    DirectoryEntry entry = findEntry(Target.ofPatient(patient));
+    return entry == null ? null : entry.legalHold;
   }
 
   /** Returns the patients whose IDs follow {@code id}, in ID order. */
@@ -139,9 +171,9 @@ public final class Directory {
         .map(DirectoryEntry::toPatientListing);
   }
 
-  /** Maps the users whose IDs follow {@code id}, in ID order. */
-  public <T> Stream<T> streamUsersAfter(String id, BiFunction<String, UserEntry, T> mapper) {
-    return users.streamValuesAfter(id).map(entry -> mapper.apply(entry.getKey(), entry.user));
+  /** Returns the users whose IDs follow {@code id}, in ID order. */
+  public Stream<UserListing> streamUsersAfter(String id) {
+    return users.streamValuesAfter(id).map(DirectoryEntry::toUserListing);
   }
 
   /** Looks up what the queued requests of {@code target} and {@code newRequests} will read. */
@@ -157,7 +189,7 @@ public final class Directory {
     }
   }
 
-  /** As {@link PagedMap#readAheadPages}, for each of the two directories. */
+  /** As {@link PagedMap#readAheadPages}, for patients and for users. */
   public void readAheadPages(int maxCount) {
     patients.readAheadPages(maxCount);
     users.readAheadPages(maxCount);
@@ -190,15 +222,17 @@ public final class Directory {
   public void restorePatient(PatientListing patient) {
     DirectoryEntry entry = getOrCreateEntry(Target.ofPatient(patient.patient));
     entry.patient = patient.entry;
+    entry.legalHold = patient.legalHold;
     entry.lastTeams = patient.lastTeams.isEmpty() ? null : patient.lastTeams;
     internAssignment(entry);
     entry.markDirty();
   }
 
   /** As {@link #restorePatient}, for a user. */
-  public void restoreUser(String user, UserEntry value) {
-    DirectoryEntry entry = getOrCreateEntry(Target.ofUser(user));
-    entry.user = value;
+  public void restoreUser(UserListing user) {
+    DirectoryEntry entry = getOrCreateEntry(Target.ofUser(user.user));
+    entry.user = user.entry;
+    entry.suspendedTeams = user.suspendedTeams;
     entry.markDirty();
   }
 
@@ -295,13 +329,15 @@ public final class Directory {
               ids.subList(ids.size() < REMEMBERED_REQUEST_COUNT ? 0 : 1, ids.size()), request.id());
     }
     PatientEntry previousPatient = entry.patient;
-    UserEntry previousUser = entry.user;
+    LegalHold previousHold = entry.legalHold;
+    UserListing previousUser = entry.toUserListing();
     Progress progress = rules.start(entry, request, isRepeat, timeMillis);
-    if (entry.patient != null && !entry.patient.equals(previousPatient)) {
+    if (!Objects.equals(entry.patient, previousPatient)
+        || !Objects.equals(entry.legalHold, previousHold)) {
       changeListener.onPatientChanged(entry.toPatientListing());
     }
-    if (!entry.user.equals(previousUser)) {
-      changeListener.onUserChanged(entry.target.id(), entry.user);
+    if (!entry.toUserListing().equals(previousUser)) {
+      changeListener.onUserChanged(entry.toUserListing());
     }
     return progress;
   }
@@ -386,7 +422,11 @@ public final class Directory {
   }
 
   private PagedMap<DirectoryEntry.Row, DirectoryEntry> getEntries(Target.Kind kind) {
-    return kind == Target.Kind.PATIENT ? patients : users;
+    return switch (kind) {
+      case PATIENT -> patients;
+      case USER -> users;
+      case DEVICE -> devices;
+    };
   }
 
   private PagedMap<DirectoryEntry.Row, DirectoryEntry> createEntries(

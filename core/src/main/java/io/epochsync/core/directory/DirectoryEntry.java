@@ -29,6 +29,11 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
   /** See {@link Directory#listLastTeams}. Only feature level 3 sets it. */
   @Nullable List<String> lastTeams;
 
+  /** The teams that the user gets when the suspension ends, or null if there is no suspension. */
+  @Nullable List<TeamRef> suspendedTeams;
+
+  @Nullable LegalHold legalHold;
+
   record Row(
       Target target,
       @Nullable PatientEntry patient,
@@ -38,7 +43,9 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
       List<Long> recentRequestIds,
       @Nullable PurgeFindings findings,
       @Nullable List<CallLedger.Operation> operations,
-      @Nullable List<String> lastTeams) {}
+      @Nullable List<String> lastTeams,
+      @Nullable List<TeamRef> suspendedTeams,
+      @Nullable LegalHold legalHold) {}
 
   DirectoryEntry(Target target) {
     this.target = target;
@@ -52,6 +59,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
     progress = row.progress;
     findings = row.findings;
     lastTeams = row.lastTeams;
+    suspendedTeams = row.suspendedTeams;
+    legalHold = row.legalHold;
     operations = row.operations == null ? List.of() : List.copyOf(row.operations);
     recentRequestIds = List.copyOf(row.recentRequestIds);
   }
@@ -61,6 +70,9 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
     if (operation instanceof AccessOperation.SetMembership membership) {
       return user.teams().contains(membership.team()) ? List.of(membership.team()) : List.of();
     }
+    if (operation instanceof AccessOperation.SetSuspension) {
+      return Objects.requireNonNullElse(suspendedTeams, user.teams());
+    }
     return patient == null ? List.of() : patient.assignment().teams();
   }
 
@@ -68,7 +80,12 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
     return new Directory.PatientListing(
         target.id(),
         Objects.requireNonNull(patient),
-        Objects.requireNonNullElse(lastTeams, List.of()));
+        Objects.requireNonNullElse(lastTeams, List.of()),
+        legalHold);
+  }
+
+  Directory.UserListing toUserListing() {
+    return new Directory.UserListing(target.id(), user, suspendedTeams);
   }
 
   @Override
@@ -79,7 +96,17 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
   @Override
   protected Row captureRow(Checkpoint checkpoint) {
     return new Row(
-        target, patient, user, queue, progress, recentRequestIds, findings, operations, lastTeams);
+        target,
+        patient,
+        user,
+        queue,
+        progress,
+        recentRequestIds,
+        findings,
+        operations,
+        lastTeams,
+        suspendedTeams,
+        legalHold);
   }
 
   @Override
@@ -87,15 +114,21 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
     int teamCount =
         user.teams().size()
             + user.formerTeams().size()
+            + (suspendedTeams == null ? 0 : suspendedTeams.size())
             + (patient == null ? 0 : patient.formerTeams().size());
     return 180
         + target.id().length()
         + 24L * recentRequestIds.size()
         + 100L * teamCount
+        + (legalHold == null ? 0 : 400)
         + 120L * operations.size();
   }
 
   static Table getTable(Target.Kind kind) {
-    return kind == Target.Kind.PATIENT ? Table.PATIENT_DIRECTORY : Table.USER_DIRECTORY;
+    return switch (kind) {
+      case PATIENT -> Table.PATIENT_DIRECTORY;
+      case USER -> Table.USER_DIRECTORY;
+      case DEVICE -> Table.DEVICE_DIRECTORY;
+    };
   }
 }

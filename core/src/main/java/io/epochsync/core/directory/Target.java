@@ -1,11 +1,12 @@
 package io.epochsync.core.directory;
 
-/** A patient or a user, whose access operations run one at a time in its directory. */
+/** A patient, user or device, whose access operations run one at a time in its directory. */
 public record Target(Kind kind, String id) {
   /** The order of the constants is part of the storage format. */
   public enum Kind {
     PATIENT,
-    USER
+    USER,
+    DEVICE
   }
 
   public static Target ofPatient(String patient) {
@@ -14,5 +15,9 @@ public record Target(Kind kind, String id) {
 
   public static Target ofUser(String user) {
     return new Target(Kind.USER, user);
+  }
+
+  public static Target ofDevice(String device) {
+    return new Target(Kind.DEVICE, device);
   }
 }

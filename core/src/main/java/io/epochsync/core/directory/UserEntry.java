@@ -1,5 +1,6 @@
 package io.epochsync.core.directory;
 
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import java.util.List;
 
@@ -13,4 +14,20 @@ public record UserEntry(
 
   /** The last {@code sourceVersion} of a membership call for {@code team}. */
   public record SourceVersion(String team, long value) {}
+
+  UserEntry withRevokedDevice(String device) {
+    return new UserEntry(teams, formerTeams, Lists.append(revokedDevices, device), sourceVersions);
+  }
+
+  UserEntry withSourceVersions(List<SourceVersion> versions) {
+    return new UserEntry(teams, formerTeams, revokedDevices, versions);
+  }
+
+  UserEntry withTeams(List<TeamRef> newTeams) {
+    return new UserEntry(
+        newTeams,
+        Lists.subtract(Lists.union(formerTeams, teams), newTeams),
+        revokedDevices,
+        sourceVersions);
+  }
 }

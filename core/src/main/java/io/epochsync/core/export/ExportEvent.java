@@ -2,9 +2,9 @@ package io.epochsync.core.export;
 
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.directory.Directory;
+import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Assignment;
@@ -13,6 +13,7 @@ import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.protocol.Operations;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One item of the change export. Backups store this encoding. */
 public sealed interface ExportEvent {
@@ -24,7 +25,7 @@ public sealed interface ExportEvent {
       case Redacted redacted -> redacted.patient();
       case State state -> state.patient();
       case PatientAccess access -> access.patient();
-      case UserAccess access -> access.user();
+      case UserAccess access -> access.listing().user();
       case FencedPurge fenced -> fenced.purge().patient();
       case Audit audit -> audit.event().target().id();
     };
@@ -69,15 +70,17 @@ public sealed interface ExportEvent {
       implements ExportEvent {}
 
   /** The whole entry of a patient in its directory. */
-  record PatientAccess(String patient, PatientEntry entry, List<String> lastTeams)
+  record PatientAccess(
+      String patient, PatientEntry entry, List<String> lastTeams, @Nullable LegalHold legalHold)
       implements ExportEvent {
     public static PatientAccess of(Directory.PatientListing listing) {
-      return new PatientAccess(listing.patient(), listing.entry(), listing.lastTeams());
+      return new PatientAccess(
+          listing.patient(), listing.entry(), listing.lastTeams(), listing.legalHold());
     }
   }
 
   /** The whole entry of a user in its directory. */
-  record UserAccess(String user, UserEntry entry) implements ExportEvent {}
+  record UserAccess(Directory.UserListing listing) implements ExportEvent {}
 
   /** A purge that has been fenced. */
   record FencedPurge(Purge purge) implements ExportEvent {}

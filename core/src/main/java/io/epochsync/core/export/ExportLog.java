@@ -2,7 +2,6 @@ package io.epochsync.core.export;
 
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
@@ -143,8 +142,8 @@ public final class ExportLog extends Persistent
   }
 
   @Override
-  public void onUserChanged(String user, UserEntry entry) {
-    append(new ExportEvent.UserAccess(user, entry));
+  public void onUserChanged(Directory.UserListing user) {
+    append(new ExportEvent.UserAccess(user));
   }
 
   @Override

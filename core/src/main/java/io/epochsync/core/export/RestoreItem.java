@@ -3,7 +3,6 @@ package io.epochsync.core.export;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.core.patient.CopySummary;
 import io.epochsync.core.patient.HeldTotals;
@@ -22,7 +21,10 @@ public sealed interface RestoreItem {
   record DirectoryPatient(Directory.PatientListing listing) implements RestoreItem {}
 
   /** An entry of the user directory. */
-  record DirectoryUser(String user, UserEntry entry) implements RestoreItem {}
+  record DirectoryUser(Directory.UserListing listing) implements RestoreItem {}
+
+  /** A device that is revoked for all users. */
+  record RevokedDevice(String device) implements RestoreItem {}
 
   record TeamMember(String team, String user, List<String> revokedDevices) implements RestoreItem {}
 

@@ -73,6 +73,9 @@ public sealed interface Message {
   /** From the user directory: all of the user's revoked devices. */
   record RevokeDevices(String team, String user, List<String> revokedDevices) implements Message {}
 
+  /** From the device directory to every partition. */
+  record RevokeSharedDevice(String device) implements Message {}
+
   /** From a team to a directory: the team has done its part of the current operation. */
   record Report(Target target) implements Message {}
 

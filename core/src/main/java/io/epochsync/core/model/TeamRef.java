@@ -2,6 +2,7 @@ package io.epochsync.core.model;
 
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import java.util.List;
 
 /** A team and the partition that holds it, which never changes. */
 public record TeamRef(String name, int partition) {
@@ -23,5 +24,10 @@ public record TeamRef(String name, int partition) {
 
   public boolean isUnassigned() {
     return name.startsWith(UNASSIGNED_PREFIX);
+  }
+
+  /** Returns the names of those of {@code teams} that are not an unassigned team. */
+  public static List<String> listNames(List<TeamRef> teams) {
+    return teams.stream().filter(team -> !team.isUnassigned()).map(TeamRef::name).toList();
   }
 }

@@ -121,6 +121,7 @@ record CommandPrefetcher(
           Message.AnnounceHeld _,
           Message.Grant _,
           Message.Revoke _,
+          Message.RevokeSharedDevice _,
           Message.RevokeDevices _ -> {}
     }
   }
@@ -155,11 +156,12 @@ record CommandPrefetcher(
       }
       case RestoreItem.DirectoryPatient entry ->
           prefetchTarget(Target.ofPatient(entry.listing().patient()));
-      case RestoreItem.DirectoryUser entry -> prefetchTarget(Target.ofUser(entry.user()));
+      case RestoreItem.DirectoryUser entry -> prefetchTarget(Target.ofUser(entry.listing().user()));
       case RestoreItem.ErasedPurge erased ->
           partition.getDirectory().getPurgeLedger().prefetchRestore(prefetch, erased.purge());
       case RestoreItem.TeamMember _,
           RestoreItem.LateNoteSetting _,
+          RestoreItem.RevokedDevice _,
           RestoreItem.AuditEntry _,
           RestoreItem.End _ -> {}
     }

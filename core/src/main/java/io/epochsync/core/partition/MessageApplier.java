@@ -91,6 +91,7 @@ final class MessageApplier {
         return tryPurgeRecords(purge, decisions);
       }
       case Message.PurgeExport purge -> purgeExport(purge);
+      case Message.RevokeSharedDevice(String device) -> revokeSharedDevice(device);
       case Message.Grant grant ->
           updateTeam(
               grant.team(),
@@ -102,7 +103,7 @@ final class MessageApplier {
               Target.ofUser(revoke.user()),
               team -> {
                 team.revokeMembership(revoke.user());
-                partition.listener.onAccessRevoked(team, revoke.user());
+                partition.listener.onAccessRevoked(team);
               });
       case Message.RevokeDevices revoke ->
           updateTeam(
@@ -110,7 +111,7 @@ final class MessageApplier {
               Target.ofUser(revoke.user()),
               team -> {
                 team.setRevokedDevices(revoke.user(), revoke.revokedDevices());
-                partition.listener.onAccessRevoked(team, revoke.user());
+                partition.listener.onAccessRevoked(team);
               });
     }
     return true;
@@ -273,6 +274,15 @@ final class MessageApplier {
         mirror ->
             new Message.PurgeRecords(
                 mirror, purge.patient(), recordIds, purge.actor(), purge.timeMillis()));
+  }
+
+  private void revokeSharedDevice(String device) {
+    partition.getDirectory().getRevokedDevices().addDevice(device);
+    for (Team team : partition.getTeams()) {
+      team.recordMemberChange();
+      partition.listener.onAccessRevoked(team);
+    }
+    sendToDirectory(device, new Message.Report(Target.ofDevice(device)));
   }
 
   private void purgeExport(Message.PurgeExport purge) {

@@ -110,6 +110,7 @@ public final class Partition {
     directory =
         new Directory(
             config.partition(),
+            config.partitionCount(),
             store,
             this::sendMessage,
             listener,
@@ -369,7 +370,7 @@ public final class Partition {
   Team getOrCreateTeam(String name) {
     Team team = findTeam(name);
     if (team == null) {
-      team = new Team(name, storage, cache);
+      team = new Team(name, storage, cache, directory.getRevokedDevices());
       teams.put(name, team);
       teamsByHash.put(name, team);
     }

@@ -14,8 +14,8 @@ public interface PartitionListener extends Directory.Listener {
   /** The data that {@code removal} names must no longer leave this node. */
   void onRemoval(Team team, Removal removal);
 
-  /** {@code user}, or one of their devices, has lost the team. */
-  void onAccessRevoked(Team team, String user);
+  /** A user or a device has lost the team. */
+  void onAccessRevoked(Team team);
 
   void onMessageQueued(Outbox outbox);
 

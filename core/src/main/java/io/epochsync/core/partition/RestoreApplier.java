@@ -4,7 +4,6 @@ import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.Message;
@@ -48,8 +47,9 @@ final class RestoreApplier {
     switch (item) {
       case RestoreItem.CopyChunk copy -> stageChunk(copy);
       case RestoreItem.DirectoryPatient patient -> directory.restorePatient(patient.listing());
-      case RestoreItem.DirectoryUser(String user, UserEntry entry) ->
-          directory.restoreUser(user, entry);
+      case RestoreItem.DirectoryUser user -> directory.restoreUser(user.listing());
+      case RestoreItem.RevokedDevice(String device) ->
+          directory.getRevokedDevices().addDevice(device);
       case RestoreItem.TeamMember member -> {
         Team team = partition.getOrCreateTeam(member.team());
         if (team.findMember(member.user()) == null) {

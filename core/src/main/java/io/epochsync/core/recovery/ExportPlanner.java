@@ -55,7 +55,7 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
       case PATIENT_ACCESS ->
           planEntries(directory.streamPatientsAfter(after).map(ExportEvent.PatientAccess::of));
       case USER_ACCESS ->
-          planEntries(directory.streamUsersAfter(after, ExportEvent.UserAccess::new));
+          planEntries(directory.streamUsersAfter(after).map(ExportEvent.UserAccess::new));
       case PURGES -> planPurges(directory.getPurgeLedger());
       case AUDIT -> planAudit();
       case CHANGES -> planChanges();

@@ -2,6 +2,7 @@ package io.epochsync.core.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.export.ExportEvent;
@@ -49,6 +50,7 @@ final class PatientArchive {
   private List<String> lastTeams = List.of();
   private @Nullable Assignment archivedAssignment;
   private @Nullable String purgeId;
+  private @Nullable LegalHold legalHold;
   private boolean isRedacted;
   private long lastTimeMillis;
   private long lastHeldMillis;
@@ -97,6 +99,7 @@ final class PatientArchive {
       case ExportEvent.PatientAccess access -> {
         directoryEntry = access.entry();
         lastTeams = access.lastTeams();
+        legalHold = access.legalHold();
         purgeId = access.entry().isPurged() ? access.entry().purge() : purgeId;
       }
       case ExportEvent.FencedPurge(Purge purge) -> {
@@ -116,6 +119,10 @@ final class PatientArchive {
   /** Returns whether a purge has removed the patient, even if only a team's stream shows that. */
   boolean isPurged() {
     return purgeId != null || isRedacted;
+  }
+
+  @Nullable LegalHold findLegalHold() {
+    return legalHold;
   }
 
   List<String> getLastTeams() {

@@ -6,6 +6,7 @@ import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.Target;
 import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -37,7 +39,7 @@ public final class RestorePlanner {
   private final long restoreId;
   private final Map<String, TeamRef> teamsByName = new HashMap<>();
   private final Map<String, PatientArchive> patients = new TreeMap<>();
-  private final Map<String, UserEntry> users = new TreeMap<>();
+  private final Map<String, Directory.UserListing> users = new TreeMap<>();
   private final Map<String, Purge> purges = new TreeMap<>();
   private final List<AuditEvent> auditEvents = new ArrayList<>();
   private final Map<Integer, List<RestoreItem>> itemsByPartition = new TreeMap<>();
@@ -65,8 +67,10 @@ public final class RestorePlanner {
           case ExportEvent.Creation creation -> List.of(creation.team());
           case ExportEvent.State state -> state.assignment().teams();
           case ExportEvent.PatientAccess access -> access.entry().getCurrentAndFormerTeams();
-          case ExportEvent.UserAccess access ->
-              Lists.union(access.entry().teams(), access.entry().formerTeams());
+          case ExportEvent.UserAccess(Directory.UserListing user) ->
+              Lists.union(
+                  Objects.requireNonNullElse(user.suspendedTeams(), user.entry().teams()),
+                  user.entry().formerTeams());
           case ExportEvent.FencedPurge fenced -> fenced.purge().teams();
           case ExportEvent.Audit(AuditEvent audit) when isTeamSetting(audit) ->
               List.of(new TeamRef(getAuditOwner(audit), 0));
@@ -85,7 +89,7 @@ public final class RestorePlanner {
   /** A planner that gets one audit event must get all whose owners have the same directory. */
   public void addRecord(ExportRecord record) {
     switch (record.event()) {
-      case ExportEvent.UserAccess access -> users.put(access.user(), access.entry());
+      case ExportEvent.UserAccess(Directory.UserListing user) -> users.put(user.user(), user);
       case ExportEvent.Audit audit -> addAuditEvent(audit.event());
       default -> {
         if (record.event() instanceof ExportEvent.FencedPurge(Purge purge)) {
@@ -122,6 +126,11 @@ public final class RestorePlanner {
 
   private void addAuditEvent(AuditEvent event) {
     auditEvents.add(event);
+    if (event.target().kind() == Target.Kind.DEVICE) {
+      for (int partition = 0; partition < partitionCount; partition++) {
+        addItem(partition, new RestoreItem.RevokedDevice(event.target().id()));
+      }
+    }
     if (isTeamSetting(event)) {
       String team = getAuditOwner(event);
       addItem(
@@ -152,7 +161,8 @@ public final class RestorePlanner {
                     mapTeams(patient, archived.formerTeams()),
                     archived.sourceVersion(),
                     purgeId),
-                archive.getLastTeams())));
+                archive.getLastTeams(),
+                archive.findLegalHold())));
     if (purgeId == null) {
       planCopies(patient, assignment, archive.rebuildContent(restoreId));
     }
@@ -220,14 +230,19 @@ public final class RestorePlanner {
     return id;
   }
 
-  private void planUser(String user, UserEntry archived) {
+  private void planUser(String user, Directory.UserListing listing) {
+    UserEntry archived = listing.entry();
+    List<TeamRef> suspendedTeams =
+        listing.suspendedTeams() == null ? null : mapTeams(user, listing.suspendedTeams());
     UserEntry entry =
         new UserEntry(
             mapTeams(user, archived.teams()),
             mapTeams(user, archived.formerTeams()),
             archived.revokedDevices(),
             archived.sourceVersions());
-    addItem(getDirectory(user), new RestoreItem.DirectoryUser(user, entry));
+    addItem(
+        getDirectory(user),
+        new RestoreItem.DirectoryUser(new Directory.UserListing(user, entry, suspendedTeams)));
     for (TeamRef team : entry.teams()) {
       addItem(
           team.partition(), new RestoreItem.TeamMember(team.name(), user, entry.revokedDevices()));

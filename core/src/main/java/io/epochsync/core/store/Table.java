@@ -47,7 +47,9 @@ public enum Table {
   EXPORT_BLOCK,
   EXPORT_PURGE,
   BACKUP_REPORT,
-  RESTORE_END;
+  RESTORE_END,
+  DEVICE_DIRECTORY,
+  REVOKED_DEVICE;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

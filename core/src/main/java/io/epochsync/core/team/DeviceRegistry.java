@@ -54,9 +54,9 @@ public final class DeviceRegistry {
     return devices.streamValuesAfter(position).map(RowValue::getRow);
   }
 
-  public boolean hasEverPulled(Author reader) {
-    return devices.find(DeviceSync.formatDevicePosition(reader)) != null
-        || streamStores(reader).findAny().isPresent();
+  /** As {@link #streamDevicesAfter}, for the stores of {@code user}. */
+  public Stream<DeviceSync> streamUserStores(String user) {
+    return streamDevicesAfter(user).takeWhile(sync -> sync.reader().user().equals(user));
   }
 
   /** Returns whether {@code sync} differs enough from the registry to be worth a log entry. */

@@ -44,6 +44,7 @@ public final class Team extends Persistent {
   private final AccessLog accessLog;
   private final Feed feed;
   private final DeviceRegistry deviceRegistry;
+  private final RevokedDevices revokedSharedDevices;
   private final Map<String, Member> members = new HashMap<>();
   private final NavigableSet<String> sortedUsers = new TreeSet<>();
   private final Roster roster;
@@ -67,7 +68,9 @@ public final class Team extends Persistent {
       @Nullable Long patientCount,
       @Nullable Boolean acceptsLateNotes) {}
 
-  public Team(String name, PatientStorage storage, BuildCache cache) {
+  public Team(
+      String name, PatientStorage storage, BuildCache cache, RevokedDevices revokedSharedDevices) {
+    this.revokedSharedDevices = revokedSharedDevices;
     roster = new Roster(name, storage);
     this.name = name;
     appliedIndex = storage.appliedIndex;
@@ -151,9 +154,21 @@ public final class Team extends Persistent {
     if (member == null) {
       return Event.RemoveReason.MEMBERSHIP_REVOKED;
     }
-    return member.revokedDevices().contains(author.device())
+    return (member.revokedDevices().contains(author.device())
+            || revokedSharedDevices.containsDevice(author.device()))
         ? Event.RemoveReason.DEVICE_REVOKED
         : null;
+  }
+
+  /** Returns whether {@link #findDenial} denies any device of the member {@code user}. */
+  public boolean hasRevokedDevice(String user) {
+    return !revokedSharedDevices.isEmpty()
+        || !Objects.requireNonNull(members.get(user)).revokedDevices().isEmpty();
+  }
+
+  /** Makes the pushes that were decided earlier check their authors again. */
+  public void recordMemberChange() {
+    memberChangeIndex = appliedIndex.getAsLong();
   }
 
   /** Returns false only if every member is as it was after the log entry {@code index}. */
@@ -248,7 +263,7 @@ public final class Team extends Persistent {
   }
 
   public void revokeMembership(String user) {
-    memberChangeIndex = appliedIndex.getAsLong();
+    recordMemberChange();
     members.remove(user);
     sortedUsers.remove(user);
     changes.getNextCheckpoint().deleteRow(createMemberKey(user));
@@ -366,7 +381,7 @@ public final class Team extends Persistent {
   }
 
   private void indexMember(Member member) {
-    memberChangeIndex = appliedIndex.getAsLong();
+    recordMemberChange();
     members.put(member.user(), member);
     sortedUsers.add(member.user());
   }

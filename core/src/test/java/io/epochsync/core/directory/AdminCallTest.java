@@ -114,7 +114,7 @@ final class AdminCallTest {
     runCall(USER, new AccessOperation.SetMembership(NORTH, true, 5L));
     applyAtInitialLevel(USER, new AccessOperation.SetMembership(NORTH, false, 5L));
 
-    assertThat(getDirectory(USER).getUser(USER.id()).teams()).containsExactly(NORTH);
+    assertThat(getDirectory(USER).getUser(USER.id()).entry().teams()).containsExactly(NORTH);
   }
 
   @Test

@@ -21,6 +21,7 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
+import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -35,6 +36,8 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores an export into a cluster whose teams are on other partitions. */
 final class RestoreTest {
@@ -94,6 +97,36 @@ final class RestoreTest {
         .containsExactly(Map.entry(RESTORE_ID, 3L));
     assertThat(restored.getLeader(3).getPartition().getAuditLog().getEntryCount())
         .isEqualTo(cluster.getLeader(3).getPartition().getAuditLog().getEntryCount());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsSuspensionsSharedDeviceRevocationsAndLegalHolds(boolean isInSnapshot) {
+    Author colleague = new Author("colleague", "phone");
+    cluster.setMembership(NORTH, colleague, true);
+    if (!isInSnapshot) {
+      takeSnapshot();
+    }
+    cluster.runOperation(Target.ofUser(NURSE.user()), new AccessOperation.SetSuspension(true));
+    cluster.setMembership(EAST, NURSE, true);
+    cluster.runOperation(Target.ofDevice("shared"), new AccessOperation.RevokeSharedDevice());
+    cluster.runOperation(Target.ofPatient(patient), new AccessOperation.SetLegalHold(true, null));
+    if (isInSnapshot) {
+      takeSnapshot();
+    }
+    archive.addAll(exporter.readAllStreams());
+
+    restoreArchive();
+
+    assertThat(restored.getTeam(NEW_NORTH).findDenial(NURSE))
+        .isEqualTo(Event.RemoveReason.MEMBERSHIP_REVOKED);
+    assertThat(restored.getTeam(NEW_NORTH).findDenial(colleague)).isNull();
+    assertThat(restored.getTeam(NEW_NORTH).findDenial(new Author("colleague", "shared")))
+        .isEqualTo(Event.RemoveReason.DEVICE_REVOKED);
+    assertThat(restored.purgePatient(patient).status()).isEqualTo(AccessOutcome.Status.LEGAL_HOLD);
+    restored.runOperation(Target.ofUser(NURSE.user()), new AccessOperation.SetSuspension(false));
+    assertThat(restored.getTeam(NEW_NORTH).findDenial(NURSE)).isNull();
+    assertThat(restored.getTeam(NEW_EAST).findDenial(NURSE)).isNull();
   }
 
   @Test

@@ -208,7 +208,7 @@ public final class TestReplica implements BuildCache, PartitionListener {
   public void onRemoval(Team team, Removal removal) {}
 
   @Override
-  public void onAccessRevoked(Team team, String user) {}
+  public void onAccessRevoked(Team team) {}
 
   @Override
   public void onMessageQueued(Outbox outbox) {}

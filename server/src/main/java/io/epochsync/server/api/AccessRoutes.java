@@ -46,18 +46,41 @@ final class AccessRoutes {
             Permission.ACCESS),
         Route.create(
             "DELETE /v1/admin/users/{user}/devices/{device}",
-            this::revokeDevice,
+            request -> revokeDevice(request, request.getPathParameter("user")),
             Permission.ACCESS),
+        Route.create(
+            "DELETE /v1/admin/devices/{device}",
+            request -> revokeDevice(request, null),
+            Permission.ACCESS),
+        Route.create(
+            "PUT /v1/admin/users/{user}/suspension",
+            request -> setSuspension(request, true),
+            Permission.ACCESS),
+        Route.create(
+            "DELETE /v1/admin/users/{user}/suspension",
+            request -> setSuspension(request, false),
+            Permission.ACCESS),
+        Route.create(
+            "PUT /v1/admin/patients/{patient}/legal-hold",
+            request -> setLegalHold(request, true),
+            Permission.LEGAL_HOLD),
+        Route.create(
+            "DELETE /v1/admin/patients/{patient}/legal-hold",
+            request -> setLegalHold(request, false),
+            Permission.LEGAL_HOLD),
         Route.create(
             "PUT /v1/admin/patients/{patient}/teams", this::assignPatient, Permission.ACCESS),
         Route.create("POST /v1/admin/purges", this::purgeData, Permission.PURGE));
   }
 
-  /** Returns the user or the patient that {@code request} changes, or null if it creates a team. */
+  /** Returns the target that {@code request} changes, or null if it creates a team. */
   static @Nullable Target findTarget(Request request) {
     List<String> segments = request.match().route().segments();
     if (segments.contains("{user}")) {
       return Target.ofUser(request.getPathParameter("user"));
+    }
+    if (segments.contains("{device}")) {
+      return Target.ofDevice(request.getPathParameter("device"));
     }
     if (segments.contains("{patient}")) {
       return Target.ofPatient(request.getPathParameter("patient"));
@@ -84,19 +107,35 @@ final class AccessRoutes {
             request.getPathParameter("user"),
             isMember,
             sourceVersion)
-        .thenApply(
-            result ->
-                Response.createDocument(
-                    describeResult(result, isMember ? "already_member" : "not_a_member")
-                        .put("isMember", !result.teams().isEmpty())));
+        .thenApply(result -> Response.createDocument(describeMembership(result, isMember)));
   }
 
-  private CompletableFuture<Response> revokeDevice(Request request) {
+  private CompletableFuture<Response> setSuspension(Request request, boolean isSuspended) {
     request.parseBody();
     return service
         .get()
-        .revokeDevice(
-            request.getCall(), request.getPathParameter("user"), request.getPathParameter("device"))
+        .setSuspension(request.getCall(), request.getPathParameter("user"), isSuspended)
+        .thenApply(
+            result ->
+                Response.createDocument(
+                    describeResult(result, "already_set")
+                        .putPOJO("affectedTeams", TeamRef.listNames(result.teams()))));
+  }
+
+  private CompletableFuture<Response> setLegalHold(Request request, boolean isActive) {
+    Parameters body = isActive ? request.parseBody("reference") : request.parseBody();
+    return service
+        .get()
+        .setLegalHold(
+            request.getCall(), request.getPathParameter("patient"), isActive, findReference(body))
+        .thenApply(result -> Response.createDocument(describeResult(result, "already_set")));
+  }
+
+  private CompletableFuture<Response> revokeDevice(Request request, @Nullable String user) {
+    request.parseBody();
+    return service
+        .get()
+        .revokeDevice(request.getCall(), user, request.getPathParameter("device"))
         .thenApply(
             result ->
                 Response.createDocument(
@@ -130,17 +169,23 @@ final class AccessRoutes {
                         .putPOJO("missingRecords", result.missingRecords())));
   }
 
+  /** Only a suspension keeps a grant that is not outdated from making the user a member. */
+  private static ObjectNode describeMembership(AccessResult result, boolean isGrant) {
+    boolean isMember = !result.teams().isEmpty();
+    ObjectNode description =
+        describeResult(result, isGrant ? "already_member" : "not_a_member")
+            .put("isMember", isMember);
+    return isGrant && !isMember && result.outcome().status() != AccessOutcome.Status.OUTDATED
+        ? description.put("isSuspended", true)
+        : description;
+  }
+
   private static ObjectNode describeAssignment(AccessResult result) {
     long epoch = result.outcome().assignmentEpoch();
     return describeResult(result, "already_assigned")
         .put("created", epoch == 1 && result.outcome().status() == AccessOutcome.Status.CHANGED)
         .put("assignmentEpoch", epoch)
-        .putPOJO(
-            "teams",
-            result.teams().stream()
-                .filter(team -> !team.isUnassigned())
-                .map(TeamRef::name)
-                .toList());
+        .putPOJO("teams", TeamRef.listNames(result.teams()));
   }
 
   /** {@code unchangedReason} describes a target that already had the requested state. */
@@ -171,18 +216,22 @@ final class AccessRoutes {
           ErrorCode.INVALID_REQUEST,
           "scope must be patient, records with at least one element in records, or write with key");
     }
+    return new AdminService.PurgeRequest(
+        body.getIdentifier("patient"),
+        body.hasMember("key")
+            ? List.of(HeldWrite.createPurgeId(body.getIdentifier("key")))
+            : records,
+        findReference(body));
+  }
+
+  private static @Nullable String findReference(Parameters body) {
     String reference = body.findString("reference");
     if (reference != null && reference.length() > MAX_REFERENCE_LENGTH) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST,
           "reference must have at most " + MAX_REFERENCE_LENGTH + " characters");
     }
-    return new AdminService.PurgeRequest(
-        body.getIdentifier("patient"),
-        body.hasMember("key")
-            ? List.of(HeldWrite.createPurgeId(body.getIdentifier("key")))
-            : records,
-        reference);
+    return reference;
   }
 
   private static @Nullable Long findSourceVersion(Parameters body) {

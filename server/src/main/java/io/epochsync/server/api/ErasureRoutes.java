@@ -9,6 +9,7 @@ import io.epochsync.server.http.Route;
 import io.epochsync.server.json.AuditDocuments;
 import io.epochsync.server.json.Documents;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls that start sweeps and show the progress of purges and revocations. */
@@ -28,6 +29,12 @@ final class ErasureRoutes {
             Permission.READ),
         Route.create(
             "GET /v1/admin/purges/{purge}", this::getPurge, Permission.PURGE, Permission.READ),
+        Route.create(
+            "GET /v1/admin/patients/{patient}/legal-hold",
+            this::readLegalHold,
+            Permission.LEGAL_HOLD,
+            Permission.PURGE,
+            Permission.READ),
         Route.create("POST /v1/admin/erasure-sweeps", this::startSweep, Permission.PURGE),
         Route.create(
             "GET /v1/admin/patients/{patient}/pending-devices",
@@ -62,6 +69,17 @@ final class ErasureRoutes {
                                         : Documents.formatTime(status.backupExpiryMillis()))
                                 .putPOJO("pendingReplicas", status.pendingReplicas()),
                             status.pendingDevices())));
+  }
+
+  private CompletableFuture<Response> readLegalHold(Request request) {
+    return services
+        .admin()
+        .get()
+        .readLegalHold(request.getPathParameter("patient"))
+        .thenApply(
+            hold ->
+                Response.createDocument(
+                    Map.of("legalHold", AuditDocuments.describeLegalHold(hold.orElse(null)))));
   }
 
   private CompletableFuture<Response> startSweep(Request request) {

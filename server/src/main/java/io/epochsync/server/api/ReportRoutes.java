@@ -2,9 +2,11 @@ package io.epochsync.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cluster.api.ReportService;
+import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Member;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -34,6 +36,9 @@ final class ReportRoutes {
         createAccessRoute("GET /v1/admin/teams/{team}/members?after&limit", this::listMembers),
         createAccessRoute("GET /v1/admin/teams/{team}/patients?after&limit", this::listPatients),
         createAccessRoute("GET /v1/admin/teams/{team}/devices?after&limit", this::listDevices),
+        createAccessRoute("GET /v1/admin/patients?after&limit", this::listAllPatients),
+        createAccessRoute("GET /v1/admin/users/{user}", this::readUser),
+        createAccessRoute("GET /v1/admin/devices/{device}", this::readDevice),
         Route.create(
             "GET /v1/admin/audit?patient&user&since&after&limit",
             this::listEvents,
@@ -88,6 +93,40 @@ final class ReportRoutes {
             listing -> Response.createListing("devices", listing, ErasureRoutes::describeDevice));
   }
 
+  private CompletableFuture<Response> listAllPatients(Request request) {
+    return services
+        .reports()
+        .get()
+        .listAllPatients(request.findQueryIdentifier("after"), request.getLimit())
+        .thenApply(
+            listing -> Response.createListing("patients", listing, ReportRoutes::describePatient));
+  }
+
+  private CompletableFuture<Response> readUser(Request request) {
+    return services
+        .reports()
+        .get()
+        .readUser(request.getPathParameter("user"))
+        .thenApply(
+            report ->
+                createStoreReport(AuditDocuments.describeUser(report.user()), report.stores()));
+  }
+
+  private CompletableFuture<Response> readDevice(Request request) {
+    String device = request.getPathParameter("device");
+    return services
+        .reports()
+        .get()
+        .readDevice(device)
+        .thenApply(
+            report ->
+                createStoreReport(
+                    Documents.createObject()
+                        .put("device", device)
+                        .put("isRevoked", report.isRevoked()),
+                    report.stores()));
+  }
+
   private CompletableFuture<Response> listEvents(Request request) {
     String since = request.findQuery("since");
     var filter =
@@ -137,5 +176,23 @@ final class ReportRoutes {
         .put("user", member.user())
         .put("membershipEpoch", member.epoch())
         .putPOJO("revokedDevices", member.revokedDevices());
+  }
+
+  private static ObjectNode describePatient(Directory.PatientListing patient) {
+    return Documents.createObject()
+        .put("patient", patient.patient())
+        .putPOJO("teams", patient.entry().assignment().getTeamNames())
+        .put("assignmentEpoch", patient.entry().assignment().epoch())
+        .put("hasLegalHold", patient.legalHold() != null);
+  }
+
+  private static Response createStoreReport(ObjectNode owner, List<DeviceSync> stores) {
+    return Response.createDocument(
+        owner.putPOJO(
+            "devices",
+            stores.stream()
+                .filter(DeviceSync::hasCopy)
+                .map(ErasureRoutes::describeDevice)
+                .toList()));
   }
 }

@@ -12,6 +12,8 @@ public enum Permission {
   WRITE("admin:write"),
   /** Purge data and read the progress of purges. */
   PURGE("admin:purge"),
+  /** Place and release legal holds. */
+  LEGAL_HOLD("admin:legal-hold"),
   /** Read the change export, which has every patient. */
   EXPORT("admin:export"),
   /** Operate the cluster. */

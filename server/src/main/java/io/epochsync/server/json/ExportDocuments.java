@@ -2,9 +2,9 @@ package io.epochsync.server.json;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.model.Hashes;
@@ -57,23 +57,18 @@ public final class ExportDocuments {
       }
       case ExportEvent.Redacted redacted ->
           startPatientEvent("redacted", redacted.patient(), redacted.sequence());
-      case ExportEvent.PatientAccess(String patient, PatientEntry entry, _) ->
+      case ExportEvent.PatientAccess(String patient, PatientEntry entry, _, LegalHold hold) ->
           writeObject(
               "patient_access",
               Documents.createObject()
                   .put("patient", patient)
                   .putPOJO("teams", entry.assignment().getTeamNames())
-                  .putPOJO("formerTeams", listNames(entry.formerTeams()))
+                  .putPOJO("formerTeams", TeamRef.listNames(entry.formerTeams()))
                   .put("assignmentEpoch", entry.assignment().epoch())
-                  .put("purge", entry.purge()));
-      case ExportEvent.UserAccess(String user, UserEntry entry) ->
-          writeObject(
-              "user_access",
-              Documents.createObject()
-                  .put("user", user)
-                  .putPOJO("teams", listNames(entry.teams()))
-                  .putPOJO("formerTeams", listNames(entry.formerTeams()))
-                  .putPOJO("revokedDevices", entry.revokedDevices()));
+                  .put("purge", entry.purge())
+                  .set("legalHold", AuditDocuments.describeLegalHold(hold)));
+      case ExportEvent.UserAccess access ->
+          writeObject("user_access", AuditDocuments.describeUser(access.listing()));
       case ExportEvent.FencedPurge(Purge purge) ->
           writeObject("purge", AuditDocuments.describePurge(purge));
       case ExportEvent.Audit(AuditEvent event) ->
@@ -161,9 +156,5 @@ public final class ExportDocuments {
   private void writeMembers(ObjectNode members) {
     byte[] json = Documents.encode(members);
     output.writeSeparator().writeRaw(json, 1, json.length - 2);
-  }
-
-  private static List<String> listNames(List<TeamRef> teams) {
-    return teams.stream().filter(team -> !team.isUnassigned()).map(TeamRef::name).toList();
   }
 }

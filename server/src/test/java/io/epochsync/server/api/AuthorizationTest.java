@@ -42,6 +42,7 @@ class AuthorizationTest {
           "admin:purge",
           "admin:cluster",
           "admin:export",
+          "admin:legal-hold",
           "",
           "administrator",
           "admin:",
@@ -265,7 +266,7 @@ class AuthorizationTest {
         .toString()
         .replace("{team}", "north")
         .replace("{user}", "visitor")
-        .replace("{device}", "tablet")
+        .replace("{device}", "spare")
         .replace("{patient}", "p1")
         .replace("{key}", heldKey)
         .replace("{purge}", purge)

@@ -3,6 +3,7 @@ package io.epochsync.simulation.workload;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
@@ -13,9 +14,12 @@ import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -36,6 +40,8 @@ public final class Administrator {
   private final Scheduler scheduler;
   private final Checkers checkers;
   private final Choices choices;
+  private final Map<String, Set<String>> grantedTeams = new HashMap<>();
+  private final Set<String> suspendedUsers = new HashSet<>();
   private int runningCallCount;
   private long lastSourceVersion;
   private double lateAttemptProbability;
@@ -79,18 +85,20 @@ public final class Administrator {
 
   public CompletableFuture<?> setMembership(String team, String user, boolean isMember) {
     Long sourceVersion = drawSourceVersion();
-    boolean isChange = checkers.access().getPeriod(team, user).isRevokeStarted() == isMember;
+    boolean isChange =
+        isMember ? getGrantedTeams(user).add(team) : getGrantedTeams(user).remove(team);
+    boolean hasAccess = isMember && !isSuspended(user);
     return changeAccess(
             (isMember ? "grant " : "revoke ") + user + " in " + team,
             (service, call) -> service.setMembership(call, team, user, isMember, sourceVersion),
-            checkers.access().startMembershipChange(team, user, isMember))
+            checkers.access().startMembershipChange(team, user, hasAccess))
         .thenAccept(
             result ->
                 checkers
                     .violations()
                     .require(
                         (result.outcome().status() == AccessOutcome.Status.CHANGED) == isChange
-                            && result.teams().isEmpty() != isMember,
+                            && result.teams().isEmpty() != hasAccess,
                         "I14: a membership call misreports its effect",
                         team,
                         user,
@@ -102,6 +110,66 @@ public final class Administrator {
         "revoke " + author,
         (service, call) -> service.revokeDevice(call, author.user(), author.device()),
         checkers.access().startDeviceRevoke(author));
+  }
+
+  /** {@code authors} must have every author that can use {@code device}. */
+  public CompletableFuture<?> revokeSharedDevice(String device, List<Author> authors) {
+    List<Runnable> acknowledgements =
+        authors.stream()
+            .filter(author -> author.device().equals(device))
+            .map(checkers.access()::startDeviceRevoke)
+            .toList();
+    return changeAccess(
+        "revoke " + device + " for all users",
+        (service, call) -> service.revokeDevice(call, null, device),
+        () -> acknowledgements.forEach(Runnable::run));
+  }
+
+  /** It must not overlap a change of the memberships of {@code user}. */
+  public CompletableFuture<?> setSuspension(String user, boolean isSuspended) {
+    if (isSuspended) {
+      suspendedUsers.add(user);
+    } else {
+      suspendedUsers.remove(user);
+    }
+    List<Runnable> acknowledgements =
+        getGrantedTeams(user).stream()
+            .map(team -> checkers.access().startMembershipChange(team, user, !isSuspended))
+            .toList();
+    return changeAccess(
+        (isSuspended ? "suspend " : "resume ") + user,
+        (service, call) -> service.setSuspension(call, user, isSuspended),
+        () -> acknowledgements.forEach(Runnable::run));
+  }
+
+  boolean isSuspended(String user) {
+    return suspendedUsers.contains(user);
+  }
+
+  /**
+   * Places a legal hold, requires that a purge is refused, and releases the hold. The checkers know
+   * of no purge, so they fail if a late attempt removes the patient.
+   */
+  CompletableFuture<?> attemptBlockedPurge(String patient) {
+    var request = new AdminService.PurgeRequest(patient, List.of(), "blocked");
+    return setLegalHold(patient, true)
+        .thenCompose(
+            _ ->
+                changeAccess(
+                    "purge " + patient + " despite its hold",
+                    (service, call) -> service.purge(call, request),
+                    () -> {}))
+        .handle(
+            (_, failure) ->
+                failure != null
+                    && Failures.unwrap(failure) instanceof ApiException refusal
+                    && refusal.getCode() == ErrorCode.LEGAL_HOLD)
+        .thenAccept(
+            isRefused ->
+                checkers
+                    .violations()
+                    .require(isRefused, "a legal hold has not blocked a purge", patient))
+        .thenCompose(_ -> setLegalHold(patient, false));
   }
 
   /** Purges {@code records}, or the whole patient if there are none. */
@@ -174,6 +242,17 @@ public final class Administrator {
 
   void setLateAttemptProbability(double probability) {
     lateAttemptProbability = probability;
+  }
+
+  private CompletableFuture<?> setLegalHold(String patient, boolean isActive) {
+    return changeAccess(
+        (isActive ? "place" : "release") + " the legal hold of " + patient,
+        (service, call) -> service.setLegalHold(call, patient, isActive, null),
+        () -> {});
+  }
+
+  private Set<String> getGrantedTeams(String user) {
+    return grantedTeams.computeIfAbsent(user, _ -> new TreeSet<>());
   }
 
   private <T> CompletableFuture<T> changeAccess(

@@ -31,7 +31,7 @@ public final class Workload {
       List.of(
           new Author("user0", "tablet"),
           new Author("user0", "phone"),
-          new Author("user1", "tablet"),
+          new Author("user1", "phone"),
           new Author("user2", "tablet"));
 
   private final SimulatedCluster cluster;
@@ -56,6 +56,8 @@ public final class Workload {
 
   private int lastId;
   private boolean isRunning;
+
+  private record HeldPatient(String patient) {}
 
   public Workload(SimulatedCluster cluster, Administrator administrator) {
     this.cluster = cluster;
@@ -99,6 +101,8 @@ public final class Workload {
     addAction(3, erasure::pollPurges);
     addAction(3, this::truncateFeeds);
     addAction(1, this::revokeDevice);
+    addAction(3, this::changeSuspension);
+    addAction(2, this::attemptBlockedPurge);
   }
 
   public List<String> getTeams() {
@@ -290,16 +294,58 @@ public final class Workload {
   }
 
   private void setMembership(String team, String user, boolean isMember) {
-    runExclusively(List.of(team, user), () -> administrator.setMembership(team, user, isMember));
+    if (!busyTargets.contains(user)) {
+      runExclusively(List.of(team, user), () -> administrator.setMembership(team, user, isMember));
+    }
+  }
+
+  private void changeSuspension() {
+    List<String> users = AUTHORS.stream().map(Author::user).toList();
+    String user =
+        users.stream()
+            .filter(administrator::isSuspended)
+            .findFirst()
+            .orElse(choices.selectElement(users));
+    if (!isPartOfBusyTarget(user)) {
+      checkers.statistics().countEvent("changes of suspensions");
+      runExclusively(
+          user, () -> administrator.setSuspension(user, !administrator.isSuspended(user)));
+    }
+  }
+
+  private void attemptBlockedPurge() {
+    for (String patient : choices.selectElements(livePatients, 1)) {
+      if (!isPartOfBusyTarget(patient)) {
+        checkers.statistics().countEvent("purges under a legal hold");
+        runExclusively(new HeldPatient(patient), () -> administrator.attemptBlockedPurge(patient));
+      }
+    }
+  }
+
+  /**
+   * Returns whether a membership change of the user {@code id}, or a purge of that patient, is
+   * running.
+   */
+  private boolean isPartOfBusyTarget(String id) {
+    return busyTargets.stream()
+        .anyMatch(target -> target instanceof List<?> ids && ids.contains(id));
   }
 
   private void revokeDevice() {
     Author author = choices.selectElement(AUTHORS.subList(0, 2));
-    runExclusively(author, () -> administrator.revokeDevice(author));
+    if (author.device().equals("phone") && choices.drawBoolean(0.5)) {
+      checkers.statistics().countEvent("revocations of shared devices");
+      runExclusively(author, () -> administrator.revokeSharedDevice(author.device(), AUTHORS));
+    } else {
+      runExclusively(author, () -> administrator.revokeDevice(author));
+    }
   }
 
   private void purgeData() {
     for (String patient : choices.selectElements(livePatients, 1)) {
+      if (busyTargets.contains(new HeldPatient(patient))) {
+        return;
+      }
       List<String> records =
           choices.selectElements(OperationGenerator.VISIT_RECORDS, choices.random().nextInt(3));
       runExclusively(

@@ -311,7 +311,7 @@ public final class HeldWrites implements HeldWriteService {
     return requireOpenCluster(true)
         .thenCompose(_ -> directories.readPatients(List.of(patient)))
         .thenCombine(
-            directories.readUser(caller.user()),
+            directories.readUser(caller),
             (entries, user) -> {
               PatientEntry entry = entries.get(patient);
               List<String> teams =

@@ -21,13 +21,14 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
+import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.Target;
-import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -45,6 +46,7 @@ public final class NodeAdminService implements AdminService {
   private final PatientRead.Factory patientReads;
   private final Purges purges;
   private final CallKeys keys;
+  private final DeviceLookup deviceLookup;
 
   public NodeAdminService(
       EventLoop loop,
@@ -65,6 +67,7 @@ public final class NodeAdminService implements AdminService {
     this.importedPatients = importedPatients;
     this.patientReads = patientReads;
     purges = new Purges(view, hashes, router, directories, devices);
+    deviceLookup = new DeviceLookup(loop, view, router, directories);
     keys = new CallKeys(loop, hashes, adminRouter, directories);
   }
 
@@ -118,20 +121,46 @@ public final class NodeAdminService implements AdminService {
 
   @Override
   public CompletableFuture<DeviceRevocation> revokeDevice(
-      AdminCall call, String user, String device) {
+      AdminCall call, @Nullable String user, String device) {
+    Target target = user == null ? Target.ofDevice(device) : Target.ofUser(user);
+    AccessOperation revocation =
+        user == null
+            ? new AccessOperation.RevokeSharedDevice()
+            : new AccessOperation.RevokeDevice(device);
     return runOnLoop(
         () ->
             directories
-                .runCall(call, Target.ofUser(user), new AccessOperation.RevokeDevice(device))
+                .runCall(call, target, revocation)
                 .thenCombine(
-                    keys.decideOnce(
-                        call,
-                        () ->
-                            DeviceLookup.hasEverPulled(
-                                loop, router, directories, new Author(user, device))),
+                    keys.decideOnce(call, () -> deviceLookup.hasEverPulled(user, device)),
                     (result, wasSeen) ->
                         new DeviceRevocation(
                             result.outcome().status() == AccessOutcome.Status.CHANGED, wasSeen)));
+  }
+
+  @Override
+  public CompletableFuture<AccessResult> setSuspension(
+      AdminCall call, String user, boolean isSuspended) {
+    return runOnLoop(
+        () ->
+            directories.runCall(
+                call, Target.ofUser(user), new AccessOperation.SetSuspension(isSuspended)));
+  }
+
+  @Override
+  public CompletableFuture<AccessResult> setLegalHold(
+      AdminCall call, String patient, boolean isActive, @Nullable String reference) {
+    AccessOperation change = new AccessOperation.SetLegalHold(isActive, reference);
+    return runOnLoop(
+        () ->
+            directories
+                .runCall(call, Target.ofPatient(patient), change)
+                .thenApply(result -> requirePatient(patient, result)));
+  }
+
+  @Override
+  public CompletableFuture<Optional<LegalHold>> readLegalHold(String patient) {
+    return runOnLoop(() -> purges.readLegalHold(patient));
   }
 
   @Override
@@ -146,14 +175,7 @@ public final class NodeAdminService implements AdminService {
                             call,
                             Target.ofPatient(patient),
                             new AccessOperation.AssignPatient(found, sourceVersion)))
-                .thenApply(
-                    result -> {
-                      if (result.outcome().status() == AccessOutcome.Status.PATIENT_PURGED) {
-                        throw new ApiException(
-                            ErrorCode.PATIENT_PURGED, "patient " + patient + " was purged");
-                      }
-                      return result;
-                    }));
+                .thenApply(result -> requirePatient(patient, result)));
   }
 
   @Override
@@ -240,5 +262,14 @@ public final class NodeAdminService implements AdminService {
                     Retention.TRUNCATE,
                     deadline -> new Retention.Request(Math.max(0, beforeMillis), deadline)))
         .thenApply(answers -> answers.stream().anyMatch(Retention.Answer::hasDroppedChanges));
+  }
+
+  private static AccessResult requirePatient(String patient, AccessResult result) {
+    return switch (result.outcome().status()) {
+      case PATIENT_UNKNOWN -> throw Directories.createUnknownPatientError(patient);
+      case PATIENT_PURGED ->
+          throw new ApiException(ErrorCode.PATIENT_PURGED, "patient " + patient + " was purged");
+      default -> result;
+    };
   }
 }

@@ -13,6 +13,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.cursor.CursorExplanation;
+import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.partition.Partition;
@@ -42,6 +43,7 @@ public final class NodeReportService implements ReportService {
   private final PartitionRouter router;
   private final Directories directories;
   private final DeviceConfirmations devices;
+  private final DeviceLookup deviceLookup;
   private final PartitionCall<CursorQuery, CursorExplanation> explainCall;
 
   private record TeamQuery(String team, String after, int limit) {}
@@ -64,6 +66,7 @@ public final class NodeReportService implements ReportService {
     this.router = router;
     this.directories = directories;
     this.devices = devices;
+    deviceLookup = new DeviceLookup(loop, view, router, directories);
     explainCall =
         PartitionCall.createQuery(
             RpcTypes.EXPLAIN_CURSOR,
@@ -76,6 +79,23 @@ public final class NodeReportService implements ReportService {
                     query.reader(),
                     cursors.decode(query.cursor(), query.team(), query.reader().user())));
     List.of(LIST_MEMBERS, LIST_PATIENTS, LIST_DEVICES, explainCall).forEach(router::register);
+  }
+
+  @Override
+  public CompletableFuture<UserReport> readUser(String user) {
+    return runOnLoop(() -> deviceLookup.readUser(user));
+  }
+
+  @Override
+  public CompletableFuture<DeviceReport> readDevice(String device) {
+    return runOnLoop(() -> deviceLookup.readDevice(device));
+  }
+
+  @Override
+  public CompletableFuture<AdminService.Listing<Directory.PatientListing>> listAllPatients(
+      @Nullable String after, int limit) {
+    return runOnLoop(
+        () -> PatientListing.listPatients(view, router, after == null ? "" : after, limit));
   }
 
   @Override

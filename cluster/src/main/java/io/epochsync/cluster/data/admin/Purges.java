@@ -15,7 +15,10 @@ import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
+import io.epochsync.core.directory.LegalHold;
+import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.BackupCatalog;
@@ -26,6 +29,7 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +53,23 @@ public final class Purges {
           Expiry.class,
           (state, purge) -> new Expiry(state.getBackups().findLastExpiry(purge.millis)));
 
+  public static final PartitionCall<Target, HoldStatus> READ_LEGAL_HOLD =
+      PartitionCall.createQuery(
+          RpcTypes.READ_LEGAL_HOLD,
+          Target.class,
+          HoldStatus.class,
+          (state, patient) ->
+              new HoldStatus(
+                  state.getDirectory().findPatient(patient.id()),
+                  state.getDirectory().findLegalHold(patient.id())));
+
   private final ClusterView view;
   private final Hashes hashes;
   private final PartitionRouter router;
   private final Directories directories;
   private final DeviceConfirmations devices;
+
+  record HoldStatus(@Nullable PatientEntry patient, @Nullable LegalHold hold) {}
 
   record Time(long millis) {}
 
@@ -96,6 +112,28 @@ public final class Purges {
         ? submitPurge(call, request)
         : requireDiscardedWrite(request.patient(), key)
             .thenCompose(_ -> submitPurge(call, request));
+  }
+
+  CompletableFuture<Optional<LegalHold>> readLegalHold(String patient) {
+    return readHoldStatus(patient).thenApply(status -> Optional.ofNullable(status.hold));
+  }
+
+  private CompletableFuture<HoldStatus> readHoldStatus(String patient) {
+    return router
+        .callLeader(directories.getPartition(patient), READ_LEGAL_HOLD, Target.ofPatient(patient))
+        .thenApply(
+            status -> {
+              if (status.patient == null) {
+                throw Directories.createUnknownPatientError(patient);
+              }
+              return status;
+            });
+  }
+
+  private static ApiException createLegalHoldError(String patient) {
+    return new ApiException(
+        ErrorCode.LEGAL_HOLD,
+        "patient " + patient + " is under a legal hold, which blocks every purge");
   }
 
   /** A discard is final, so the answer still holds when the purge runs. */
@@ -145,6 +183,9 @@ public final class Purges {
             new AccessOperation.PurgePatient(id, records, request.reference()))
         .thenApply(
             result -> {
+              if (result.outcome().status() == AccessOutcome.Status.LEGAL_HOLD) {
+                throw createLegalHoldError(request.patient());
+              }
               if (result.outcome().purge() == null) {
                 throw Directories.createUnknownPatientError(request.patient());
               }

@@ -133,7 +133,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   }
 
   @Override
-  public void onAccessRevoked(Team team, String user) {
+  public void onAccessRevoked(Team team) {
     gate.abortAffected(team, PageScope::isReaderDenied);
     watchers.notifyChange(team.getName(), true);
   }

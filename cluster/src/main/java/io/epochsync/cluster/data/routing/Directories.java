@@ -2,6 +2,7 @@ package io.epochsync.cluster.data.routing;
 
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.data.replica.AccessDriver;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -14,6 +15,7 @@ import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
@@ -41,12 +43,12 @@ public final class Directories {
                       .map(
                           patient -> new Lookup(patient, state.getDirectory().findPatient(patient)))
                       .toList()));
-  public static final PartitionCall<Target, UserEntry> READ_USER =
+  public static final PartitionCall<Author, UserEntry> READ_USER =
       PartitionCall.createQuery(
           RpcTypes.READ_USER,
-          Target.class,
+          Author.class,
           UserEntry.class,
-          (state, user) -> state.getDirectory().getUser(user.id()));
+          (state, author) -> state.getDirectory().getAccess(author));
 
   private static final long RETRY_DELAY_MILLIS = 20;
 
@@ -174,8 +176,10 @@ public final class Directories {
             });
   }
 
-  public CompletableFuture<UserEntry> readUser(String user) {
-    return router.callLeader(getPartition(user), READ_USER, Target.ofUser(user));
+  /** Returns the entry of {@code caller}, whose device is revoked in it if it is for all users. */
+  public CompletableFuture<UserEntry> readUser(Caller caller) {
+    return router.callLeader(
+        getPartition(caller.user()), READ_USER, new Author(caller.user(), caller.device()));
   }
 
   /** Completes when {@code operation} has finished, including its fences. */

@@ -400,7 +400,7 @@ final class PullSession implements GatedTransmission.Sender {
   /** A cursor that names no device can be that of any revoked device of its user. */
   private boolean isDeviceAuthenticated(Team team) {
     return authenticatedDevice == null
-        ? requireNonNull(team.findMember(reader.user())).revokedDevices().isEmpty()
+        ? !team.hasRevokedDevice(reader.user())
         : authenticatedDevice.equals(reader.device());
   }
 

@@ -102,7 +102,7 @@ final class PushRerouter {
                         queues,
                         job.caller.isAdministrator()
                             ? completedFuture(UserEntry.EMPTY)
-                            : directories.readUser(job.caller.user()),
+                            : directories.readUser(job.caller),
                         user ->
                             job.dispatch(
                                 queues.stream()

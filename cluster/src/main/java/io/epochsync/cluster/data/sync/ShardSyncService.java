@@ -100,7 +100,7 @@ public final class ShardSyncService implements SyncService {
         () -> {
           requireOpenCluster(caller);
           return directories
-              .readUser(caller.user())
+              .readUser(caller)
               .thenApply(
                   user ->
                       user.revokedDevices().contains(caller.device())

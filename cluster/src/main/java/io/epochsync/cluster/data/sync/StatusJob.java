@@ -90,7 +90,7 @@ public final class StatusJob {
   CompletableFuture<List<WriteStatus>> run() {
     return directories
         .readPatients(List.copyOf(indexesByPatient.keySet()))
-        .thenCombine(directories.readUser(caller.user()), this::answerOrGroupPatients)
+        .thenCombine(directories.readUser(caller), this::answerOrGroupPatients)
         .thenCompose(groups -> Futures.callAll(groups, this::readSequentially))
         .thenApply(_ -> statuses);
   }
