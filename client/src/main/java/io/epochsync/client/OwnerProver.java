@@ -47,7 +47,8 @@ final class OwnerProver extends RequestLoop {
                 0,
                 false,
                 context.store.getMetadata().storeId(),
-                true),
+                true,
+                /* isSinglePage= */ false),
             removedIdentity);
         return;
       }

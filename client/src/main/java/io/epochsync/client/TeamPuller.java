@@ -152,7 +152,8 @@ final class TeamPuller extends RequestLoop {
             0,
             isFollowStream,
             storeId,
-            isErasurePending),
+            isErasurePending,
+            /* isSinglePage= */ false),
         tokenlessOwner);
   }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param store the ID of the client's store
  * @param isErasurePending whether a file of that store may still hold removed text
+ * @param isSinglePage whether a binary response ends after its first planned page
  */
 public record PullRequest(
     String team,
@@ -16,7 +17,8 @@ public record PullRequest(
     int waitSeconds,
     boolean follow,
     @Nullable String store,
-    boolean isErasurePending) {
+    boolean isErasurePending,
+    boolean isSinglePage) {
   /** The header in which a client sends its name and version. */
   public static final String CLIENT_HEADER = "Epochsync-Client";
 
@@ -31,7 +33,7 @@ public record PullRequest(
       int maxBytes,
       int waitSeconds,
       boolean follow) {
-    this(team, cursor, fromHead, maxBytes, waitSeconds, follow, null, false);
+    this(team, cursor, fromHead, maxBytes, waitSeconds, follow, null, false, false);
   }
 
   public static PullRequest of(String team, @Nullable String cursor) {

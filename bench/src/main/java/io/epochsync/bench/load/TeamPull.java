@@ -186,7 +186,8 @@ final class TeamPull implements Call {
         0,
         follow,
         STORE_ID,
-        false);
+        false,
+        /* isSinglePage= */ false);
   }
 
   private static Request createRequest(

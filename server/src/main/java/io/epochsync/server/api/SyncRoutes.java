@@ -185,6 +185,7 @@ final class SyncRoutes {
             "follow",
             "store",
             "isErasurePending",
+            "isSinglePage",
             "user",
             "device");
     Caller caller = identifyReader(request, body);
@@ -198,6 +199,10 @@ final class SyncRoutes {
           ErrorCode.INVALID_REQUEST,
           "follow needs Accept: " + Frame.MEDIA_TYPE + "; use waitSeconds with JSON");
     }
+    if (body.getFlag("follow") && body.getFlag("isSinglePage")) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "follow cannot be combined with isSinglePage");
+    }
     PullRequest pull =
         new PullRequest(
             request.getPathParameter("team"),
@@ -209,7 +214,8 @@ final class SyncRoutes {
             (int) body.findInteger("waitSeconds", 0, MAX_WAIT_SECONDS).orElse(0),
             body.getFlag("follow"),
             body.hasMember("store") ? body.getIdentifier("store") : null,
-            body.getFlag("isErasurePending"));
+            body.getFlag("isErasurePending"),
+            body.getFlag("isSinglePage"));
     service.get().pull(caller, pull, selectEncoding(request), channel);
   }
 

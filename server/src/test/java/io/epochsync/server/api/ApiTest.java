@@ -236,6 +236,7 @@ class ApiTest {
           """
       POST /v1/teams/t/pull | {'maxBytes':1023} | 400 | maxBytes must be
       POST /v1/teams/t/pull | {'waitSeconds':'1'} | 400 | waitSeconds must be
+      POST /v1/teams/t/pull | {'isSinglePage':1} | 400 | isSinglePage must be
       POST /v1/teams/t/pull | {'cursor':7} | 400 | cursor must be a string
       POST /v1/teams/t/pull | {'Cursor':'c'} | 400 | unknown member 'Cursor'
       POST /v1/teams/t/pull | {'cursor':'a','cursor':'b'} | 400 | cursor twice

@@ -430,7 +430,11 @@ final class PullSession implements GatedTransmission.Sender {
       return;
     }
     PagePlan plan = page.plan();
-    boolean isLast = !pull.isStream() || hasExpired || !(plan.hasMore() || isFollowing);
+    boolean isLast =
+        !pull.isStream()
+            || pull.request().isSinglePage()
+            || hasExpired
+            || !(plan.hasMore() || isFollowing);
     List<PageFrame> frames = endPage(page.frames(), page.cursor(), plan.hasMore());
     GatedResponse response = new GatedResponse.Frames(frames, isLast);
     sentPage = new SentPage(page.cursor(), plan.hasMore(), isLast);
