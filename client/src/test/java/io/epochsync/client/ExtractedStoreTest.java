@@ -3,25 +3,23 @@ package io.epochsync.client;
 import static io.epochsync.client.ScriptedClientTest.createToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.client.sqlite.SqliteStorage;
+import io.epochsync.client.sqlite.TestDatabases;
 import io.epochsync.protocol.Page;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Random;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A client on the files of store-RELEASE.zip, which it has migrated and reopened. */
+@Tag(TestDatabases.PLATFORM_TAG)
 abstract class ExtractedStoreTest {
   @TempDir Path directory;
   final ManualScheduler scheduler = new ManualScheduler();
@@ -62,18 +60,14 @@ abstract class ExtractedStoreTest {
     pull.respond(page);
   }
 
-  void executeSql(String sql) throws SQLException {
-    try (Connection connection =
-            DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("tablet.db"));
-        Statement statement = connection.createStatement()) {
-      statement.execute(sql);
-    }
+  void executeSql(String sql) {
+    TestDatabases.executeSql(directory.resolve("tablet.db"), sql);
   }
 
   SyncClient openClient() {
     return SyncClient.open(
         config,
-        SqliteStorage.open(directory.resolve("tablet.db")),
+        TestDatabases.openStorage(directory.resolve("tablet.db")),
         new ClientRuntime(transport, scheduler, new Random(1)));
   }
 }

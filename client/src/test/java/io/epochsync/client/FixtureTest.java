@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.client.replica.PageOutcome;
-import io.epochsync.client.sqlite.SqliteStorage;
+import io.epochsync.client.sqlite.TestDatabases;
 import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.MemoryStorage;
@@ -37,6 +37,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -97,12 +98,14 @@ final class FixtureTest {
 
   @ParameterizedTest
   @MethodSource("listFixtures")
+  @Tag(TestDatabases.PLATFORM_TAG)
   void passesOnSqlite(Path fixture, @TempDir Path directory) throws IOException {
-    runFixture(fixture, () -> SqliteStorage.open(directory.resolve("client.db")));
+    runFixture(fixture, () -> TestDatabases.openStorage(directory.resolve("client.db")));
   }
 
   @ParameterizedTest
   @MethodSource("listMalformedStreams")
+  @Tag(TestDatabases.PLATFORM_TAG)
   void refusesMalformedStream(JsonNode stream) {
     assertThatThrownBy(() -> decodeBinary(stream)).isInstanceOf(MalformedDataException.class);
   }

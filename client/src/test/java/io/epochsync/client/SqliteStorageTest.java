@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.client.replica.PageApplier;
 import io.epochsync.client.replica.PageOutcome;
-import io.epochsync.client.sqlite.SqliteStorage;
+import io.epochsync.client.sqlite.TestDatabases;
 import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
@@ -23,10 +23,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.Statement;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,10 +33,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Scans the database's files for markers, and tests failures of the storage. */
+@Tag(TestDatabases.PLATFORM_TAG)
 final class SqliteStorageTest {
   private static final int PATIENT_COUNT = 20;
   private static final int LAST_VERSION = 25;
@@ -159,7 +157,9 @@ final class SqliteStorageTest {
       Files.copy(file, crashImage.resolve(file.getFileName()));
     }
     directory = crashImage;
-    assertThat(containsMarker("<p1 ")).isTrue();
+    // A rollback journal is already empty after the commit.
+    assertThat(containsMarker("<p1 "))
+        .isEqualTo(Files.exists(crashImage.resolve("client #1?.db-wal")));
     try (SyncClient restarted =
         SyncClient.open(client.context.config, openStorage(), client.context.runtime)) {
       scheduler.advance(2000);
@@ -214,7 +214,7 @@ final class SqliteStorageTest {
         .isInstanceOf(StorageException.class)
         .hasMessageContaining("locked");
     Path textFile = Files.writeString(directory.resolve("notes.txt"), "text".repeat(100));
-    assertThatThrownBy(() -> SqliteStorage.open(textFile))
+    assertThatThrownBy(() -> TestDatabases.openStorage(textFile))
         .hasMessageContaining("notes.txt")
         .hasMessageContaining("not a database");
   }
@@ -222,12 +222,9 @@ final class SqliteStorageTest {
   @Test
   void refusesNewerFormatUnchanged() throws Exception {
     Path file = directory.resolve("newer.db");
-    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file);
-        Statement statement = connection.createStatement()) {
-      statement.execute("PRAGMA user_version = 5");
-    }
+    TestDatabases.executeSql(file, "PRAGMA user_version = 5");
     byte[] expected = Files.readAllBytes(file);
-    assertThatThrownBy(() -> SqliteStorage.open(file))
+    assertThatThrownBy(() -> TestDatabases.openStorage(file))
         .hasMessageContaining("format version is 5, expected 2 to 4");
     assertThat(file).hasBinaryContent(expected);
   }
@@ -269,7 +266,7 @@ final class SqliteStorageTest {
   }
 
   private Storage openStorage() {
-    return SqliteStorage.open(directory.resolve("client #1?.db"), Duration.ofMillis(50));
+    return TestDatabases.openStorage(directory.resolve("client #1?.db"));
   }
 
   private static Operation createMarker(String patient, String record, int repeatCount) {

@@ -10,7 +10,6 @@ import io.epochsync.client.store.StorageException;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Page;
 import java.io.IOException;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +54,7 @@ final class UnownedStoreTest extends ExtractedStoreTest {
   }
 
   @Test
-  void needsConfiguredUserWithoutCursors() throws SQLException {
+  void needsConfiguredUserWithoutCursors() {
     client.close();
     executeSql("UPDATE team SET cursor = NULL");
     client = openClient();
@@ -72,7 +71,7 @@ final class UnownedStoreTest extends ExtractedStoreTest {
 
   /** A view with the name of a new table makes the migration fail, as a full disk does. */
   @Test
-  void readsAndHidesRemovalsWhileMigrationFails() throws IOException, SQLException {
+  void readsAndHidesRemovalsWhileMigrationFails() throws IOException {
     Optional<PatientView> expected = client.getPatient("p2");
     client.close();
     extractStore();

@@ -1,9 +1,7 @@
 package io.epochsync.protocol;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.ZstdException;
+import java.util.Iterator;
+import java.util.ServiceLoader;
 import java.util.function.IntFunction;
 
 /**
@@ -11,32 +9,13 @@ import java.util.function.IntFunction;
  * length of 0, the raw bytes follow instead.
  */
 public final class Compression {
-  private static final int LEVEL = 1;
-  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
-      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true));
-
-  /**
-   * In a block's columns, shorter matches take time and are no shorter than entropy-coded bytes.
-   */
-  private static final int COLUMN_MIN_MATCH = 7;
-
-  private static final ThreadLocal<ZstdCompressCtx> COLUMN_COMPRESSOR =
-      ThreadLocal.withInitial(
-          () ->
-              new ZstdCompressCtx()
-                  .setLevel(LEVEL)
-                  .setChecksum(true)
-                  .setMinMatch(COLUMN_MIN_MATCH));
-  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
-      ThreadLocal.withInitial(ZstdDecompressCtx::new);
-
-  private static final ScratchArray COMPRESSED = new ScratchArray();
+  private static final ZstdDecoder DECODER = loadDecoder();
   private static final ScratchArray OPERATIONS = new ScratchArray();
 
   private Compression() {}
 
   public static void writeSection(ByteWriter raw, ByteWriter output) {
-    writeSection(raw, new int[] {raw.size()}, COMPRESSOR.get(), output);
+    writeSection(raw, new int[] {raw.size()}, /* hasColumns= */ false, output);
   }
 
   /**
@@ -46,27 +25,17 @@ public final class Compression {
     ByteWriter raw = OPERATIONS.acquireWriter(operations.getByteCount() + 20);
     operations.write(raw);
     int valuesStart = raw.size() - operations.getByteCount() + operations.structureLength;
-    writeSection(raw, new int[] {valuesStart, raw.size()}, COMPRESSOR.get(), output);
+    writeSection(raw, new int[] {valuesStart, raw.size()}, /* hasColumns= */ false, output);
   }
 
   static void writeColumnSection(ByteWriter raw, int[] frameEnds, ByteWriter output) {
-    writeSection(raw, frameEnds, COLUMN_COMPRESSOR.get(), output);
+    writeSection(raw, frameEnds, /* hasColumns= */ true, output);
   }
 
   /** Writes a zstd frame up to each of {@code frameEnds}, the last of which is the raw size. */
   private static void writeSection(
-      ByteWriter raw, int[] frameEnds, ZstdCompressCtx compressor, ByteWriter output) {
-    long bound = Zstd.compressBound(raw.size()) + frameEnds.length * Zstd.compressBound(0);
-    byte[] compressed = COMPRESSED.acquireArray((int) bound);
-    int length = 0;
-    int start = 0;
-    for (int end : frameEnds) {
-      length +=
-          compressor.compressByteArray(
-              compressed, length, compressed.length - length, raw.getArray(), start, end - start);
-      start = end;
-    }
-    output.writeVarint(raw.size()).writeVarint(length).writeRaw(compressed, 0, length);
+      ByteWriter raw, int[] frameEnds, boolean hasColumns, ByteWriter output) {
+    JniZstd.writeFrames(raw, frameEnds, hasColumns, output.writeVarint(raw.size()));
   }
 
   static void writeUncompressedSection(ByteWriter raw, ByteWriter output) {
@@ -87,19 +56,18 @@ public final class Compression {
       return new ByteReader(input.readRaw(rawLength));
     }
     byte[] raw = allocator.apply(rawLength);
-    int actualLength;
-    try {
-      actualLength =
-          DECOMPRESSOR
-              .get()
-              .decompressByteArray(raw, 0, rawLength, input.getArray(), input.skip(length), length);
-    } catch (ZstdException e) {
-      throw new MalformedDataException("invalid zstd frame of " + length + " bytes", e);
-    }
+    int actualLength =
+        DECODER.decompressFrames(input.getArray(), input.skip(length), length, raw, rawLength);
     if (actualLength != rawLength) {
       throw new MalformedDataException(
           "section has " + actualLength + " bytes, expected " + rawLength);
     }
     return new ByteReader(raw, 0, rawLength);
+  }
+
+  private static ZstdDecoder loadDecoder() {
+    Iterator<ZstdDecoder> providers =
+        ServiceLoader.load(ZstdDecoder.class, ZstdDecoder.class.getClassLoader()).iterator();
+    return providers.hasNext() ? providers.next() : new JniZstd();
   }
 }

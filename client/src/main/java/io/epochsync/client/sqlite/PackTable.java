@@ -121,10 +121,7 @@ final class PackTable {
   private byte[] readContent(Pack pack) {
     byte[] content = cache.get(pack.id());
     if (content == null) {
-      content =
-          connection
-              .query("SELECT segments FROM pack WHERE id = ?", row -> row.getBytes(1), pack.id())
-              .get(0);
+      content = connection.readBlob("pack", "segments", pack.id());
       if (pack.copyIds().length > 1) {
         if (cache.size() == CACHED_PACK_COUNT) {
           cache.remove(cache.keySet().iterator().next());

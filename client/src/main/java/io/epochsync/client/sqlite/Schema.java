@@ -57,20 +57,22 @@ final class Schema {
   }
 
   static MetadataRow readMetadata(SqlConnection connection, int version) {
+    // Android caches a statement with its column count, so the versions cannot share one.
+    String columns = version == VERSION ? "*" : "id, user, device, last_key_millis";
     List<MetadataRow> rows =
         version == OLDEST_VERSION
             ? Collections.emptyList()
             : connection.query(
-                "SELECT * FROM metadata",
+                "SELECT " + columns + " FROM metadata",
                 row ->
                     new MetadataRow(
-                        row.getString(2) == null
+                        row.findString(2) == null
                             ? null
-                            : new Identity(row.getString(2), row.getString(3)),
+                            : new Identity(row.getString(2), row.findString(3)),
                         row.getLong(4),
                         version == VERSION && row.getBoolean(5),
-                        version == VERSION ? row.getString(6) : null,
-                        version == VERSION ? row.getString(7) : null,
+                        version == VERSION ? row.findString(6) : null,
+                        version == VERSION ? row.findString(7) : null,
                         version == VERSION ? row.getLong(8) : 0));
     MetadataRow metadata = rows.isEmpty() ? MetadataRow.INITIAL : rows.get(0);
     boolean hasUnownedData =
@@ -89,7 +91,7 @@ final class Schema {
         owner == null ? null : owner.user(),
         owner == null ? null : owner.device(),
         row.lastKeyMillis(),
-        row.needsOwnerProof(),
+        row.needsOwnerProof() ? 1 : 0,
         row.storeId(),
         row.history(),
         row.sentKeyMillis());

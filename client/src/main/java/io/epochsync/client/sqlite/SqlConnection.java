@@ -2,50 +2,33 @@ package io.epochsync.client.sqlite;
 
 import io.epochsync.client.store.StorageException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.sqlite.SQLiteConfig;
 
-/**
- * A JDBC connection to a SQLite file that caches its statements and throws {@link
- * StorageException}. Not thread-safe.
- */
+/** A connection to a SQLite file that throws {@link StorageException}. Not thread-safe. */
 final class SqlConnection implements AutoCloseable {
-  interface RowReader<T> {
-    T read(ResultSet row) throws SQLException;
-  }
-
   private final Path file;
-  private final Connection connection;
-  private final Map<String, PreparedStatement> statements = new HashMap<>();
+  private final SqliteDriver driver;
 
   /** Opens or creates the database {@code file}, whose directory must exist. */
-  SqlConnection(Path file, Duration lockTimeout) {
+  SqlConnection(Path file, SqliteDriver.Factory driverFactory) {
     this.file = file;
-    SQLiteConfig config = new SQLiteConfig();
-    config.setGetGeneratedKeys(false);
-    config.setBusyTimeout(Math.toIntExact(lockTimeout.toMillis()));
     try {
       createPrivateFile(file);
-      connection = config.createConnection("jdbc:sqlite:" + file.toUri());
+      driver = driverFactory.openDatabase(file);
     } catch (SQLException | IOException e) {
       throw new StorageException("cannot open database " + file + ": " + e, e);
     }
   }
 
-  /** SQLite gives the write-ahead log the permissions of the database file. */
+  /** SQLite gives the journal the permissions of the database file. */
   static void createPrivateFile(Path file) throws IOException {
     if (!Files.exists(file)
         && file.getFileSystem().supportedFileAttributeViews().contains("posix")) {
@@ -54,10 +37,14 @@ final class SqlConnection implements AutoCloseable {
     }
   }
 
+  SqliteDriver.JournalMode getJournalMode() {
+    return driver.getJournalMode();
+  }
+
   /** Runs a statement of any kind without caching it. */
   void execute(String sql) {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
+    try {
+      driver.executeStatement(sql);
     } catch (SQLException e) {
       throw wrap(e);
     }
@@ -69,31 +56,45 @@ final class SqlConnection implements AutoCloseable {
 
   void update(String sql, @Nullable Object... parameters) {
     try {
-      prepare(sql, parameters).executeUpdate();
+      driver.executeUpdate(sql, parameters);
     } catch (SQLException e) {
-      // The driver finalizes a statement that failed.
-      statements.remove(sql);
       throw wrap(e);
     }
   }
 
-  <T> List<T> query(String sql, RowReader<T> rowReader, Object... parameters) {
-    try (ResultSet rows = prepare(sql, parameters).executeQuery()) {
-      List<T> results = new ArrayList<>();
-      while (rows.next()) {
-        results.add(rowReader.read(rows));
-      }
-      return results;
+  <T> List<T> query(String sql, Function<Row, T> rowReader, Object... parameters) {
+    List<T> results = new ArrayList<>();
+    try {
+      driver.executeQuery(sql, parameters, values -> results.add(rowReader.apply(new Row(values))));
     } catch (SQLException e) {
-      statements.remove(sql);
       throw wrap(e);
     }
+    return results;
+  }
+
+  /** Reads a blob that is not empty, in slices if it is too large for the driver. */
+  byte[] readBlob(String table, String column, long rowId) {
+    String sql =
+        "SELECT length("
+            + column
+            + "), substr("
+            + column
+            + ", ?, ?) FROM "
+            + table
+            + " WHERE rowid = ?";
+    ByteBuffer blob = null;
+    do {
+      int start = blob == null ? 1 : blob.position() + 1;
+      Row slice = query(sql, row -> row, start, driver.getMaxBlobBytes(), rowId).get(0);
+      blob = (blob == null ? ByteBuffer.allocate(slice.getInt(1)) : blob).put(slice.getBytes(2));
+    } while (blob.hasRemaining());
+    return blob.array();
   }
 
   @Override
   public void close() {
     try {
-      connection.close();
+      driver.close();
     } catch (SQLException e) {
       throw wrap(e);
     }
@@ -101,17 +102,5 @@ final class SqlConnection implements AutoCloseable {
 
   StorageException wrap(SQLException cause) {
     return new StorageException("database " + file + ": " + cause.getMessage(), cause);
-  }
-
-  private PreparedStatement prepare(String sql, @Nullable Object[] parameters) throws SQLException {
-    PreparedStatement statement = statements.get(sql);
-    if (statement == null) {
-      statement = connection.prepareStatement(sql);
-      statements.put(sql, statement);
-    }
-    for (int index = 0; index < parameters.length; index++) {
-      statement.setObject(index + 1, parameters[index]);
-    }
-    return statement;
   }
 }

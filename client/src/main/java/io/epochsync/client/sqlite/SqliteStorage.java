@@ -7,16 +7,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Storage in one SQLite database through JDBC. The connection holds an exclusive lock, so a second
- * client cannot open the same file. Every commit is fsynced.
+ * Storage in one SQLite database. The connection holds an exclusive lock, so a second client cannot
+ * open the same file. Every commit is fsynced.
  *
  * <p>{@code secure_delete} zeroes freed pages, which erases segments (see {@link PackTable}).
  * Erasure rewrites the small tables, whose pages can hold stale copies of rows, and then truncates
- * the write-ahead log. The request for it is a row of the transaction that deleted the data, so it
- * survives a crash. See journal/client-erasure.md.
+ * the write-ahead log, if the driver uses one. The request for it is a row of the transaction that
+ * deleted the data, so it survives a crash. See journal/client-erasure.md.
  */
 public final class SqliteStorage implements Storage {
   private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(10);
@@ -41,8 +42,8 @@ public final class SqliteStorage implements Storage {
   /** Whether a transaction has failed since the write-ahead log was last restarted. */
   private boolean hasFailedTransaction;
 
-  private SqliteStorage(Path file, Duration lockTimeout) {
-    connection = new SqlConnection(file, lockTimeout);
+  private SqliteStorage(Path file, SqliteDriver.Factory driverFactory) {
+    connection = new SqlConnection(file, driverFactory);
     this.file = file;
   }
 
@@ -56,7 +57,12 @@ public final class SqliteStorage implements Storage {
 
   /** As {@link #open(Path)}, but waits up to {@code lockTimeout} for another client. */
   public static SqliteStorage open(Path file, Duration lockTimeout) {
-    SqliteStorage storage = new SqliteStorage(file, lockTimeout);
+    return open(file, path -> new JdbcDriver(path, lockTimeout));
+  }
+
+  /** As {@link #open(Path)}, but through a driver from {@code driverFactory} instead of JDBC. */
+  public static SqliteStorage open(Path file, SqliteDriver.Factory driverFactory) {
+    SqliteStorage storage = new SqliteStorage(file, driverFactory);
     try {
       storage.initialize();
     } catch (StorageException e) {
@@ -70,7 +76,7 @@ public final class SqliteStorage implements Storage {
     connection.execute("PRAGMA locking_mode = EXCLUSIVE");
     schemaVersion = Schema.readVersion(connection);
     connection.execute("PRAGMA page_size = 8192");
-    connection.execute("PRAGMA journal_mode = WAL");
+    connection.execute("PRAGMA journal_mode = " + connection.getJournalMode());
     connection.execute("PRAGMA synchronous = FULL");
     connection.execute("PRAGMA cache_size = -16384");
     connection.execute("PRAGMA secure_delete = ON");
@@ -104,7 +110,7 @@ public final class SqliteStorage implements Storage {
         Schema.readMetadata(connection, schemaVersion),
         connection.query(
             "SELECT * FROM team",
-            row -> new TeamRow(row.getString(1), row.getString(2), row.getLong(3))),
+            row -> new TeamRow(row.getString(1), row.findString(2), row.getLong(3))),
         connection.query(
             "SELECT * FROM copy",
             row ->
@@ -119,8 +125,13 @@ public final class SqliteStorage implements Storage {
                     row.getLong(8))),
         connection.query(
             "SELECT * FROM purge", row -> new PurgeRow(row.getString(1), row.getString(2))),
-        connection.query(
-            "SELECT data FROM local_write", row -> LocalWrite.decode(row.getBytes(1))));
+        readWrites());
+  }
+
+  private List<LocalWrite> readWrites() {
+    return connection.query("SELECT sequence FROM local_write", row -> row.getLong(1)).stream()
+        .map(sequence -> LocalWrite.decode(connection.readBlob("local_write", "data", sequence)))
+        .collect(Collectors.toList());
   }
 
   @Override
@@ -134,7 +145,7 @@ public final class SqliteStorage implements Storage {
       // On a full disk, this lets the transaction reuse the space of the write-ahead log.
       hasFailedTransaction = !tryExecute("PRAGMA wal_checkpoint(RESTART)");
     }
-    connection.execute("BEGIN IMMEDIATE");
+    connection.execute("BEGIN EXCLUSIVE");
   }
 
   @Override
@@ -177,7 +188,7 @@ public final class SqliteStorage implements Storage {
         row.id(),
         row.team(),
         row.patient(),
-        row.isPartial(),
+        row.isPartial() ? 1 : 0,
         row.version(),
         row.throughVersion(),
         row.baseBytes(),

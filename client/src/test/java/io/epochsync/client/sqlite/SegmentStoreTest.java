@@ -1,6 +1,7 @@
 package io.epochsync.client.sqlite;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.client.store.MemoryStorage;
 import io.epochsync.client.store.Storage;
@@ -8,7 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -19,12 +20,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the stored segments, and the markers in the database's files, with a model. */
+@Tag(TestDatabases.PLATFORM_TAG)
 final class SegmentStoreTest {
   private static final int COPY_COUNT = 40;
   private static final Pattern MARKER = Pattern.compile("<#\\d+>");
@@ -38,7 +41,7 @@ final class SegmentStoreTest {
     Random random = new Random(maxSegmentBytes);
     Storage model = new MemoryStorage();
     for (int openCount = 0; openCount < 5; openCount++) {
-      try (Storage storage = SqliteStorage.open(getFile())) {
+      try (Storage storage = TestDatabases.openStorage(getFile())) {
         for (int transactionCount = 0; transactionCount < 12; transactionCount++) {
           runRandomTransaction(List.of(model, storage), random, maxSegmentBytes);
           storage.completeErasure();
@@ -57,7 +60,7 @@ final class SegmentStoreTest {
   @Test
   void storesNoSegmentByteOnTreePage() throws IOException {
     long segmentBytes = 0;
-    try (Storage storage = SqliteStorage.open(getFile())) {
+    try (Storage storage = TestDatabases.openStorage(getFile())) {
       storage.begin();
       for (int size :
           IntStream.of(30, 8188, 16_376)
@@ -74,28 +77,50 @@ final class SegmentStoreTest {
       }
       storage.commit();
     }
-    List<Integer> overflowPages;
-    try (SqlConnection connection = new SqlConnection(getFile(), Duration.ZERO)) {
-      overflowPages =
-          connection.query(
-              "SELECT pageno FROM dbstat WHERE pagetype = 'overflow'", row -> row.getInt(1));
-    }
     byte[] content = Files.readAllBytes(getFile());
-    for (int page : overflowPages) {
-      // The first four bytes are the number of the next page.
-      Arrays.fill(content, (page - 1) * 8192 + 4, page * 8192, (byte) 0);
+    for (int start = 0; start < content.length; start += 8192) {
+      // A B-tree page starts with its type, and an overflow page with the next page's number.
+      if (content[start] == 0) {
+        Arrays.fill(content, start + 4, start + 8192, (byte) 0);
+      }
     }
     Files.write(getFile(), content);
-    try (SqlConnection connection = new SqlConnection(getFile(), Duration.ZERO)) {
+    try (SqlConnection connection = TestDatabases.openConnection(getFile())) {
       List<byte[]> packs = connection.query("SELECT segments FROM pack", row -> row.getBytes(1));
       assertThat(packs.stream().mapToLong(pack -> pack.length).sum()).isGreaterThan(segmentBytes);
       assertThat(packs).allMatch(pack -> Arrays.equals(pack, new byte[pack.length]));
     }
   }
 
+  /** Android's cursor window has 2 MiB. */
+  @ParameterizedTest
+  @ValueSource(ints = {(1 << 20) - 5, 1 << 20, 9 << 20})
+  void readsLargeSegment(int segmentBytes) {
+    byte[] segment = new byte[segmentBytes];
+    new Random(1).nextBytes(segment);
+    try (Storage storage = TestDatabases.openStorage(getFile())) {
+      commitSegment(storage, segment);
+      assertThat(storage.readSegments(1)).containsExactly(segment);
+    }
+  }
+
+  @Test
+  void continuesAfterSqliteReportsFullDisk() throws SQLException {
+    SqliteDriver driver = TestDatabases.getDriverFactory().openDatabase(getFile());
+    try (Storage storage = SqliteStorage.open(getFile(), file -> driver)) {
+      commitSegment(storage, encodeText("first"));
+      driver.executeStatement("PRAGMA max_page_count = 64");
+      assertThatThrownBy(() -> commitSegment(storage, new byte[1 << 20]))
+          .hasMessageContaining("disk is full");
+      storage.rollback();
+      commitSegment(storage, encodeText("second"));
+      assertThat(readTexts(storage, 1)).containsExactly("first", "second");
+    }
+  }
+
   @Test
   void smallTransactionsSharePages() throws IOException {
-    try (Storage storage = SqliteStorage.open(getFile())) {
+    try (Storage storage = TestDatabases.openStorage(getFile())) {
       for (int copyId = 0; copyId < 200; copyId++) {
         storage.begin();
         storage.appendSegment(copyId, new byte[100]);
@@ -107,7 +132,7 @@ final class SegmentStoreTest {
 
   @Test
   void shrinksFileAfterMostOfItIsErased() throws IOException {
-    try (Storage storage = SqliteStorage.open(getFile())) {
+    try (Storage storage = TestDatabases.openStorage(getFile())) {
       storage.begin();
       storage.appendSegment(1, new byte[2 << 20]);
       storage.commit();
@@ -135,6 +160,12 @@ final class SegmentStoreTest {
       }
     }
     storages.forEach(random.nextInt(6) == 0 ? Storage::rollback : Storage::commit);
+  }
+
+  private static void commitSegment(Storage storage, byte[] segment) {
+    storage.begin();
+    storage.appendSegment(1, segment);
+    storage.commit();
   }
 
   private String createMarkedText(int minLength) {
