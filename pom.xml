@@ -462,6 +462,13 @@
   </build>
 
   <profiles>
+    <!-- Not in the default build, because its tests download 700 MB. -->
+    <profile>
+      <id>android</id>
+      <modules>
+        <module>android</module>
+      </modules>
+    </profile>
     <!-- Skips all linting. Its own output directory keeps unchecked classes out of the full build. -->
     <profile>
       <id>fast</id>
