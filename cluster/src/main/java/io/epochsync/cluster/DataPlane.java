@@ -12,6 +12,7 @@ import io.epochsync.core.store.CorruptStoreException;
 import io.epochsync.core.store.Store;
 import io.epochsync.protocol.MalformedDataException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,10 @@ public interface DataPlane {
   /** Returns how far the newest backup is behind, or 0 if this node knows of none. */
   default long getBackupLagMillis() {
     return 0;
+  }
+
+  default Map<SchedulingDecision, Long> getDecisionCounts() {
+    return Map.of();
   }
 
   default List<QueueStatistics> collectQueueStatistics() {

@@ -1,6 +1,8 @@
 package io.epochsync.cluster;
 
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -24,12 +26,17 @@ public record NodeStatistics(
     long oldestUnerasedPurgeAgeMillis,
     long backupLagMillis,
     long movedReaderCount,
+    Map<SchedulingDecision, Long> decisionCounts,
     List<QueueStatistics> queues) {
   /** The statistics of a node that has not joined a cluster. */
-  public static final NodeStatistics EMPTY = new NodeStatistics(0, 0, 0, 0, 0, 0, 0, List.of());
+  public static final NodeStatistics EMPTY =
+      new NodeStatistics(0, 0, 0, 0, 0, 0, 0, Map.of(), List.of());
 
   /** Returns the statistics of two shards together. Both have the same queues. */
   public NodeStatistics combineWith(NodeStatistics other) {
+    Map<SchedulingDecision, Long> counts = new EnumMap<>(SchedulingDecision.class);
+    counts.putAll(decisionCounts);
+    other.decisionCounts.forEach((decision, count) -> counts.merge(decision, count, Long::sum));
     return new NodeStatistics(
         voterCount + other.voterCount,
         waitingVoterCount + other.waitingVoterCount,
@@ -38,6 +45,7 @@ public record NodeStatistics(
         Math.max(oldestUnerasedPurgeAgeMillis, other.oldestUnerasedPurgeAgeMillis),
         Math.max(backupLagMillis, other.backupLagMillis),
         movedReaderCount + other.movedReaderCount,
+        counts,
         IntStream.range(0, queues.size())
             .mapToObj(index -> queues.get(index).combineWith(other.queues.get(index)))
             .toList());

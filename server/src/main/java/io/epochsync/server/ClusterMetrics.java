@@ -3,12 +3,12 @@ package io.epochsync.server;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.NodeStatistics;
 import io.epochsync.cluster.QueueStatistics;
+import io.epochsync.cluster.SchedulingDecision;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -61,6 +61,14 @@ final class ClusterMetrics implements AutoCloseable {
     FunctionCounter.builder(
             "epochsync.moved.readers", this, metrics -> metrics.statistics.movedReaderCount())
         .register(registry);
+    for (SchedulingDecision decision : SchedulingDecision.values()) {
+      FunctionCounter.builder(
+              "epochsync.scheduling.decisions",
+              this,
+              metrics -> metrics.statistics.decisionCounts().getOrDefault(decision, 0L))
+          .tag("decision", decision.getWireName())
+          .register(registry);
+    }
     executor.scheduleWithFixedDelay(
         this::sampleStatistics, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     recordStartupTime(registry);
@@ -110,11 +118,15 @@ final class ClusterMetrics implements AutoCloseable {
             Gauge.builder(meter, () -> reader.applyAsDouble(queuesByName.get(name)))
                 .tag("queue", label)
                 .register(registry));
-    FunctionCounter.builder(
-            "epochsync.queue.refusals",
-            queuesByName,
-            queues -> Objects.requireNonNull(queues.get(name)).refusedCount())
-        .tag("queue", label)
-        .register(registry);
+    Map<String, ToDoubleFunction<QueueStatistics>> counters =
+        Map.of(
+            "epochsync.queue.delays", QueueStatistics::delayedCount,
+            "epochsync.queue.refusals", QueueStatistics::refusedCount);
+    counters.forEach(
+        (meter, reader) ->
+            FunctionCounter.builder(
+                    meter, queuesByName, queues -> reader.applyAsDouble(queues.get(name)))
+                .tag("queue", label)
+                .register(registry));
   }
 }

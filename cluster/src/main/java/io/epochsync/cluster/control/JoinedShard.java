@@ -92,6 +92,7 @@ final class JoinedShard {
         dataPlane.getOldestUnerasedPurgeAgeMillis(),
         dataPlane.getBackupLagMillis(),
         dataPlane.getMovedReaderCount(),
+        dataPlane.getDecisionCounts(),
         dataPlane.collectQueueStatistics());
   }
 

@@ -52,6 +52,7 @@ public final class AdmissionQueue {
   private long lastSequence;
   private long runningWeight;
   private long queuedWeight;
+  private long delayedCount;
   private long refusedCount;
   private long busySinceMillis;
   private long lastBusyMillis = Long.MIN_VALUE / 2;
@@ -125,7 +126,13 @@ public final class AdmissionQueue {
 
   QueueStatistics collectStatistics() {
     return new QueueStatistics(
-        name, window.getAsLong(), runningWeight, queuedWeight, getWaitMillis(), refusedCount);
+        name,
+        window.getAsLong(),
+        runningWeight,
+        queuedWeight,
+        getWaitMillis(),
+        delayedCount,
+        refusedCount);
   }
 
   /** Returns the result of {@code task}, or fails with {@code OVERLOADED} if the queue is full. */
@@ -170,6 +177,7 @@ public final class AdmissionQueue {
         new Waiter<>(weight, deadline, ++lastSequence, task, new CompletableFuture<>());
     queuedWeight += weight;
     lastBusyMillis = nowMillis;
+    delayedCount++;
     queue.add(waiter);
     if (deadline.expiryMillis() != Long.MAX_VALUE) {
       scheduleExpiry();

@@ -1,10 +1,21 @@
 package io.epochsync.cluster.data;
 
+import io.epochsync.cluster.SchedulingDecision;
+import java.util.Map;
+
 /**
- * Tells other work whether it should wait for the bulk work of its shard. Runs on the event loop.
+ * Tells other work whether it should wait for the bulk work of its shard, and counts what that work
+ * decides. Runs on the event loop.
  */
 public record BulkLoad(
-    BulkWriteScheduler bulkWrites, AdmissionQueue changePages, AdmissionQueue resyncPages) {
+    BulkWriteScheduler bulkWrites,
+    AdmissionQueue changePages,
+    AdmissionQueue resyncPages,
+    Map<SchedulingDecision, Long> decisionCounts) {
+  public void countDecision(SchedulingDecision decision) {
+    decisionCounts.merge(decision, 1L, Long::sum);
+  }
+
   /** Returns whether bulk writes or pages have recently had to wait, so that other work should. */
   public boolean isUnderBulkLoad() {
     return hasWaitingCatchUps() || bulkWrites.wasRecentlyBusy() || resyncPages.wasRecentlyBusy();

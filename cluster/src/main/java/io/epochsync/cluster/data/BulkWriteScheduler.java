@@ -120,6 +120,7 @@ public final class BulkWriteScheduler {
         partitions.stream()
             .mapToLong(QueueStatistics::waitMillis)
             .reduce(node.waitMillis(), Math::max),
+        node.delayedCount() + partitions.stream().mapToLong(QueueStatistics::delayedCount).sum(),
         node.refusedCount() + partitions.stream().mapToLong(QueueStatistics::refusedCount).sum());
   }
 

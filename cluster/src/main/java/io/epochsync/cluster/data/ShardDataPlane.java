@@ -5,6 +5,7 @@ import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.QueueStatistics;
+import io.epochsync.cluster.SchedulingDecision;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.GatedResponse;
@@ -73,7 +74,9 @@ import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.store.Store;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -198,7 +201,12 @@ final class ShardDataPlane implements DataPlane {
             memory.getGrantedBytes(MemoryGrant.PUSHES) / 16);
 
     queues = new AdmissionQueues(loop, memory);
-    bulkLoad = new BulkLoad(queues.bulkWrites, queues.changePages, queues.resyncPages);
+    bulkLoad =
+        new BulkLoad(
+            queues.bulkWrites,
+            queues.changePages,
+            queues.resyncPages,
+            new EnumMap<>(SchedulingDecision.class));
     shortages = new ShortageGuard(shard, loop, host, rpc, view, config, replicas);
     devices = new DeviceConfirmations(loop, router);
     eraser = new ShardEraser(shard, loop, host, rpc, view, replicas, builds, bulkLoad);
@@ -349,6 +357,11 @@ final class ShardDataPlane implements DataPlane {
   @Override
   public long getMovedReaderCount() {
     return balancer.getMovedReaderCount();
+  }
+
+  @Override
+  public Map<SchedulingDecision, Long> getDecisionCounts() {
+    return new EnumMap<>(bulkLoad.decisionCounts());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.epochsync.cluster.data.maintenance;
 
+import io.epochsync.cluster.SchedulingDecision;
 import io.epochsync.cluster.data.BulkLoad;
 import io.epochsync.cluster.data.BulkWriteScheduler;
 import io.epochsync.cluster.data.DataPlaneConfig;
@@ -119,7 +120,12 @@ public final class CheckpointScheduler {
       case FLUSH ->
           findLargest(machines, PartitionStateMachine::getReleasableBytes)
               .ifPresent(this::releaseSegments);
-      case NONE -> {}
+      case NONE -> {
+        if (selectAction(usedBytes - bufferedBytes, bufferedBytes, budgetBytes, false)
+            != Action.NONE) {
+          bulkLoad.countDecision(SchedulingDecision.POSTPONE_CHECKPOINT);
+        }
+      }
     }
   }
 
@@ -145,16 +151,19 @@ public final class CheckpointScheduler {
 
   private void releasePages(PartitionStateMachine machine) {
     machine.getState().getSegments().requestFlush();
+    bulkLoad.countDecision(SchedulingDecision.FLUSH);
     runCheckpoint(machine);
   }
 
   private void releaseSegments(PartitionStateMachine machine) {
     TeamSegments segments = machine.getState().getSegments();
     segments.releaseMemory(Math.min(MAX_FLUSH_BYTES, segments.getMemoryBytes() / 2));
+    bulkLoad.countDecision(SchedulingDecision.FLUSH);
     runCheckpoint(machine);
   }
 
   private void runCheckpoint(PartitionStateMachine machine) {
+    bulkLoad.countDecision(SchedulingDecision.CHECKPOINT);
     runningCount++;
     Futures.onComplete(
         loop,
@@ -179,6 +188,7 @@ public final class CheckpointScheduler {
         || sumValues(machines, PartitionStateMachine::getReplayCost) < maxCost * 7 / 8) {
       return;
     }
+    bulkLoad.countDecision(SchedulingDecision.CHECKPOINT);
     isSaving = true;
     List<PartitionStateMachine> changed =
         machines.stream().filter(machine -> machine.getReplayCost() > 0).toList();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.SchedulingDecision;
 import io.epochsync.cluster.data.BulkLoad;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.erasure.ShardEraser;
@@ -243,7 +244,11 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
         || replica.appliedIndex.hasWaiters()) {
       return ApplyUrgency.READ;
     }
-    return bulkLoad.hasWaitingCatchUps() ? ApplyUrgency.POSTPONED : ApplyUrgency.BATCHED;
+    if (!bulkLoad.hasWaitingCatchUps()) {
+      return ApplyUrgency.BATCHED;
+    }
+    bulkLoad.countDecision(SchedulingDecision.POSTPONE_ENTRIES);
+    return ApplyUrgency.POSTPONED;
   }
 
   @Override
