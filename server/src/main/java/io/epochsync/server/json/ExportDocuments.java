@@ -62,8 +62,14 @@ public final class ExportDocuments {
               "patient_access",
               Documents.createObject()
                   .put("patient", patient)
-                  .putPOJO("teams", entry.assignment().getTeamNames())
-                  .putPOJO("formerTeams", TeamRef.listNames(entry.formerTeams()))
+                  .putPOJO(
+                      "teams", entry.isPurged() ? List.of() : entry.assignment().getTeamNames())
+                  .putPOJO(
+                      "formerTeams",
+                      TeamRef.listNames(
+                          entry.isPurged()
+                              ? entry.getCurrentAndFormerTeams()
+                              : entry.formerTeams()))
                   .put("assignmentEpoch", entry.assignment().epoch())
                   .put("purge", entry.purge())
                   .set("legalHold", AuditDocuments.describeLegalHold(hold)));
