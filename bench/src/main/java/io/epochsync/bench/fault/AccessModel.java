@@ -28,6 +28,7 @@ final class AccessModel {
   private final Register<Boolean> neverSet = new Register<>(false);
   private final List<Truncation> truncations = new ArrayList<>();
   private final Set<String> teams = new TreeSet<>();
+  private final Set<String> users = new TreeSet<>();
 
   /** The closed interval between two times. */
   record Interval(long from, long to) {}
@@ -66,6 +67,7 @@ final class AccessModel {
             getAssignments(call.patient()).addUpdate(call.start(), call.end(), call.teams());
         case Membership call -> {
           teams.add(call.team());
+          users.add(call.user());
           createFlag(memberships, List.of(call.user(), call.team()))
               .addUpdate(call.start(), call.end(), call.isMember());
         }
@@ -86,6 +88,23 @@ final class AccessModel {
 
   Set<String> getTeams() {
     return teams;
+  }
+
+  Set<String> getUsers() {
+    return users;
+  }
+
+  boolean mayHaveAccess(String user, String patient, Interval interval) {
+    return teams.stream()
+        .anyMatch(
+            team -> mayBeMember(user, team, interval) && mayBeAssigned(patient, team, interval));
+  }
+
+  boolean mayLackAccess(String user, String patient, Interval interval) {
+    return teams.stream()
+        .allMatch(
+            team ->
+                mayBeNonMember(user, team, interval) || mayBeUnassigned(patient, team, interval));
   }
 
   boolean mayBeAssigned(String patient, String team, Interval interval) {
@@ -129,6 +148,11 @@ final class AccessModel {
   boolean isPurged(String patient, String record, long time) {
     return !mayEqual(purges, List.of(patient, ""), time, false)
         || !mayEqual(purges, List.of(patient, record), time, false);
+  }
+
+  boolean hasPurgedData(String patient, List<RecordEdit> edits, long time) {
+    return isPurged(patient, "", time)
+        || edits.stream().anyMatch(edit -> isPurged(patient, edit.record(), time));
   }
 
   boolean mayBeTruncated(Interval interval) {

@@ -126,8 +126,9 @@ final class AdminLoad {
     readPatient(patient);
   }
 
-  void truncateFeeds() {
-    Instant before = Instant.ofEpochMilli(caller.getMicros() / 1000).minus(RETENTION);
+  /** Drops the changes from more than {@link #RETENTION} before {@code micros}. */
+  void truncateFeeds(long micros) {
+    Instant before = Instant.ofEpochMilli(micros / 1000).minus(RETENTION);
     // Each attempt is recorded: a delayed one drops newer changes if the leader's clock is behind.
     caller.sendCall(
         createRequest(HttpMethod.POST, "truncate", Map.of("before", before.toString())),

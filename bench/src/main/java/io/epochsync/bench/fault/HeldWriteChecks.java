@@ -79,7 +79,7 @@ record HeldWriteChecks(AccessModel access, WriteModel writes, Findings findings)
                     || access.isPurged(patient, edit.record(), review.start()))) {
       findings.addViolation(Promise.NO_LEAKS, review + " has purged data");
     }
-    if (review.edits().isEmpty() && mayBeRemoved(trace, review.end())) {
+    if (review.edits().isEmpty() && trace.mayBeRemoved(review.end())) {
       return;
     }
     List<RecordEdit> expected = new ArrayList<>(trace.write.edits());
@@ -94,11 +94,5 @@ record HeldWriteChecks(AccessModel access, WriteModel writes, Findings findings)
               : Promise.HELD_WRITES_KEPT,
           review + ", expected " + expected);
     }
-  }
-
-  private static boolean mayBeRemoved(WriteTrace trace, long time) {
-    HeldDecision decision = trace.decision;
-    return trace.mayBePurgedByKey(time)
-        || (decision != null && decision.isRelease() && decision.start() <= time);
   }
 }

@@ -1,5 +1,7 @@
 package io.epochsync.bench.fault;
 
+import io.epochsync.bench.fault.HistoryEntry.ClientSync;
+import io.epochsync.bench.fault.HistoryEntry.ExportPage;
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
 import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
@@ -39,6 +41,11 @@ public final class History {
     streamEntries(ReceivedPage.class)
         .filter(page -> !page.hasToken())
         .forEach(_ -> counts.merge("page without a token", 1L, Long::sum));
+    streamEntries(ClientSync.class)
+        .forEach(sync -> counts.merge("sync of " + sync.device().id(), 1L, Long::sum));
+    streamEntries(ExportPage.class)
+        .flatMap(page -> page.events().stream())
+        .forEach(event -> counts.merge("exported " + event.type(), 1L, Long::sum));
     Stream.concat(
             streamEntries(PushAttempt.class)
                 .flatMap(push -> push.outcomes().stream())

@@ -19,7 +19,8 @@ sealed interface HistoryEntry {
   record Device(String user, String id) {}
 
   /**
-   * A mutation. Each one stores its key in {@link #KEY_FIELD}, which identifies its change.
+   * A mutation. Each one stores a unique value in {@link #KEY_FIELD}, which identifies its change:
+   * its key, unless a client library chooses that.
    *
    * @param after the keys of the writes that it depends on
    */
@@ -40,6 +41,9 @@ sealed interface HistoryEntry {
       return new Outcome(result.reason(), result.version(), result.duplicate());
     }
   }
+
+  /** The version that the author of a write saw. Only such a write is checked for conflicts. */
+  record WriteBase(String key, long version) implements HistoryEntry {}
 
   /** One attempt of a push. */
   record PushAttempt(
@@ -121,6 +125,36 @@ sealed interface HistoryEntry {
       implements HistoryEntry {
     static final long NOT_FOUND = -1;
   }
+
+  record ShownPatient(String patient, long version, List<RecordEdit> records) {}
+
+  /** A successful sync of a client library, and all that the library shows afterwards. */
+  record ClientSync(long start, long end, Device device, List<ShownPatient> patients)
+      implements HistoryEntry {}
+
+  /** The start of an export from a new snapshot. It replaces the previous export. */
+  record ExportStart(long start, long end) implements HistoryEntry {}
+
+  record ExportPage(long start, long end, List<ExportEvent> events) implements HistoryEntry {
+    String describeRequest() {
+      return "page of the export (%d to %d)".formatted(start, end);
+    }
+
+    List<PageEvent> listChanges() {
+      return events.stream()
+          .filter(event -> event.type().equals(ExportEvent.CHANGE))
+          .map(event -> PageEvent.createChange(event.patient(), event.version(), event.edits()))
+          .toList();
+    }
+  }
+
+  /** Every stream of the export has returned a heartbeat to a request in this interval. */
+  record ExportCatchUp(long start, long end) implements HistoryEntry {}
+
+  /**
+   * Status 409 for a stream. Truncations spare its events only while the nodes' clocks are right.
+   */
+  record ExportExpiry(long start, long end) implements HistoryEntry {}
 
   /**
    * A response that the API does not permit, or a call without an answer after the faults ended.

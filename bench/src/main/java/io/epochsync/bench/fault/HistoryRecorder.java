@@ -34,16 +34,19 @@ public final class HistoryRecorder {
   private static final int ACCESS_INTERVAL_MILLIS = 400;
   private static final int READ_INTERVAL_MILLIS = 50;
   private static final int TRUNCATION_INTERVAL_MILLIS = 5000;
-  private static final int SWEEP_INTERVAL_MILLIS = 30_000;
+  private static final int EXPORT_INTERVAL_MILLIS = 500;
+  private static final int CLIENT_INTERVAL_MILLIS = 500;
   private static final int STOP_POLL_MILLIS = 500;
   private static final int STALL_PROBE_INTERVAL_MILLIS = 25;
   private static final int MIN_STALL_MICROS = 100_000;
 
+  private final Options options;
   private final Connector connector;
   private final ClusterCaller caller;
   private final Population population;
   private final AdminLoad admin;
   private final ReviewLoad reviews;
+  private final ExportLoad export;
   private final Function<Device, String> tokens;
   private final List<PullLoad> pulls = new ArrayList<>();
   private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
@@ -54,14 +57,22 @@ public final class HistoryRecorder {
    *
    * @param recoveryTimeout the time, beyond {@code duration}, within which every call must be
    *     answered
+   * @param sweepInterval the mean time between erasure sweeps
+   * @param clientCommand the shell command of a {@link ProcessTabletClient}
    */
   public record Options(
       List<String> urls,
       @Nullable Path authorityFile,
       int tabletCount,
       Duration duration,
-      Duration recoveryTimeout) {
+      Duration recoveryTimeout,
+      Duration sweepInterval,
+      @Nullable String clientCommand) {
     public Options {
+      if (sweepInterval.toSeconds() < 1 || sweepInterval.toSeconds() > 86_400) {
+        throw new IllegalArgumentException(
+            "sweep interval is " + sweepInterval.toSeconds() + " s, expected 1 to 86400");
+      }
       if (tabletCount < 8 || tabletCount > 1000) {
         throw new IllegalArgumentException(
             "tablet count is " + tabletCount + ", expected 8 to 1000");
@@ -80,12 +91,14 @@ public final class HistoryRecorder {
   }
 
   private HistoryRecorder(
-      Connector connector, ClusterCaller caller, int tabletCount, TokenIssuer issuer) {
+      Options options, Connector connector, ClusterCaller caller, TokenIssuer issuer) {
+    this.options = options;
     this.connector = connector;
     this.caller = caller;
-    population = new Population(tabletCount);
+    population = new Population(options.tabletCount);
     admin = new AdminLoad(caller, population, issuer.createAdminToken("fault-test"));
     reviews = new ReviewLoad(caller, admin);
+    export = new ExportLoad(caller, admin);
     Map<Device, String> issuedTokens = new ConcurrentHashMap<>();
     tokens =
         device ->
@@ -106,18 +119,25 @@ public final class HistoryRecorder {
     try (HistoryFile history = new HistoryFile(historyFile);
         Connector connector = new Connector("fault-test", 2, options.authorityFile, clock);
         ClusterCaller caller =
-            new ClusterCaller(options.urls, connector, clock, history, deadlineMicros)) {
-      new HistoryRecorder(connector, caller, options.tabletCount, issuer).runLoad(phase);
+            new ClusterCaller(options.urls, connector, clock, history, deadlineMicros);
+        TabletClients clients = new TabletClients()) {
+      new HistoryRecorder(options, connector, caller, issuer).runLoad(clients, phase);
     }
   }
 
-  private void runLoad(LoadPhase phase) throws IOException, InterruptedException {
+  private void runLoad(TabletClients clients, LoadPhase phase)
+      throws IOException, InterruptedException {
+    List<ClientLoad> clientLoads =
+        clients.openClients(options, population.listUsers(), tokens).entrySet().stream()
+            .map(client -> new ClientLoad(caller, client.getKey(), client.getValue()))
+            .toList();
     populateCluster();
     long loadStart = caller.getMicros();
     long loadEnd;
     startLoop(STALL_PROBE_INTERVAL_MILLIS, () -> connector.measureLag(this::recordStall));
     IntStream.range(0, population.getTabletCount()).forEach(this::startTablet);
     Population.TEAMS.forEach(this::startProbes);
+    clientLoads.forEach(load -> startLoop(CLIENT_INTERVAL_MILLIS, load::writeAndSync));
     startAdministrators();
     try {
       phase.awaitEnd();
@@ -127,6 +147,8 @@ public final class HistoryRecorder {
       tasks.forEach(CompletableFuture::join);
     }
     pulls.forEach(pull -> tasks.add(caller.startTask(pull::finishCatchUp)));
+    clientLoads.forEach(load -> tasks.add(caller.startTask(load::syncClient)));
+    tasks.add(caller.startTask(export::catchUp));
     listPatients()
         .forEach(
             patient -> tasks.add(caller.startTask(() -> reviews.reviewDiscardedWrites(patient))));
@@ -217,8 +239,9 @@ public final class HistoryRecorder {
     startLoop(
         READ_INTERVAL_MILLIS,
         () -> reviews.reviewRandomDiscardedWrite(drawElement(listPatients())));
-    startLoop(TRUNCATION_INTERVAL_MILLIS, admin::truncateFeeds);
-    startLoop(SWEEP_INTERVAL_MILLIS, admin::startErasureSweep);
+    startLoop(TRUNCATION_INTERVAL_MILLIS, () -> admin.truncateFeeds(export.getCurrentSince()));
+    startLoop(EXPORT_INTERVAL_MILLIS, export::catchUp);
+    startLoop((int) options.sweepInterval.toMillis(), admin::startErasureSweep);
   }
 
   private static List<Integer> listOwnedIndexes(int thread, int count) {

@@ -16,6 +16,8 @@ public enum Promise implements WireName {
   HELD_WRITES_KEPT,
   /** A write is applied only after every write in its {@code after}. */
   DEPENDENCY_ORDER,
+  /** A write with a base version replaces no value of a later version. */
+  ONLY_SEEN_VALUES,
   /** A release applies all held dependents of its writes, with consecutive versions. */
   WHOLE_GROUPS,
   /** A discarded write stays readable, with its operations, until it is purged. */
@@ -38,6 +40,10 @@ public enum Promise implements WireName {
   FENCE,
   /** Each resync, removal and refusal has a true reason, so none is wider than necessary. */
   TRUE_REASONS,
+  /** After a sync, a client library shows every acknowledged write and no removed data. */
+  CURRENT_CLIENTS,
+  /** The joined export has every acknowledged write, hold and access change, without gaps. */
+  COMPLETE_EXPORT,
   /** Every response is one that the API permits, and every call is answered once faults end. */
   RECOVERY
 }

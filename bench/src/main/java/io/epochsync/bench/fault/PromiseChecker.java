@@ -40,6 +40,8 @@ public final class PromiseChecker {
         tabletGetter.apply(pull.device(), pull.team()).checkNothingRemoved(pull);
       }
     }
+    new ClientChecks(access, writes, states, findings).checkHistory(history);
+    new ExportReplay(access, writes, states, findings).checkHistory(history);
     states.checkHistory(history);
     checkRecovery(history, findings);
     return findings;

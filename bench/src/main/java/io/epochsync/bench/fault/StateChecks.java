@@ -1,5 +1,6 @@
 package io.epochsync.bench.fault;
 
+import io.epochsync.bench.fault.HistoryEntry.ExportPage;
 import io.epochsync.bench.fault.HistoryEntry.PatientRead;
 import io.epochsync.bench.fault.HistoryEntry.Purge;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Compares delivered changes and states with the writes that were sent. */
@@ -39,7 +41,12 @@ final class StateChecks {
   }
 
   void checkHistory(History history) {
-    history.streamEntries(ReceivedPage.class).forEach(this::checkExactChanges);
+    history
+        .streamEntries(ReceivedPage.class)
+        .forEach(page -> checkExactChanges(page.events(), page.end(), page::describeRequest));
+    history
+        .streamEntries(ExportPage.class)
+        .forEach(page -> checkExactChanges(page.listChanges(), page.end(), page::describeRequest));
     history.streamEntries(PatientRead.class).forEach(this::addState);
     Map<String, Long> purgeCounts =
         history
@@ -54,8 +61,8 @@ final class StateChecks {
         });
   }
 
-  private void checkExactChanges(ReceivedPage page) {
-    for (PageEvent event : page.events()) {
+  private void checkExactChanges(List<PageEvent> events, long end, Supplier<String> request) {
+    for (PageEvent event : events) {
       if (event.type() == PageEvent.Type.CHANGE) {
         WriteTrace trace = writes.getLog(event.patient()).writesByVersion.get(event.version());
         List<RecordEdit> expected =
@@ -63,11 +70,10 @@ final class StateChecks {
         expected.removeIf(
             edit ->
                 !event.edits().contains(edit)
-                    && access.mayBePurged(event.patient(), edit.record(), page.end()));
+                    && access.mayBePurged(event.patient(), edit.record(), end));
         if (!expected.equals(event.edits())) {
           findings.addViolation(
-              Promise.EXACT_CHANGES,
-              page.describeRequest() + " has " + event + ", expected " + expected);
+              Promise.EXACT_CHANGES, request.get() + " has " + event + ", expected " + expected);
         }
       }
     }

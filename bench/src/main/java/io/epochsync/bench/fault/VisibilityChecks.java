@@ -8,7 +8,6 @@ import io.epochsync.bench.fault.HistoryEntry.RefusedPull;
 import io.epochsync.bench.fault.WriteModel.WriteTrace;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -88,7 +87,7 @@ record VisibilityChecks(
 
   private void checkNoLeaksInRead(PatientRead read) {
     if (read.version() != PatientRead.NOT_FOUND
-        && hasPurgedData(read.patient(), read.records(), read.start())) {
+        && access.hasPurgedData(read.patient(), read.records(), read.start())) {
       findings.addViolation(
           Promise.NO_LEAKS,
           "read of " + read.patient() + " at " + read.start() + " has purged data");
@@ -112,17 +111,12 @@ record VisibilityChecks(
       if (event.hasRecordData()
           && (!maySeeTeam
               || !access.mayBeAssigned(event.patient(), page.team(), interval)
-              || hasPurgedData(event.patient(), event.edits(), time))) {
+              || access.hasPurgedData(event.patient(), event.edits(), time))) {
         findings.addViolation(
             promise,
             "%s has version %d of %s, with data removed before %d"
                 .formatted(page.describeRequest(), event.version(), event.patient(), time));
       }
     }
-  }
-
-  private boolean hasPurgedData(String patient, List<RecordEdit> edits, long time) {
-    return access.isPurged(patient, "", time)
-        || edits.stream().anyMatch(edit -> access.isPurged(patient, edit.record(), time));
   }
 }

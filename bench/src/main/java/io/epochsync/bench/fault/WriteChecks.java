@@ -12,6 +12,7 @@ import io.epochsync.bench.fault.WriteModel.WriteTrace;
 import io.epochsync.protocol.MutationResult;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Checks the promises about the results of pushes. */
 record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
@@ -20,6 +21,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
       checkDurability(trace);
       checkAtMostOnce(trace);
       checkAuthority(trace);
+      checkOnlySeenValues(trace);
     }
     history.streamEntries(PatientRead.class).forEach(this::checkReadDurability);
     history.streamEntries(PushAttempt.class).forEach(this::checkPushOrder);
@@ -97,6 +99,30 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
     }
   }
 
+  /** All writes to a patient set {@link KeyedWrite#KEY_FIELD}, so any two of them conflict. */
+  private void checkOnlySeenValues(WriteTrace trace) {
+    if (trace.base == null || trace.versions.isEmpty()) {
+      return;
+    }
+    Long replaced =
+        writes.getLog(trace.write.patient()).writesByVersion.lowerKey(trace.versions.first());
+    if (replaced != null && replaced > trace.base.version()) {
+      findings.addViolation(
+          Promise.ONLY_SEEN_VALUES,
+          "%s with base version %d replaced version %d"
+              .formatted(trace, trace.base.version(), replaced));
+    }
+  }
+
+  private boolean mayConflict(WriteTrace trace, long time) {
+    PatientLog log = writes.getLog(trace.write.patient());
+    return trace.base != null
+        && Stream.concat(
+                log.writesByVersion.tailMap(trace.base.version(), false).values().stream(),
+                log.indeterminateWrites.stream())
+            .anyMatch(other -> other.firstStart <= time);
+  }
+
   private void checkHeldWritesKept(Completion completion) {
     for (WriteTrace trace : writes.getTraces()) {
       if (trace.wasHeld()
@@ -119,11 +145,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
     Interval interval = new Interval(trace.firstStart, trace.firstAcknowledgement);
     return !isPurged(trace.write, trace.firstStart)
         && !access.isRevoked(trace.device, trace.firstStart)
-        && access.getTeams().stream()
-            .anyMatch(
-                team ->
-                    access.mayBeMember(trace.device.user(), team, interval)
-                        && access.mayBeAssigned(trace.write.patient(), team, interval));
+        && access.mayHaveAccess(trace.device.user(), trace.write.patient(), interval);
   }
 
   private boolean isJustified(WriteTrace trace, Reply reply) {
@@ -144,7 +166,10 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
       case RECORD_PURGED -> mayBePurged(trace.write, reply.end());
       case DEVICE_REVOKED -> access.mayBeRevoked(trace.device, reply.end());
       case ACCESS_REVOKED, FORBIDDEN ->
-          mayLackAccess(trace, new Interval(trace.firstStart, reply.end()));
+          access.mayLackAccess(
+              trace.device.user(),
+              trace.write.patient(),
+              new Interval(trace.firstStart, reply.end()));
       case DISCARDED -> trace.decision != null && !trace.decision.isRelease();
       case RECORD_DELETED, RECORD_NOT_FOUND ->
           trace.write.edits().stream()
@@ -153,7 +178,8 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
       case DEPENDS_ON_HELD ->
           writes.listDependencies(trace).stream()
               .anyMatch(dependency -> mayBeUnapplied(dependency, trace.firstStart));
-      case KEY_EXPIRED, CONFLICT, KEY_REUSED, INVALID, TOO_LARGE -> false;
+      case CONFLICT -> mayConflict(trace, reply.end());
+      case KEY_EXPIRED, KEY_REUSED, INVALID, TOO_LARGE -> false;
       // No fault of a minority of disks loses an acknowledged write.
       case BASE_LOST, DEPENDENCY_LOST, UNCONFIRMED_REPLAY -> false;
     };
@@ -163,14 +189,6 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
   private static boolean mayBeUnapplied(WriteTrace dependency, long time) {
     return dependency.firstAcknowledgement > time
         && dependency.replies.stream().anyMatch(reply -> reply.outcome().reason() != null);
-  }
-
-  private boolean mayLackAccess(WriteTrace trace, Interval interval) {
-    return access.getTeams().stream()
-        .allMatch(
-            team ->
-                access.mayBeNonMember(trace.device.user(), team, interval)
-                    || access.mayBeUnassigned(trace.write.patient(), team, interval));
   }
 
   private boolean mayBePurged(KeyedWrite write, long time) {

@@ -3,17 +3,20 @@ package io.epochsync.bench.fault;
 import static java.util.Objects.requireNonNull;
 
 import io.epochsync.bench.fault.HistoryEntry.Device;
+import io.epochsync.bench.fault.HistoryEntry.ExportPage;
 import io.epochsync.bench.fault.HistoryEntry.HeldDecision;
 import io.epochsync.bench.fault.HistoryEntry.KeyedWrite;
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
 import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
 import io.epochsync.bench.fault.HistoryEntry.Review;
+import io.epochsync.bench.fault.HistoryEntry.WriteBase;
 import io.epochsync.bench.fault.HistoryEntry.WritePurge;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** What a history says about each idempotency key, and about the write behind each version. */
 final class WriteModel {
   private final Map<String, WriteTrace> traces = new LinkedHashMap<>();
+  private final Map<String, WriteTrace> tracesByMarker = new HashMap<>();
   private final Map<String, PatientLog> logs = new TreeMap<>();
 
   /** One answer about a write, to its author or to an administrator. */
@@ -47,6 +51,7 @@ final class WriteModel {
 
     @Nullable HeldDecision decision;
     @Nullable WritePurge purge;
+    @Nullable WriteBase base;
 
     WriteTrace(KeyedWrite write, Device device) {
       this.write = write;
@@ -73,6 +78,12 @@ final class WriteModel {
 
     boolean isPurgedByKey(long time) {
       return purge != null && purge.end() < time;
+    }
+
+    /** Returns whether it can have ceased to be a held or discarded write by {@code time}. */
+    boolean mayBeRemoved(long time) {
+      return mayBePurgedByKey(time)
+          || (decision != null && decision.isRelease() && decision.start() <= time);
     }
 
     boolean mayBeReleased() {
@@ -109,12 +120,18 @@ final class WriteModel {
 
   WriteModel(History history) {
     history.streamEntries(PushAttempt.class).forEach(this::addAttempt);
+    traces.values().forEach(trace -> tracesByMarker.put(findMarker(trace.write.edits()), trace));
+    history.streamEntries(WriteBase.class).forEach(base -> getTrace(base.key()).base = base);
     history.streamEntries(HeldDecision.class).forEach(this::addDecision);
     history.streamEntries(Review.class).forEach(this::addReview);
     history.streamEntries(WritePurge.class).forEach(purge -> getTrace(purge.key()).purge = purge);
     history
         .streamEntries(ReceivedPage.class)
         .flatMap(page -> page.events().stream())
+        .forEach(this::addDelivery);
+    history
+        .streamEntries(ExportPage.class)
+        .flatMap(page -> page.listChanges().stream())
         .forEach(this::addDelivery);
     traces.values().stream()
         .sorted(Comparator.comparingLong(trace -> trace.firstAcknowledgement))
@@ -139,10 +156,14 @@ final class WriteModel {
 
   /** Returns the write that made a change, or the latest write that a state includes. */
   @Nullable WriteTrace findWrite(PageEvent event) {
-    for (RecordEdit edit : event.edits()) {
+    return tracesByMarker.get(findMarker(event.edits()));
+  }
+
+  private static @Nullable String findMarker(List<RecordEdit> edits) {
+    for (RecordEdit edit : edits) {
       String value = edit.set().get(KeyedWrite.KEY_FIELD);
       if (value != null) {
-        return traces.get(value.replace("\"", ""));
+        return value;
       }
     }
     return null;

@@ -3,7 +3,9 @@ package io.epochsync.bench.fault;
 import static io.epochsync.bench.fault.ScriptedHistory.DEVICE;
 import static io.epochsync.bench.fault.ScriptedHistory.PATIENT;
 import static io.epochsync.bench.fault.ScriptedHistory.TEAM;
+import static io.epochsync.bench.fault.ScriptedHistory.createAccessEvent;
 import static io.epochsync.bench.fault.ScriptedHistory.createChange;
+import static io.epochsync.bench.fault.ScriptedHistory.createExportEvent;
 import static io.epochsync.bench.fault.ScriptedHistory.createRemoval;
 import static io.epochsync.bench.fault.ScriptedHistory.createResync;
 import static io.epochsync.bench.fault.ScriptedHistory.createState;
@@ -12,8 +14,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.bench.fault.HistoryEntry.Assignment;
+import io.epochsync.bench.fault.HistoryEntry.ClientSync;
 import io.epochsync.bench.fault.HistoryEntry.Completion;
 import io.epochsync.bench.fault.HistoryEntry.DeviceRevocation;
+import io.epochsync.bench.fault.HistoryEntry.ExportCatchUp;
+import io.epochsync.bench.fault.HistoryEntry.ExportStart;
 import io.epochsync.bench.fault.HistoryEntry.FailedCall;
 import io.epochsync.bench.fault.HistoryEntry.HeldDecision;
 import io.epochsync.bench.fault.HistoryEntry.KeyedWrite;
@@ -24,6 +29,7 @@ import io.epochsync.bench.fault.HistoryEntry.Purge;
 import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
 import io.epochsync.bench.fault.HistoryEntry.RefusedPull;
 import io.epochsync.bench.fault.HistoryEntry.Truncation;
+import io.epochsync.bench.fault.HistoryEntry.WriteBase;
 import io.epochsync.bench.fault.HistoryEntry.WritePurge;
 import io.epochsync.protocol.MutationResult.Reason;
 import java.io.IOException;
@@ -44,6 +50,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Injects violations into a valid history, and expects exactly the matching checks to fail. */
 final class PromiseCheckerTest {
@@ -484,6 +491,123 @@ final class PromiseCheckerTest {
   }
 
   @Test
+  void findsAWriteThatReplacesAnUnseenValue() {
+    script.addAppliedPush(SECOND, 2);
+    script.addCall((_, _) -> new WriteBase(SECOND.key(), 1));
+    script.addAppliedPush(THIRD, 3);
+    assertViolations();
+    script.addCall((_, _) -> new WriteBase(THIRD.key(), 1));
+    assertViolations(Promise.ONLY_SEEN_VALUES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,", "1,WRITE_AUTHORITY"})
+  void acceptsAConflictOnlyWithAWriteAboveItsBase(long base, @Nullable Promise expected) {
+    addHeldPush(SECOND, Reason.CONFLICT);
+    script.addCall((_, _) -> new WriteBase(SECOND.key(), base));
+    script.addAppliedPush(THIRD, 2);
+    assertViolations(Stream.ofNullable(expected).toArray(Promise[]::new));
+  }
+
+  @Test
+  void findsAClientThatLacksAnAcknowledgedWrite() {
+    script.addClientSync(1, FIRST);
+    script.addAppliedPush(SECOND, 2);
+    assertViolations();
+    script.addClientSync(1, FIRST);
+    assertViolations(Promise.CURRENT_CLIENTS);
+  }
+
+  @Test
+  void findsAClientThatLacksAPatient() {
+    script.addCall((start, end) -> new ClientSync(start, end, DEVICE, List.of()));
+    assertViolations(Promise.CURRENT_CLIENTS);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "DEVICE_REVOCATION")
+  void findsAClientThatShowsRemovedData(Removal removal) {
+    addRemoval(removal);
+    script.addClientSync(1, FIRST);
+    assertViolations(Promise.CURRENT_CLIENTS);
+  }
+
+  @Test
+  void findsAClientThatShowsAHeldWrite() {
+    addHeldPush(SECOND, Reason.RECORD_DELETED);
+    script.addClientSync(1, FIRST, SECOND);
+    assertViolations(Promise.EXACT_STATES);
+  }
+
+  @Test
+  void acceptsAnExportWithReorderedAndRepeatedEvents() {
+    addExportSnapshot();
+    script.addAppliedPush(SECOND, 2);
+    script.addAppliedPush(THIRD, 3);
+    script.addExportPage(
+        createExportEvent(ExportEvent.CHANGE, 3, 3, THIRD),
+        createExportEvent(ExportEvent.CHANGE, 1, 1, FIRST),
+        createExportEvent(ExportEvent.CHANGE, 2, 2, SECOND));
+    script.addCall(ExportCatchUp::new);
+    assertViolations();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3})
+  void findsAGapInTheExport(long sequence) {
+    addExportSnapshot();
+    script.addAppliedPush(SECOND, 2);
+    script.addAppliedPush(THIRD, 3);
+    script.addExportPage(createExportEvent(ExportEvent.CHANGE, sequence, 3, THIRD));
+    script.addCall(ExportCatchUp::new);
+    assertViolations(Promise.COMPLETE_EXPORT);
+  }
+
+  @Test
+  void findsAnExportThatLacksAHeldWrite() {
+    addExportSnapshot();
+    addHeldPush(SECOND, Reason.RECORD_DELETED);
+    script.addExportPage(createExportEvent("held", 2, 1, SECOND));
+    script.addCall(ExportCatchUp::new);
+    addHeldPush(DEPENDENT, Reason.DEPENDS_ON_HELD);
+    assertViolations();
+    script.addCall(ExportCatchUp::new);
+    assertViolations(Promise.COMPLETE_EXPORT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REASSIGNMENT", "MEMBERSHIP", "PATIENT_PURGE"})
+  void findsAnExportThatLacksAnAccessChange(Removal removal) {
+    addExportSnapshot();
+    addRemoval(removal);
+    script.addCall(ExportCatchUp::new);
+    assertViolations(Promise.COMPLETE_EXPORT);
+  }
+
+  @Test
+  void findsAnIncompleteSnapshotAfterACompleteOne() {
+    addExportSnapshot();
+    script.addCall(ExportStart::new);
+    script.addCall(ExportCatchUp::new);
+    assertViolations(Promise.COMPLETE_EXPORT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PATIENT_PURGE", "RECORD_PURGE"})
+  void findsPurgedDataInTheExport(Removal removal) {
+    addRemoval(removal);
+    script.addExportPage(createExportEvent(ExportEvent.CHANGE, 1, 1, FIRST));
+    assertViolations(Promise.NO_LEAKS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"change,EXACT_CHANGES", "state,EXACT_STATES"})
+  void findsAnExportedEventThatLacksARecord(String type, Promise expected) {
+    script.addExportPage(createExportEvent(type, 1, 1, createWrite("first")));
+    assertViolations(expected);
+  }
+
+  @Test
   void findsAFailedCallAndAnIncompleteHistory() {
     assertThat(
             PromiseChecker.checkHistory(new History(script.getEntries()), DELIVERY_BOUND)
@@ -500,6 +624,8 @@ final class PromiseCheckerTest {
     script.addPush(
         createWrite("delete", new RecordEdit("visit", true, Map.of(), List.of())), Outcome.UNKNOWN);
     script.addStreamPage(1, true);
+    addExportSnapshot();
+    script.addClientSync(1, FIRST);
     Path file = directory.resolve("history.jsonl.gz");
     try (HistoryFile output = new HistoryFile(file)) {
       script.getEntries().forEach(output::appendEntry);
@@ -508,6 +634,15 @@ final class PromiseCheckerTest {
     Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) / 2));
     assertThatThrownBy(() -> History.readFile(file))
         .hasMessageContaining("cannot read the history");
+  }
+
+  private void addExportSnapshot() {
+    script.addCall(ExportStart::new);
+    script.addExportPage(
+        createAccessEvent(ExportEvent.PATIENT_ACCESS, TEAM),
+        createAccessEvent(ExportEvent.USER_ACCESS, TEAM),
+        createExportEvent(ExportEvent.STATE, 1, 1, FIRST));
+    script.addCall(ExportCatchUp::new);
   }
 
   private void addHeldPush(KeyedWrite write, Reason reason) {

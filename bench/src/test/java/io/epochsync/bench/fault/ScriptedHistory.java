@@ -1,6 +1,8 @@
 package io.epochsync.bench.fault;
 
+import io.epochsync.bench.fault.HistoryEntry.ClientSync;
 import io.epochsync.bench.fault.HistoryEntry.Device;
+import io.epochsync.bench.fault.HistoryEntry.ExportPage;
 import io.epochsync.bench.fault.HistoryEntry.HeldDecision;
 import io.epochsync.bench.fault.HistoryEntry.KeyedWrite;
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
@@ -8,6 +10,7 @@ import io.epochsync.bench.fault.HistoryEntry.PatientRead;
 import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
 import io.epochsync.bench.fault.HistoryEntry.Review;
+import io.epochsync.bench.fault.HistoryEntry.ShownPatient;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +65,16 @@ final class ScriptedHistory {
 
   static PageEvent createRemoval(String reason, String patient, String record) {
     return PageEvent.createNotice(PageEvent.Type.REMOVE, reason, patient, record);
+  }
+
+  static ExportEvent createExportEvent(String type, long sequence, long version, KeyedWrite write) {
+    return new ExportEvent(
+        type, PATIENT, "", sequence, version, write.key(), write.edits(), List.of(), List.of());
+  }
+
+  static ExportEvent createAccessEvent(String type, String... teams) {
+    return new ExportEvent(
+        type, PATIENT, DEVICE.user(), 0, 0, "", List.of(), List.of(teams), List.of());
   }
 
   List<HistoryEntry> getEntries() {
@@ -133,6 +146,15 @@ final class ScriptedHistory {
 
   void addReview(KeyedWrite write, List<RecordEdit> edits) {
     addCall((start, end) -> new Review(start, end, write.key(), edits, List.of()));
+  }
+
+  void addExportPage(ExportEvent... events) {
+    addCall((start, end) -> new ExportPage(start, end, List.of(events)));
+  }
+
+  void addClientSync(long version, KeyedWrite... writes) {
+    ShownPatient shown = new ShownPatient(PATIENT, version, createState(version, writes).edits());
+    addCall((start, end) -> new ClientSync(start, end, DEVICE, List.of(shown)));
   }
 
   void addRead(long version, KeyedWrite... writes) {

@@ -55,7 +55,19 @@ public final class HistoryCommand {
               defaultValue = "120",
               paramLabel = "N",
               description = "The additional time within which every call must be answered.")
-          int recoverySeconds)
+          int recoverySeconds,
+      @Option(
+              names = "--sweep-interval-seconds",
+              defaultValue = "30",
+              paramLabel = "N",
+              description = "The mean time between erasure sweeps, which also force checkpoints.")
+          int sweepSeconds,
+      @Option(
+              names = "--client-command",
+              paramLabel = "COMMAND",
+              description =
+                  "A shell command that runs another client library; see docs/guarantees.md.")
+          @Nullable String clientCommand)
       throws IOException, InterruptedException {
     HistoryRecorder.Options options =
         new HistoryRecorder.Options(
@@ -63,7 +75,9 @@ public final class HistoryCommand {
             target.authorityFile,
             tabletCount,
             Duration.ofSeconds(seconds),
-            Duration.ofSeconds(recoverySeconds));
+            Duration.ofSeconds(recoverySeconds),
+            Duration.ofSeconds(sweepSeconds),
+            clientCommand);
     // Fails unless each URL is valid and its node answers.
     new RemoteCluster(target.urls, target.authorityFile).close();
     HistoryRecorder.recordHistory(

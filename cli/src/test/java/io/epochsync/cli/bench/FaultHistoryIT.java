@@ -53,7 +53,13 @@ final class FaultHistoryIT {
     try (LocalCluster cluster = LocalCluster.start(options)) {
       HistoryRecorder.recordHistory(
           new HistoryRecorder.Options(
-              cluster.getClientUrls(), null, 12, Duration.ofMinutes(5), Duration.ofMinutes(2)),
+              cluster.getClientUrls(),
+              null,
+              12,
+              Duration.ofMinutes(5),
+              Duration.ofMinutes(2),
+              Duration.ofSeconds(30),
+              null),
           new SecretTokenIssuer(cluster.getSecret()),
           historyFile,
           () -> injectFaults(cluster));
@@ -90,6 +96,9 @@ final class FaultHistoryIT {
             "result depends_on_held",
             "review of several writes",
             "page without a token",
+            "sync of java-user-0",
+            "exported state",
+            "exported change",
             "event change",
             "event remove purged",
             "event resync access_gained")

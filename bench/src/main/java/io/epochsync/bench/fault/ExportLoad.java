@@ -1,0 +1,119 @@
+package io.epochsync.bench.fault;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.bench.fault.AdminLoad.Answer;
+import io.epochsync.bench.fault.HistoryEntry.ExportCatchUp;
+import io.epochsync.bench.fault.HistoryEntry.ExportExpiry;
+import io.epochsync.bench.fault.HistoryEntry.ExportPage;
+import io.epochsync.bench.fault.HistoryEntry.ExportStart;
+import io.epochsync.bench.load.Tasks;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Reads and records the export by the rules of docs/export.md. It starts from a new snapshot
+ * regularly, so that snapshots meet faults and moves. Owned by one thread, except as noted.
+ */
+final class ExportLoad {
+  private static final long SNAPSHOT_INTERVAL_MICROS = 20_000_000;
+  private static final List<Integer> PAGE_SIZES = List.of(64 << 10, 1 << 20);
+
+  private final ClusterCaller caller;
+  private final AdminLoad admin;
+  private final Map<String, Boolean> hasStateByPatient = new ConcurrentHashMap<>();
+  private List<StreamPosition> streams = List.of();
+  private long snapshotStart;
+  private volatile boolean isExpired;
+  private volatile long currentSince;
+
+  private static final class StreamPosition {
+    String cursor;
+
+    StreamPosition(JsonNode stream) {
+      cursor = stream.path("cursor").asText();
+    }
+  }
+
+  ExportLoad(ClusterCaller caller, AdminLoad admin) {
+    this.caller = caller;
+    this.admin = admin;
+    currentSince = caller.getMicros();
+  }
+
+  /** Returns the time before which the export needs no more events. Any thread may call it. */
+  long getCurrentSince() {
+    return currentSince;
+  }
+
+  /** Reads every stream up to a heartbeat. */
+  void catchUp() {
+    long start = caller.getMicros();
+    if (start - snapshotStart > SNAPSHOT_INTERVAL_MICROS) {
+      startSnapshot();
+    }
+    Tasks.runAll(streams, this::readStream);
+    while (isExpired) {
+      caller.recordEntry(new ExportExpiry(start, caller.getMicros()));
+      startSnapshot();
+      Tasks.runAll(streams, this::readStream);
+    }
+    Map.copyOf(hasStateByPatient)
+        .forEach(
+            (patient, hasState) -> {
+              if (!hasState) {
+                readPage(HttpMethod.GET, "export/patients/" + patient, Map.of(), 404);
+                hasStateByPatient.put(patient, true);
+              }
+            });
+    caller.recordEntry(new ExportCatchUp(start, caller.getMicros()));
+    currentSince = start;
+  }
+
+  private void startSnapshot() {
+    Answer answer = admin.sendCall(admin.createRequest(HttpMethod.POST, "export", Map.of()));
+    streams = answer.body().path("streams").valueStream().map(StreamPosition::new).toList();
+    hasStateByPatient.clear();
+    snapshotStart = answer.end();
+    isExpired = false;
+    caller.recordEntry(new ExportStart(answer.start(), answer.end()));
+  }
+
+  private void readStream(StreamPosition stream) {
+    while (true) {
+      Map<String, ?> body =
+          Map.of("cursor", stream.cursor, "maxBytes", ClusterCaller.drawElement(PAGE_SIZES));
+      Answer answer = readPage(HttpMethod.POST, "export/pages", body, 409);
+      if (answer.isRefusal()) {
+        isExpired = true;
+        return;
+      }
+      stream.cursor = answer.body().path("cursor").asText();
+      if (answer.body().hasNonNull("heartbeat")) {
+        return;
+      }
+    }
+  }
+
+  private Answer readPage(HttpMethod method, String path, Map<String, ?> body, int refusalStatus) {
+    Answer answer = admin.sendCall(admin.createRequest(method, path, body), refusalStatus);
+    List<ExportEvent> events =
+        answer
+            .body()
+            .path("events")
+            .valueStream()
+            .filter(event -> !List.of("purge", "audit").contains(event.path("type").asText()))
+            .map(ExportEvent::parseEvent)
+            .toList();
+    for (ExportEvent event : events) {
+      if (event.hasWholePatient() || event.type().equals(ExportEvent.PATIENT_ACCESS)) {
+        hasStateByPatient.merge(event.patient(), event.hasWholePatient(), Boolean::logicalOr);
+      }
+    }
+    if (!events.isEmpty()) {
+      caller.recordEntry(new ExportPage(answer.start(), answer.end(), events));
+    }
+    return answer;
+  }
+}
