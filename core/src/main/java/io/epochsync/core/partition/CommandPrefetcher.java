@@ -172,7 +172,7 @@ record CommandPrefetcher(
     // Once a load is awaited, the pages must be pinned even if all are in memory.
     boolean hasMissed =
         team != null
-            && (partition.store.hasUnloadedPages() || prefetch.getRequestedBytes() > 0)
+            && (team.hasUnloadedCopies() || prefetch.getRequestedBytes() > 0)
             && partition.store.attempt(
                     prefetch, () -> push.writes().findCopies(team, partition.config.hashes()))
                 == null;

@@ -21,7 +21,6 @@ public final class CachedStore {
   private @Nullable Map<Cache.Item, Long> deferredCharges = new LinkedHashMap<>();
   private @Nullable Prefetch prefetch;
   private long blockingLoadCount;
-  int unloadedPageCount;
   long changedPageBytes;
 
   /** Unwinds an attempt. */
@@ -65,10 +64,6 @@ public final class CachedStore {
   /** Returns the memory of the pages that only a checkpoint with a flush can release. */
   public long getChangedPageBytes() {
     return changedPageBytes;
-  }
-
-  public boolean hasUnloadedPages() {
-    return unloadedPageCount > 0;
   }
 
   /**

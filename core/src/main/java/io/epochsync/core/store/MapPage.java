@@ -44,7 +44,7 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
     super(map.store, map.store.caches.pages());
     this.map = map;
     this.firstKey = firstKey;
-    store.unloadedPageCount++;
+    map.unloadedPageCount++;
   }
 
   boolean isLoaded() {
@@ -106,7 +106,7 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
   void setValues(List<V> loaded) {
     values = loaded;
     loadCount++;
-    store.unloadedPageCount--;
+    map.unloadedPageCount--;
     loaded.forEach(value -> value.page = this);
     measureValues();
   }
@@ -162,7 +162,7 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
         && !isCheckpointing
         && loaded.stream().noneMatch(PagedValue::isPinned)) {
       values = null;
-      store.unloadedPageCount++;
+      map.unloadedPageCount++;
       chargeBytes(0);
       loaded.forEach(map.unloadListener);
     }

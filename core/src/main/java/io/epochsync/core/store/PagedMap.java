@@ -41,6 +41,7 @@ public final class PagedMap<R, V extends PagedValue<R>> {
   private final RecordCodec<R> codec;
   private final Function<R, V> valueFactory;
   private final NavigableMap<String, MapPage<R, V>> pages = new TreeMap<>();
+  int unloadedPageCount;
 
   private record Boundary(String owner, String firstKey) {}
 
@@ -58,6 +59,11 @@ public final class PagedMap<R, V extends PagedValue<R>> {
     this.codec = codec;
     this.valueFactory = valueFactory;
     this.unloadListener = unloadListener;
+  }
+
+  /** Returns false if no lookup can miss. */
+  public boolean hasUnloadedPages() {
+    return unloadedPageCount > 0;
   }
 
   /** Returns a key that sorts like the non-negative {@code number}. */

@@ -193,6 +193,11 @@ public final class Team extends Persistent {
     return roster.findLoadedCopies(patientHashes, contentIds);
   }
 
+  /** Returns whether the lookup of a copy can miss. */
+  public boolean hasUnloadedCopies() {
+    return roster.copies.hasUnloadedPages();
+  }
+
   /** Returns the copies whose patient IDs follow {@code patient}, in ID order. */
   public Stream<PatientCopy> streamCopiesAfter(String patient) {
     return roster.copies.streamValuesAfter(patient);
