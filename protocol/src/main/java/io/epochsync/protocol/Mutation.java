@@ -203,6 +203,17 @@ public record Mutation(
         newPolicies);
   }
 
+  /** Returns the number of keys, fields and records in {@code after} and {@code policies}. */
+  public int countNames() {
+    int nameCount = policies.overwriteFields().size() + policies.wholeRecords().size();
+    if (after != null) {
+      for (Dependency dependency : after) {
+        nameCount += 1 + dependency.fields().size() + dependency.deletions().size();
+      }
+    }
+    return nameCount;
+  }
+
   /** Returns about the encoded size of {@code operations}, {@code after} and {@code policies}. */
   public int estimateBytes() {
     int byteCount = operations.getByteCount() + policies.estimateBytes();

@@ -37,7 +37,7 @@ public final class WriteCost {
   }
 
   public static int countWork(Mutation mutation) {
-    int units = MUTATION_WORK;
+    int units = MUTATION_WORK + FIELD_WORK * mutation.countNames();
     for (OperationScanner scanner = mutation.operations().scan(); scanner.nextOperation(); ) {
       units += OPERATION_WORK;
       while (scanner.nextField()) {

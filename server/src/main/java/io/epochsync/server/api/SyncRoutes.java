@@ -120,8 +120,7 @@ final class SyncRoutes {
 
   private void countResults(Push push, List<MutationResult> results) {
     int[] counts = new int[mutationCounters.size()];
-    counts[MutationResult.Status.REJECTED.ordinal()] = push.entries().size() - results.size();
-    for (MutationResult result : results) {
+    for (MutationResult result : push.addRejections(results)) {
       counts[result.status().ordinal()]++;
     }
     mutationCounters.forEach((status, counter) -> counter.increment(counts[status.ordinal()]));

@@ -30,7 +30,7 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
   public record Entry(String key, @Nullable MutationResult rejection) {}
 
   /** Returns the result of each entry, given one for each element of {@link #mutations}. */
-  List<MutationResult> addRejections(List<MutationResult> results) {
+  public List<MutationResult> addRejections(List<MutationResult> results) {
     if (results.size() != mutations.size()) {
       throw new IllegalArgumentException(
           "results has " + results.size() + " elements, expected " + mutations.size());

@@ -20,11 +20,19 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class PushBuilder {
+  /**
+   * The mutations that follow this many {@link Mutation#countNames names} get {@code retry},
+   * because a parsed name takes up to 25 times its encoded size.
+   */
+  private static final int MAX_NAME_COUNT = 1 << 17;
+
   private final InputCheck check;
   private final Push push = new Push(new ArrayList<>(), new ArrayList<>());
 
   /** The last valid team, which the next mutation probably repeats. */
   private @Nullable String validTeam;
+
+  private int nameCount;
 
   PushBuilder(InputCheck check) {
     this.check = check;
@@ -80,6 +88,18 @@ final class PushBuilder {
       rejectInvalid(mutation.key(), fault);
       return;
     }
+    if (nameCount >= MAX_NAME_COUNT) {
+      rejectMutation(
+          mutation.key(),
+          MutationResult.refused(
+              MutationResult.Reason.UNAVAILABLE,
+              "the earlier mutations of the push have "
+                  + nameCount
+                  + " names in after and their policies, and the limit is "
+                  + MAX_NAME_COUNT));
+      return;
+    }
+    nameCount += mutation.countNames();
     push.entries().add(new Push.Entry(mutation.key(), null));
     push.mutations()
         .add(

@@ -61,6 +61,20 @@ class BinaryPushParserTest {
                     .getBytes(StandardCharsets.UTF_8)));
   }
 
+  @Test
+  void defersTheMutationsThatFollowTooManyNames() {
+    List<Dependency.RecordField> fields =
+        Collections.nCopies(100_000, new Dependency.RecordField("r", "f"));
+    Mutation large = VALID.withAfter(List.of(new Dependency("a", 1, fields, List.of())));
+
+    Push push = parseMutations(List.of(large, large, VALID, large));
+
+    assertThat(push.mutations()).hasSize(2);
+    assertThat(push.entries())
+        .extracting(entry -> entry.rejection() == null ? null : entry.rejection().status())
+        .containsExactly(null, null, MutationResult.Status.RETRY, MutationResult.Status.RETRY);
+  }
+
   static Stream<Arguments> listFaults() {
     return Stream.of(
         Arguments.of(Mutation.of("", "p", VALID.operations()), "key must match"),

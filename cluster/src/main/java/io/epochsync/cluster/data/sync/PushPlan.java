@@ -16,6 +16,9 @@ final class PushPlan {
 
   private static final int MUTATION_OVERHEAD_BYTES = 300;
 
+  /** The objects of one of {@link Mutation#countNames}: at most a record and two strings. */
+  private static final long NAME_OVERHEAD_BYTES = 100;
+
   final List<Mutation> mutations;
 
   /** The index of each patient's first mutation, in ascending order. */
@@ -52,7 +55,8 @@ final class PushPlan {
       workUnits[index] = WriteCost.countWork(mutation);
       byteCounts[index] = mutation.estimateBytes();
       addCost(index, cost);
-      byteCount += MUTATION_OVERHEAD_BYTES + byteCounts[index];
+      byteCount +=
+          MUTATION_OVERHEAD_BYTES + byteCounts[index] + NAME_OVERHEAD_BYTES * mutation.countNames();
     }
     firstIndexes = Arrays.copyOf(heads, patientCount);
     isBulk = cost.isBulk();
