@@ -34,6 +34,7 @@
     <!-- These checks report deliberate idioms of this code base, or only style. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:LongDoubleConversion:OFF -Xep:StringSplitter:OFF -Xep:AddressSelection:OFF -Xep:ThreadPriorityCheck:OFF -Xep:ByteBufferBackingArray:OFF -Xep:InlineMeSuggester:OFF -Xep:ImmutableEnumChecker:OFF -Xep:MixedMutabilityReturnType:OFF -Xep:ReferenceEquality:OFF -Xep:AssignmentExpression:OFF -Xep:JavaDurationGetSecondsToToSeconds:OFF -XepOpt:NullAway:AnnotatedPackages=io.epochsync -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin,picocli.CommandLine.ParentCommand,picocli.CommandLine.ArgGroup</errorprone.options>
     <javac.lint>-Xlint:all,-processing,-serial,-classfile,-try,-this-escape,-restricted,-path</javac.lint>
+    <keycloak.version>26.7.3</keycloak.version>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.options>
   </properties>
 

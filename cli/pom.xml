@@ -115,6 +115,18 @@
               <outputDirectory>${library.directory}</outputDirectory>
             </configuration>
           </execution>
+          <execution>
+            <id>unpack-keycloak</id>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>unpack</goal>
+            </goals>
+            <configuration>
+              <skip>${skipITs}</skip>
+              <artifact>org.keycloak:keycloak-quarkus-dist:${keycloak.version}:tar.gz</artifact>
+              <outputDirectory>${project.build.directory}</outputDirectory>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>
@@ -122,6 +134,9 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <systemPropertyVariables>
+            <keycloak.home>${project.build.directory}/keycloak-${keycloak.version}</keycloak.home>
+          </systemPropertyVariables>
           <environmentVariables>
             <EPOCHSYNC_SKIP_BUILD>1</EPOCHSYNC_SKIP_BUILD>
           </environmentVariables>

@@ -1,7 +1,8 @@
 import { validateConflictRules } from './protocol/conflict-rules.js';
 import type { ConflictRules } from './protocol/conflict-rules.js';
+import type { TokenClaims } from './protocol/identity.js';
 import {
-  checkIdentifier,
+  checkUser,
   DEFAULT_PAGE_BYTES,
   MAX_PAGE_BYTES,
   MIN_PAGE_BYTES,
@@ -37,7 +38,7 @@ const DEFAULTS = {
 };
 
 /** Everything that a client is configured with. */
-export interface ClientConfig extends Readonly<typeof DEFAULTS> {
+export interface ClientConfig extends Readonly<typeof DEFAULTS>, TokenClaims {
   /** Base URLs of one or more nodes. The client learns the others from the server. */
   readonly baseUrls: readonly string[];
   /** Returns the device's JWT. It is called before each request, so it should cache the token. */
@@ -63,6 +64,8 @@ export function createConfig(options: ClientOptions): ClientConfig {
     baseUrls,
     getToken,
     user,
+    userClaim = 'sub',
+    deviceClaim = 'device',
     conflictRules = {},
     store,
     fetch = globalThis.fetch.bind(globalThis),
@@ -81,8 +84,11 @@ export function createConfig(options: ClientOptions): ClientConfig {
   if (typeof getToken !== 'function') {
     throw new TypeError('getToken must be a function that returns a JWT');
   }
+  if (typeof userClaim !== 'string' || typeof deviceClaim !== 'string') {
+    throw new TypeError('userClaim and deviceClaim must be names of claims');
+  }
   if (user !== undefined) {
-    checkIdentifier('user', user);
+    checkUser(user);
   }
   const config = { ...DEFAULTS };
   for (const name of Object.keys(DEFAULTS) as (keyof typeof DEFAULTS)[]) {
@@ -100,6 +106,8 @@ export function createConfig(options: ClientOptions): ClientConfig {
     baseUrls: baseUrls.map((url) => url.replace(/\/$/, '')),
     getToken,
     user,
+    userClaim,
+    deviceClaim,
     conflictRules: validateConflictRules(conflictRules),
     store,
     fetch,

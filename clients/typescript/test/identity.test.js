@@ -51,6 +51,28 @@ function listPushTokens({ handlers }) {
   ];
 }
 
+it('takes the owner from the configured claims', async (context) => {
+  let claims = { sub: 'pairwise', oid: '_Ab3', deviceid: 'tablet' };
+  const client = await openClient(
+    context,
+    {},
+    {
+      getToken: () => createUnsignedToken(claims),
+      user: '_Ab3',
+      userClaim: 'oid',
+      deviceClaim: 'deviceid',
+    },
+  );
+  await client.sync();
+
+  claims = { ...claims, deviceid: 'other' };
+
+  await assert.rejects(client.sync(), {
+    name: 'IdentityError',
+    message: /user _Ab3 on device tablet/,
+  });
+});
+
 it('sends nothing under another identity, even before the first sync, until a wipe', async (context) => {
   const device = createDevice(context);
   const fetch = context.mock.fn((url, request) => DEFAULT_HANDLERS[url.split('/').at(-1)](request));

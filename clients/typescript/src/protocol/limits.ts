@@ -11,6 +11,14 @@ export const MAX_FRAME_BYTES = 80 << 20;
 export const MAX_CHANGES_PER_BLOCK = 1 << 16;
 
 const IDENTIFIER_PATTERN = /^[A-Za-z0-9][A-Za-z0-9._:@|-]{0,127}$/;
+const USER_PATTERN = /^[A-Za-z0-9_-][A-Za-z0-9._:@|+'#=-]{0,127}$/;
+
+/** Throws a `TypeError` unless `value` is a valid ID of a user. */
+export function checkUser(value: unknown): void {
+  if (typeof value !== 'string' || !USER_PATTERN.test(value)) {
+    throw new TypeError(`user must be a string that matches ${USER_PATTERN.source}`);
+  }
+}
 
 /** Throws a `TypeError` that names `parameter` unless `value` is a valid ID or key. */
 export function checkIdentifier(parameter: string, value: unknown): void {

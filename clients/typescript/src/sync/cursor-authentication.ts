@@ -43,7 +43,7 @@ export async function proveOwner(attempt: Attempt, team: string): Promise<void> 
     return;
   }
   const token = await transport.getUncheckedToken();
-  const identity = parseIdentity(token);
+  const identity = parseIdentity(token, transport.getTokenClaims());
   if (!identity?.device) {
     throw new IdentityError(undefined, identity);
   }

@@ -32,7 +32,7 @@ export class TokenSource {
    */
   async getToken(signal: AbortSignal, hasTimedOut = false): Promise<string> {
     const token = await this.getUncheckedToken(signal, hasTimedOut);
-    const identity = parseIdentity(token);
+    const identity = parseIdentity(token, this.config);
     const isTokenNew = await this.database.read((state) => {
       if (state.isOwnerUnproven()) {
         throw new OwnerUnknownError();

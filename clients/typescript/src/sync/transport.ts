@@ -4,7 +4,7 @@ import type { Answer } from '../local/write-tracker.js';
 import { awaitWithTimeout, runAsPromise } from '../promises.js';
 import { ByteWriter } from '../protocol/bytes.js';
 import type { Page } from '../protocol/events.js';
-import type { Identity } from '../protocol/identity.js';
+import type { Identity, TokenClaims } from '../protocol/identity.js';
 import { isPlainObject, parseObject } from '../protocol/json-text.js';
 import type { AwaitingWrite, MutationResult, WriteStatus } from '../protocol/mutation.js';
 import { PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
@@ -174,6 +174,10 @@ export class Transport {
   /** Returns the application's token, whoever it belongs to. */
   getUncheckedToken(): Promise<string> {
     return this.context.tokens.getUncheckedToken(this.signal);
+  }
+
+  getTokenClaims(): TokenClaims {
+    return this.context.config;
   }
 
   /** After one failure, a blocked callback does not delay each team's removals in turn. */

@@ -5,7 +5,6 @@ import io.epochsync.server.auth.Permission;
 import io.epochsync.server.auth.SharedSecret;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -71,8 +70,7 @@ final class TokenCommand implements Runnable {
 
   private void warnOfUnknownScopes() {
     for (String name : scope.strip().split(" +", -1)) {
-      if (Stream.of(Permission.values())
-          .noneMatch(permission -> permission.isGrantedByScope(name))) {
+      if (!Permission.isKnownScope(name)) {
         spec.commandLine()
             .getErr()
             .printf("epochsync: warning: scope '%s' permits nothing%n", name)
@@ -82,9 +80,10 @@ final class TokenCommand implements Runnable {
   }
 
   private String requireIdentifier(String option, String value) {
-    if (!Identifiers.isValid(value)) {
+    if (!Identifiers.isValidIdentity(value)) {
       throw new ParameterException(
-          spec.commandLine(), option + " is '" + value + "', expected " + Identifiers.PATTERN);
+          spec.commandLine(),
+          option + " is '" + value + "', expected " + Identifiers.IDENTITY_PATTERN);
     }
     return value;
   }

@@ -14,6 +14,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +30,19 @@ class MainTest {
         .hasLineCount(1);
     SharedSecret.readOrCreate(secretFile);
     try (Authenticator authenticator =
-        new Authenticator(new NodeConfig.Auth(secretFile, null, null, "epochsync", 1, 1))) {
+        new Authenticator(
+            new NodeConfig.Auth(
+                secretFile,
+                null,
+                null,
+                List.of("epochsync"),
+                List.of(),
+                "sub",
+                "device",
+                "scope",
+                Map.of(),
+                1,
+                1))) {
       Principal tablet =
           authenticator.authenticate(
               "Bearer "

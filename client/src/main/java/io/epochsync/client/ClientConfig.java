@@ -1,6 +1,9 @@
 package io.epochsync.client;
 
 import io.epochsync.client.routing.Backoff;
+import io.epochsync.client.store.Identity;
+import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.protocol.Identifiers;
 import io.epochsync.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxPageBytes the target size of a page, which is one transaction
  * @param user the user who must own the store, or null to take the user from the first token
  * @param conflictRules the application's conflict policies
+ * @param userClaim the server's {@code auth.userClaim}
+ * @param deviceClaim the server's {@code auth.deviceClaim}
  */
 public record ClientConfig(
     List<String> baseUrls,
@@ -31,14 +36,17 @@ public record ClientConfig(
     int maxPageBytes,
     Backoff.Policy backoff,
     @Nullable String user,
-    ConflictRules conflictRules) {
+    ConflictRules conflictRules,
+    String userClaim,
+    String deviceClaim) {
   public ClientConfig {
     if (baseUrls.isEmpty()) {
       throw new IllegalArgumentException("baseUrls must contain at least one URL");
     }
     baseUrls = Collections.unmodifiableList(new ArrayList<>(baseUrls));
-    if (user != null) {
-      Edit.requireIdentifier("user", user);
+    if (user != null && !Identifiers.isValidIdentity(user)) {
+      throw new IllegalArgumentException(
+          "user \"" + user + "\" does not match " + Identifiers.IDENTITY_PATTERN);
     }
     requirePositive("maxOfflineDuration", maxOfflineDuration);
     requirePositive("requestTimeout", requestTimeout);
@@ -65,7 +73,9 @@ public record ClientConfig(
         Limits.DEFAULT_PAGE_BYTES,
         Backoff.Policy.DEFAULT,
         null,
-        ConflictRules.NONE);
+        ConflictRules.NONE,
+        "sub",
+        "device");
   }
 
   public ClientConfig withMaxOfflineDuration(Duration value) {
@@ -78,7 +88,24 @@ public record ClientConfig(
         maxPageBytes,
         backoff,
         user,
-        conflictRules);
+        conflictRules,
+        userClaim,
+        deviceClaim);
+  }
+
+  public ClientConfig withTokenClaims(String newUserClaim, String newDeviceClaim) {
+    return new ClientConfig(
+        baseUrls,
+        tokenSupplier,
+        maxOfflineDuration,
+        requestTimeout,
+        teamRefreshInterval,
+        maxPageBytes,
+        backoff,
+        user,
+        conflictRules,
+        newUserClaim,
+        newDeviceClaim);
   }
 
   public ClientConfig withRequestTimeout(Duration value) {
@@ -91,7 +118,9 @@ public record ClientConfig(
         maxPageBytes,
         backoff,
         user,
-        conflictRules);
+        conflictRules,
+        userClaim,
+        deviceClaim);
   }
 
   public ClientConfig withTeamRefreshInterval(Duration value) {
@@ -104,7 +133,9 @@ public record ClientConfig(
         maxPageBytes,
         backoff,
         user,
-        conflictRules);
+        conflictRules,
+        userClaim,
+        deviceClaim);
   }
 
   public ClientConfig withMaxPageBytes(int value) {
@@ -117,7 +148,9 @@ public record ClientConfig(
         value,
         backoff,
         user,
-        conflictRules);
+        conflictRules,
+        userClaim,
+        deviceClaim);
   }
 
   public ClientConfig withBackoff(Backoff.Policy value) {
@@ -130,7 +163,9 @@ public record ClientConfig(
         maxPageBytes,
         value,
         user,
-        conflictRules);
+        conflictRules,
+        userClaim,
+        deviceClaim);
   }
 
   public ClientConfig withUser(String value) {
@@ -143,7 +178,9 @@ public record ClientConfig(
         maxPageBytes,
         backoff,
         value,
-        conflictRules);
+        conflictRules,
+        userClaim,
+        deviceClaim);
   }
 
   public ClientConfig withConflictRules(ConflictRules value) {
@@ -156,12 +193,18 @@ public record ClientConfig(
         maxPageBytes,
         backoff,
         user,
-        value);
+        value,
+        userClaim,
+        deviceClaim);
   }
 
   static void requirePositive(String name, Duration value) {
     if (value.toMillis() < 1) {
       throw new IllegalArgumentException(name + " is " + value + ", expected at least 1 ms");
     }
+  }
+
+  @Nullable Identity decodeIdentity(String token) {
+    return ResponseDecoder.decodeIdentity(token, userClaim, deviceClaim);
   }
 }

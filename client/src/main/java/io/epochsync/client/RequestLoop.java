@@ -132,7 +132,7 @@ abstract class RequestLoop {
   /** Returns the identity in the token of the open request, or null. */
   final @Nullable Identity getRequestIdentity() {
     String token = exchange == null ? null : exchange.token;
-    return token == null ? null : ResponseDecoder.decodeIdentity(token);
+    return token == null ? null : context.config.decodeIdentity(token);
   }
 
   final boolean isIdle() {

@@ -2,7 +2,6 @@ package io.epochsync.client;
 
 import io.epochsync.client.store.Identity;
 import io.epochsync.client.wire.Problem;
-import io.epochsync.client.wire.ResponseDecoder;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -90,7 +89,7 @@ final class TokenSource {
   private void callSupplier(CompletableFuture<String> result) {
     try {
       String token = context.config.tokenSupplier().get();
-      Identity identity = ResponseDecoder.decodeIdentity(token);
+      Identity identity = context.config.decodeIdentity(token);
       synchronized (context) {
         if (context.isClosed || context.tokenSource != this) {
           throw new SyncException("the client was closed or its store was wiped", null);

@@ -1,8 +1,15 @@
 package io.epochsync.protocol;
 
+import java.util.regex.Pattern;
+
 /** The syntax of team, user, device, patient and record IDs and of idempotency keys. */
 public final class Identifiers {
   public static final String PATTERN = "[A-Za-z0-9][A-Za-z0-9._:@|-]{0,127}";
+
+  /** Users and devices are named by an identity provider, in base64url or as email addresses. */
+  public static final String IDENTITY_PATTERN = "[A-Za-z0-9_-][A-Za-z0-9._:@|+'#=-]{0,127}";
+
+  private static final Pattern IDENTITY = Pattern.compile(IDENTITY_PATTERN);
 
   /**
    * For each ASCII character, the lowest index at which it is valid. Range checks would be
@@ -40,6 +47,11 @@ public final class Identifiers {
       }
     }
     return length > 0 && length <= Limits.MAX_IDENTIFIER_LENGTH;
+  }
+
+  /** Returns whether {@code text} matches {@link #IDENTITY_PATTERN}. */
+  public static boolean isValidIdentity(String text) {
+    return isValid(text) || IDENTITY.matcher(text).matches();
   }
 
   private static boolean isValidAt(int character, int index) {

@@ -3,6 +3,7 @@ package io.epochsync.server;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.NodeStatistics;
 import io.epochsync.cluster.QueueStatistics;
+import io.epochsync.cluster.Readiness;
 import io.epochsync.cluster.SchedulingDecision;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -14,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,7 @@ final class ClusterMetrics implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("metrics").daemon().factory());
   private final ClusterNode node;
+  private final Supplier<Readiness> readiness;
   private final MeterRegistry registry;
   private final Map<String, QueueStatistics> queuesByName = new ConcurrentHashMap<>();
   private volatile NodeStatistics statistics = NodeStatistics.EMPTY;
@@ -38,11 +41,11 @@ final class ClusterMetrics implements AutoCloseable {
   /** Returns how long the latest sample waited for the state thread, or has waited so far. */
   private volatile LongSupplier delayNanos = () -> 0;
 
-  ClusterMetrics(MeterRegistry registry, ClusterNode node) {
+  ClusterMetrics(MeterRegistry registry, ClusterNode node, Supplier<Readiness> readiness) {
+    this.readiness = readiness;
     this.node = node;
     this.registry = registry;
-    Gauge.builder("epochsync.ready", () -> node.getReadiness().isReady() ? 1 : 0)
-        .register(registry);
+    Gauge.builder("epochsync.ready", () -> readiness.get().isReady() ? 1 : 0).register(registry);
     Gauge.builder("epochsync.replicas", () -> statistics.voterCount()).register(registry);
     Gauge.builder("epochsync.waiting.replicas", () -> statistics.waitingVoterCount())
         .register(registry);
@@ -81,7 +84,7 @@ final class ClusterMetrics implements AutoCloseable {
 
   /** Logs and exports the time from the start of the process until the node is first ready. */
   private void recordStartupTime(MeterRegistry registry) {
-    if (node.getReadiness().isReady()) {
+    if (readiness.get().isReady()) {
       double seconds = ManagementFactory.getRuntimeMXBean().getUptime() / 1e3;
       Gauge.builder("epochsync.startup.seconds", () -> seconds).register(registry);
       LOGGER.info("the node was ready {} s after its process started", seconds);

@@ -5,6 +5,7 @@ import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.cluster.Readiness;
 import io.epochsync.cluster.control.StartupCheck;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.DataPlanes;
@@ -130,7 +131,8 @@ public final class Node implements AutoCloseable {
     if (config.cluster().restoreName() != null) {
       clusterNode.declareRestore(config.cluster().restoreName());
     }
-    addResource(new ClusterMetrics(registry, clusterNode));
+    addResource(
+        new ClusterMetrics(registry, clusterNode, () -> getReadiness(clusterNode, authenticator)));
     startHttpServer(clusterNode, authenticator, tls, memory, runtime.getMainLoop());
     addResource(() -> clusterNode.stop().get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     LOGGER.info(
@@ -231,7 +233,7 @@ public final class Node implements AutoCloseable {
             clusterNode::getHeldWriteService,
             clusterNode::getExportService,
             clusterNode::getClusterService,
-            clusterNode::getReadiness,
+            () -> getReadiness(clusterNode, authenticator),
             clusterNode::getClientUrls);
     HttpServer.Dependencies dependencies =
         new HttpServer.Dependencies(
@@ -247,6 +249,11 @@ public final class Node implements AutoCloseable {
             new HttpServer(
                 config, ApiRoutes.createRoutes(services, registry, workers), dependencies))
         .listen(config.client().listen());
+  }
+
+  private static Readiness getReadiness(ClusterNode clusterNode, Authenticator authenticator) {
+    String reason = authenticator.findMissingKeyReason();
+    return reason == null ? clusterNode.getReadiness() : Readiness.createWaiting(reason);
   }
 
   private <T extends AutoCloseable> T addResource(T resource) {

@@ -548,6 +548,7 @@ paths:
         - {token: ["admin:read"]}
         - {token: ["admin:write"]}
         - {token: ["admin:purge"]}
+        - {token: ["admin:legal-hold"]}
         - {token: ["admin:export"]}
         - {token: ["admin:cluster"]}
         - {token: ["review:TEAM"]}
@@ -576,7 +577,7 @@ paths:
     post:
       operationId: runBatch
       summary: Run team, member, device, assignment and purge calls, each authorized by itself
-      security: [{token: ["admin:access"]}, {token: ["admin:purge"]}, {token: ["admin:write"]}, {token: ["review:TEAM"]}]
+      security: [{token: ["admin:access"]}, {token: ["admin:purge"]}, {token: ["admin:write"]}, {token: ["review:TEAM"]}, {token: ["admin:legal-hold"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       requestBody:
         required: true
@@ -991,8 +992,8 @@ components:
 
   parameters:
     team: {name: team, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
-    user: {name: user, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
-    device: {name: device, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    user: {name: user, in: path, required: true, schema: {$ref: "#/components/schemas/IdentityId"}}
+    device: {name: device, in: path, required: true, schema: {$ref: "#/components/schemas/IdentityId"}}
     patient: {name: patient, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     purge: {name: purge, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
@@ -1004,7 +1005,7 @@ components:
     heldStatus: {name: status, in: query, schema: {enum: [held, discarded], default: held}}
     heldSearch: {name: search, in: query, description: A part of the patient ID in any letter case., schema: {type: string}}
     heldReason: {name: reason, in: query, schema: {type: string}}
-    userFilter: {name: user, in: query, schema: {$ref: "#/components/schemas/Id"}}
+    userFilter: {name: user, in: query, schema: {$ref: "#/components/schemas/IdentityId"}}
     since: {name: since, in: query, schema: {$ref: "#/components/schemas/Time"}}
     after: {name: after, in: query, description: The `next` of the previous response., schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
@@ -1021,6 +1022,7 @@ components:
 
   schemas:
     Id: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:@|-]{0,127}$"}
+    IdentityId: {type: string, pattern: "^[A-Za-z0-9_-][A-Za-z0-9._:@|+'#=-]{0,127}$"}
     Time: {type: string, format: date-time}
     Fields: {type: object, description: Names of 1 to 128 bytes with any values nested up to 64 deep.}
     Problem:
@@ -1120,7 +1122,7 @@ components:
         record: {$ref: "#/components/schemas/Id"}
         field: {type: string, description: Absent if the conflict concerns the whole record.}
         version: {type: integer, format: int64, description: That of the last change. Only a review has it.}
-        user: {$ref: "#/components/schemas/Id"}
+        user: {$ref: "#/components/schemas/IdentityId"}
         changedAt: {$ref: "#/components/schemas/Time"}
     WriteQueries:
       type: object
@@ -1146,8 +1148,8 @@ components:
         follow: {type: boolean}
         store: {$ref: "#/components/schemas/Id"}
         isErasurePending: {type: boolean}
-        user: {$ref: "#/components/schemas/Id"}
-        device: {$ref: "#/components/schemas/Id"}
+        user: {$ref: "#/components/schemas/IdentityId"}
+        device: {$ref: "#/components/schemas/IdentityId"}
       examples:
         - {cursor: null, maxBytes: 1048576, waitSeconds: 0}
     Page:
@@ -1237,9 +1239,9 @@ components:
       type: object
       required: [user, membershipEpoch, revokedDevices]
       properties:
-        user: {$ref: "#/components/schemas/Id"}
+        user: {$ref: "#/components/schemas/IdentityId"}
         membershipEpoch: {type: integer, format: int64}
-        revokedDevices: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        revokedDevices: {type: array, items: {$ref: "#/components/schemas/IdentityId"}}
     PatientList:
       type: object
       required: [patients, next]
@@ -1292,18 +1294,18 @@ components:
       type: object
       required: [user, teams, formerTeams, isSuspended, suspendedTeams, revokedDevices, devices]
       properties:
-        user: {$ref: "#/components/schemas/Id"}
+        user: {$ref: "#/components/schemas/IdentityId"}
         teams: {type: array, items: {$ref: "#/components/schemas/Id"}}
         formerTeams: {type: array, items: {$ref: "#/components/schemas/Id"}}
         isSuspended: {type: boolean}
         suspendedTeams: {type: array, items: {$ref: "#/components/schemas/Id"}}
-        revokedDevices: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        revokedDevices: {type: array, items: {$ref: "#/components/schemas/IdentityId"}}
         devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
     DeviceReport:
       type: object
       required: [device, isRevoked, devices]
       properties:
-        device: {$ref: "#/components/schemas/Id"}
+        device: {$ref: "#/components/schemas/IdentityId"}
         isRevoked: {type: boolean, description: Whether it is revoked for all users.}
         devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
     DirectoryList:
@@ -1335,7 +1337,7 @@ components:
           type: [object, "null"]
           required: [actor, placedAt, reference]
           properties:
-            actor: {$ref: "#/components/schemas/Id"}
+            actor: {$ref: "#/components/schemas/IdentityId"}
             placedAt: {$ref: "#/components/schemas/Time"}
             reference: {type: [string, "null"]}
     DeviceRevocation:
@@ -1377,8 +1379,8 @@ components:
       required: [team, user, device, store, client, lastSyncAt]
       properties:
         team: {$ref: "#/components/schemas/Id"}
-        user: {$ref: "#/components/schemas/Id"}
-        device: {$ref: "#/components/schemas/Id"}
+        user: {$ref: "#/components/schemas/IdentityId"}
+        device: {$ref: "#/components/schemas/IdentityId"}
         store: {type: [string, "null"]}
         client: {type: [string, "null"], description: The Epochsync-Client header of the last pull.}
         lastSyncAt: {$ref: "#/components/schemas/Time"}
@@ -1421,7 +1423,7 @@ components:
       properties:
         patient: {$ref: "#/components/schemas/Id"}
         key: {$ref: "#/components/schemas/Id"}
-        user: {$ref: "#/components/schemas/Id"}
+        user: {$ref: "#/components/schemas/IdentityId"}
         device: {type: string}
         reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict, record_purged,
           depends_on_held, base_lost, unconfirmed_replay, discarded]}
@@ -1430,7 +1432,7 @@ components:
         admissionTeam: {$ref: "#/components/schemas/Id"}
         conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}, description: Only in the list of its author's tablet.}
         history: {type: string, description: Identifies the versions of the review across restores.}
-        discardedBy: {$ref: "#/components/schemas/Id"}
+        discardedBy: {$ref: "#/components/schemas/IdentityId"}
         discardedAt: {$ref: "#/components/schemas/Time"}
         baseVersion: {type: integer, format: int64}
         version: {type: integer, format: int64}
@@ -1442,7 +1444,7 @@ components:
       required: [key, user, device, reason, heldAt, baseVersion, operations, dependsOn, missingDependencies, action, conflicts]
       properties:
         key: {$ref: "#/components/schemas/Id"}
-        user: {$ref: "#/components/schemas/Id"}
+        user: {$ref: "#/components/schemas/IdentityId"}
         device: {type: string}
         reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict, record_purged,
           depends_on_held, base_lost, unconfirmed_replay]}
@@ -1574,7 +1576,7 @@ components:
         key: {$ref: "#/components/schemas/Id"}
         missingRecords: {type: array, items: {$ref: "#/components/schemas/Id"}}
         status: {enum: [fenced, erased]}
-        actor: {$ref: "#/components/schemas/Id"}
+        actor: {$ref: "#/components/schemas/IdentityId"}
         reference: {type: [string, "null"]}
         fencedAt: {$ref: "#/components/schemas/Time"}
         erasedAt: {anyOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
@@ -1599,7 +1601,7 @@ components:
       required: [at, actor, action, patient, user, teams, records, device, key, purge]
       properties:
         at: {$ref: "#/components/schemas/Time"}
-        actor: {$ref: "#/components/schemas/Id"}
+        actor: {$ref: "#/components/schemas/IdentityId"}
         action: {enum: [patient_created, patient_assigned, patient_purged, records_purged, membership_granted,
           membership_revoked, device_revoked, late_notes_enabled, late_notes_disabled, late_note_accepted,
           held_write_released, held_write_discarded, admission_requested,
@@ -1616,8 +1618,8 @@ components:
       required: [team, user, cursor]
       properties:
         team: {$ref: "#/components/schemas/Id"}
-        user: {$ref: "#/components/schemas/Id"}
-        device: {$ref: "#/components/schemas/Id"}
+        user: {$ref: "#/components/schemas/IdentityId"}
+        device: {$ref: "#/components/schemas/IdentityId"}
         cursor: {type: string}
       examples:
         - {team: north, user: nurse, cursor: opaque}

@@ -91,9 +91,9 @@ abstract class AdminSubcommand {
   static String buildPath(String template, String... identifiers) {
     String path = template;
     for (String identifier : identifiers) {
-      if (!Identifiers.isValid(identifier)) {
+      if (!Identifiers.isValidIdentity(identifier)) {
         throw new IllegalArgumentException(
-            "ID '" + identifier + "' does not match " + Identifiers.PATTERN);
+            "ID '" + identifier + "' does not match " + Identifiers.IDENTITY_PATTERN);
       }
       path = path.replaceFirst("\\{}", URLEncoder.encode(identifier, StandardCharsets.UTF_8));
     }

@@ -42,10 +42,11 @@ public final class ResponseDecoder {
   }
 
   /**
-   * Returns the claims {@code sub} and {@code device} of {@code token}, or null if it is not a JWT
-   * with a subject. Only the server verifies the signature.
+   * Returns the user and the device of {@code token}, or null if it is not a JWT with {@code
+   * userClaim}. Only the server verifies the signature.
    */
-  public static @Nullable Identity decodeIdentity(String token) {
+  public static @Nullable Identity decodeIdentity(
+      String token, String userClaim, String deviceClaim) {
     String[] parts = token.split("\\.", -1);
     if (parts.length != 3) {
       return null;
@@ -56,10 +57,12 @@ public final class ResponseDecoder {
       parser.nextToken();
       requireToken(parser, JsonToken.START_OBJECT);
       for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
-        switch (name) {
-          case "sub" -> user = readString(parser);
-          case "device" -> device = readString(parser);
-          default -> parser.skipChildren();
+        if (name.equals(userClaim)) {
+          user = readString(parser);
+        } else if (name.equals(deviceClaim)) {
+          device = readString(parser);
+        } else {
+          parser.skipChildren();
         }
       }
     } catch (IOException | MalformedDataException | IllegalArgumentException e) {

@@ -60,6 +60,7 @@ final class Batch {
         request -> runBatch(request, router, service, workers),
         Permission.ACCESS,
         Permission.PURGE,
+        Permission.LEGAL_HOLD,
         Permission.WRITE,
         Permission.REVIEW);
   }

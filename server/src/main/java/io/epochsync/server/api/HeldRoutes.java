@@ -108,7 +108,7 @@ final class HeldRoutes {
             request.findQuery("search"),
             status.equals("discarded"),
             parseReason(request.findQuery("reason")),
-            request.findQueryIdentifier("user"));
+            request.findQueryIdentity("user"));
     return service
         .get()
         .listHeldWrites(

@@ -66,7 +66,7 @@ final class ReportRoutes {
         .get()
         .listMembers(
             request.getPathParameter("team"),
-            request.findQueryIdentifier("after"),
+            request.findQueryIdentity("after"),
             request.getLimit())
         .thenApply(
             listing -> Response.createListing("members", listing, ReportRoutes::describeMember));
@@ -144,8 +144,7 @@ final class ReportRoutes {
     Parameters body = request.parseBody("team", "user", "device", "cursor");
     Author reader =
         new Author(
-            body.getIdentifier("user"),
-            body.hasMember("device") ? body.getIdentifier("device") : "");
+            body.getIdentity("user"), body.hasMember("device") ? body.getIdentity("device") : "");
     return services
         .reports()
         .get()
@@ -157,7 +156,7 @@ final class ReportRoutes {
 
   private static @Nullable Target findTarget(Request request) {
     String patient = request.findQueryIdentifier("patient");
-    String user = request.findQueryIdentifier("user");
+    String user = request.findQueryIdentity("user");
     if (patient == null) {
       return user == null ? null : Target.ofUser(user);
     }

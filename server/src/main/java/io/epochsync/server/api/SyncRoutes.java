@@ -159,7 +159,7 @@ final class SyncRoutes {
             "a pull needs the header Authorization: Bearer, or else cursor, user and device");
       }
       return new Caller(
-          body.getIdentifier("user"), body.getIdentifier("device"), false, Caller.NO_TOKEN);
+          body.getIdentity("user"), body.getIdentity("device"), false, Caller.NO_TOKEN);
     }
     if (body.hasMember("user") || body.hasMember("device")) {
       throw new ApiException(

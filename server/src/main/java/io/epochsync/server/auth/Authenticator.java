@@ -36,11 +36,13 @@ public final class Authenticator implements AutoCloseable {
   private static final int TYPICAL_TOKEN_LENGTH = 512;
 
   private final NodeConfig.Auth config;
+  private final RoleMapping roles;
   private final VerificationKeys keys;
   private final Cache<String, Principal> principals;
 
   public Authenticator(NodeConfig.Auth config) {
     this.config = config;
+    roles = new RoleMapping(config);
     keys =
         config.jwksUrl() != null
             ? new JwksKeys(config.jwksUrl(), Duration.ofSeconds(config.jwksRefreshSeconds()))
@@ -69,6 +71,11 @@ public final class Authenticator implements AutoCloseable {
       principals.put(header, principal);
     }
     return principal;
+  }
+
+  /** Returns why no token can be verified, or null. */
+  public @Nullable String findMissingKeyReason() {
+    return keys.findMissingKeyReason();
   }
 
   @Override
@@ -112,9 +119,7 @@ public final class Authenticator implements AutoCloseable {
   }
 
   private Principal readClaims(JWTClaimsSet claims, long keySetVersion) throws ParseException {
-    if (!claims.getAudience().contains(config.audience())) {
-      throw createRefusal("the token's aud must be " + config.audience());
-    }
+
     if (config.issuer() != null && !config.issuer().equals(claims.getIssuer())) {
       throw createRefusal("the token's iss must be " + config.issuer());
     }
@@ -125,23 +130,18 @@ public final class Authenticator implements AutoCloseable {
         && claims.getNotBeforeTime().toInstant().isAfter(Instant.now().plus(MAX_CLOCK_SKEW))) {
       throw createRefusal("the token's nbf is in the future");
     }
-    String user = requireIdentifier("sub", claims.getSubject());
-    String device =
-        claims.getClaim("device") == null
-            ? ""
-            : requireIdentifier("device", claims.getStringClaim("device"));
+    String user = readIdentity(claims, config.userClaim());
+    String device = readDevice(claims);
     Set<Permission> permissions =
         device.isEmpty() ? EnumSet.noneOf(Permission.class) : EnumSet.of(Permission.DEVICE);
     Set<String> reviewTeams = new TreeSet<>();
     // An identity provider can copy an administrator's scopes into the token of their tablet.
-    for (String scope : device.isEmpty() ? readScopes(claims) : List.<String>of()) {
+    for (String scope : device.isEmpty() ? roles.readScopes(claims) : List.<String>of()) {
       EnumSet.allOf(Permission.class).stream()
           .filter(permission -> permission.isGrantedByScope(scope))
           .forEach(permissions::add);
       if (Permission.REVIEW.isGrantedByScope(scope)) {
-        reviewTeams.add(
-            requireIdentifier(
-                "team in a review scope", scope.substring(Permission.REVIEW_PREFIX.length())));
+        reviewTeams.add(parseReviewTeam(scope));
       }
     }
     Caller caller =
@@ -154,18 +154,37 @@ public final class Authenticator implements AutoCloseable {
         caller, Collections.unmodifiableSet(permissions), List.copyOf(reviewTeams), keySetVersion);
   }
 
-  private static List<String> readScopes(JWTClaimsSet claims) throws ParseException {
-    return switch (claims.getClaim("scope")) {
-      case null -> List.of();
-      case String scopes -> List.of(scopes.split(" ", -1));
-      default -> claims.getStringListClaim("scope");
-    };
+  /** Returns the device, or the empty string for an administrator's token. */
+  private String readDevice(JWTClaimsSet claims) throws ParseException {
+    // A provider can add the device claim on an administrator's managed computer too.
+    if (claims.getClaim(config.deviceClaim()) != null
+        && !Collections.disjoint(claims.getAudience(), config.audience())) {
+      return readIdentity(claims, config.deviceClaim());
+    }
+    if (Collections.disjoint(claims.getAudience(), config.adminAudience())) {
+      throw createRefusal(
+          "the token's aud must be one of "
+              + config.adminAudience()
+              + ", or with the claim "
+              + config.deviceClaim()
+              + " one of "
+              + config.audience());
+    }
+    return "";
   }
 
-  private static String requireIdentifier(String claim, @Nullable String value) {
-    if (value == null || !Identifiers.isValid(value)) {
-      throw createRefusal("the token's " + claim + " must match " + Identifiers.PATTERN);
+  private static String readIdentity(JWTClaimsSet claims, String name) throws ParseException {
+    String value = claims.getStringClaim(name);
+    if (value == null || !Identifiers.isValidIdentity(value)) {
+      throw createRefusal("the token's " + name + " must match " + Identifiers.IDENTITY_PATTERN);
     }
     return value;
+  }
+
+  private static String parseReviewTeam(String scope) {
+    if (!Permission.isKnownScope(scope)) {
+      throw createRefusal("the token's team in a review scope must match " + Identifiers.PATTERN);
+    }
+    return scope.substring(Permission.REVIEW_PREFIX.length());
   }
 }

@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The keys at a JWKS URL. A thread of its own fetches them periodically, and when a token names an
- * unknown key. After a failed fetch, the previous keys stay in use.
+ * The keys at a JWKS URL. A thread of its own fetches them periodically, while there are none, and
+ * when a token names an unknown key. After a failed fetch, the previous keys stay in use.
  */
 final class JwksKeys implements VerificationKeys {
   private static final Logger LOGGER = LoggerFactory.getLogger(JwksKeys.class);
@@ -41,6 +41,8 @@ final class JwksKeys implements VerificationKeys {
   private volatile KeySet keySet = new KeySet(List.of(), 0);
   private volatile long nextRequestedFetchNanos = System.nanoTime();
 
+  private volatile String lastFailure = "";
+
   private record KeySet(List<SignatureKey> keys, long version) {}
 
   JwksKeys(URI url, Duration refreshInterval) {
@@ -52,6 +54,14 @@ final class JwksKeys implements VerificationKeys {
             refreshInterval.toMillis(),
             refreshInterval.toMillis(),
             TimeUnit.MILLISECONDS);
+    var _ = executor.scheduleWithFixedDelay(this::fetchMissingKeys, 1, 1, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public @Nullable String findMissingKeyReason() {
+    return keySet.keys().isEmpty()
+        ? "the node has no signing key from auth.jwksUrl: " + lastFailure
+        : null;
   }
 
   @Override
@@ -107,6 +117,12 @@ final class JwksKeys implements VerificationKeys {
     return true;
   }
 
+  private void fetchMissingKeys() {
+    if (keySet.keys().isEmpty()) {
+      requestFetch();
+    }
+  }
+
   private void fetchKeys() {
     try {
       List<JWK> sources =
@@ -124,6 +140,7 @@ final class JwksKeys implements VerificationKeys {
           previous.keys().stream().anyMatch(key -> !sources.contains(key.source()));
       keySet = new KeySet(List.copyOf(keys), previous.version() + (isKeyWithdrawn ? 1 : 0));
       if (keys.isEmpty()) {
+        lastFailure = "the JWKS has no RS256, ES256 or EdDSA key";
         LOGGER.error("JWKS at {} has no RS256, ES256 or EdDSA signing key", url);
       } else if (isKeyWithdrawn || keys.size() != previous.keys().size()) {
         LOGGER.info("JWKS at {} has {} signing keys", url, keys.size());
@@ -133,6 +150,7 @@ final class JwksKeys implements VerificationKeys {
         | JOSEException
         | GeneralSecurityException
         | RuntimeException error) {
+      lastFailure = "the fetch failed with " + error.getClass().getSimpleName();
       LOGGER.warn(
           "cannot fetch the JWKS at {}, so {} earlier keys stay in use: {}",
           url,

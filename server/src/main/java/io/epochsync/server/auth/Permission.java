@@ -1,5 +1,8 @@
 package io.epochsync.server.auth;
 
+import io.epochsync.protocol.Identifiers;
+import java.util.stream.Stream;
+
 /** What a token permits. */
 public enum Permission {
   /** Sync as a tablet. */
@@ -34,7 +37,13 @@ public enum Permission {
     return requirement;
   }
 
-  public boolean isGrantedByScope(String scope) {
+  public static boolean isKnownScope(String scope) {
+    return REVIEW.isGrantedByScope(scope)
+        ? Identifiers.isValid(scope.substring(REVIEW_PREFIX.length()))
+        : Stream.of(values()).anyMatch(permission -> permission.isGrantedByScope(scope));
+  }
+
+  boolean isGrantedByScope(String scope) {
     return this == REVIEW
         ? scope.startsWith(REVIEW_PREFIX)
         : this != DEVICE && (scope.equals("admin") || scope.equals(requirement));

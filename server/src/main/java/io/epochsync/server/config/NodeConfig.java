@@ -1,5 +1,6 @@
 package io.epochsync.server.config;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.ControlConfig;
@@ -16,6 +17,7 @@ import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,19 +165,34 @@ public record NodeConfig(
    * How tokens are verified: with a shared secret or with a JWKS, never both.
    *
    * @param jwksUrl an {@code https:} or {@code file:} URL, or an {@code http:} URL on loopback
+   * @param roles the scopes of each value of {@code roleClaim}. If it is empty, the values are
+   *     scopes.
    */
   public record Auth(
       @Nullable Path secretFile,
       @Nullable URI jwksUrl,
       @Nullable String issuer,
-      String audience,
+      @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY) List<String> audience,
+      @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+          List<String> adminAudience,
+      String userClaim,
+      String deviceClaim,
+      String roleClaim,
+      Map<String, List<String>> roles,
       int jwksRefreshSeconds,
       int cachedTokenCount) {
     public Auth {
       if ((secretFile == null) == (jwksUrl == null)) {
         throw new ConfigException("exactly one of auth.secretFile and auth.jwksUrl must be set");
       }
-      requirePresent("auth.audience", audience);
+      requireAtLeast("the length of auth.audience", audience.size(), 1);
+      adminAudience = adminAudience.isEmpty() ? audience : adminAudience;
+      if (jwksUrl != null && roleClaim == null) {
+        throw new ConfigException(
+            "auth.roleClaim is required with auth.jwksUrl; name a claim whose values a user cannot request, as docs/identity.md shows");
+      }
+      roleClaim = Objects.requireNonNullElse(roleClaim, "scope");
+      roles.forEach((role, scopes) -> requirePresent("auth.roles." + role, scopes));
       requireAtLeast("auth.cachedTokenCount", cachedTokenCount, 1);
       requireRange("auth.jwksRefreshSeconds", jwksRefreshSeconds, 1, 86_400);
       if (jwksUrl != null) {

@@ -77,6 +77,11 @@ public record Request(
     return value == null ? null : Parameters.requireIdentifier(name, value);
   }
 
+  public @Nullable String findQueryIdentity(String name) {
+    String value = findQuery(name);
+    return value == null ? null : Parameters.requireIdentity(name, value);
+  }
+
   /** Returns the {@code limit} query parameter of a paged listing. */
   public int getLimit() {
     String text = findQuery("limit");

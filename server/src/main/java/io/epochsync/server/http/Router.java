@@ -78,10 +78,13 @@ public final class Router {
     for (int index = 0; index < path.length; index++) {
       if (route.isParameter(index)) {
         String pattern = route.segments().get(index);
+        String name = pattern.substring(1, pattern.length() - 1);
+        // Only in a query does a plus sign stand for a space.
+        String value = QueryStringDecoder.decodeComponent(path[index].replace("+", "%2B"));
         path[index] =
-            Parameters.requireIdentifier(
-                pattern.substring(1, pattern.length() - 1),
-                QueryStringDecoder.decodeComponent(path[index]));
+            (name.equals("user") || name.equals("device"))
+                ? Parameters.requireIdentity(name, value)
+                : Parameters.requireIdentifier(name, value);
       }
     }
     return Arrays.asList(path);

@@ -44,6 +44,19 @@ public final class Parameters {
     return text;
   }
 
+  /** Returns {@code text} if it is the ID of a user or a device. */
+  public static String requireIdentity(String name, String text) {
+    if (!Identifiers.isValidIdentity(text)) {
+      throw JsonInput.createInvalid(
+          name + " must be a string that matches " + Identifiers.IDENTITY_PATTERN);
+    }
+    return text;
+  }
+
+  public String getIdentity(String name) {
+    return requireIdentity(name, getString(name));
+  }
+
   /** Returns an RFC 3339 time as the first millisecond of the epoch that is not before it. */
   public static long parseTime(String name, String text) {
     try {

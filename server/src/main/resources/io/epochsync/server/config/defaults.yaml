@@ -11,6 +11,10 @@ cluster:
   retentionHours: 336
 auth:
   audience: epochsync
+  adminAudience: []
+  userClaim: sub
+  deviceClaim: device
+  roles: {}
   jwksRefreshSeconds: 300
   cachedTokenCount: 100000
 cors:

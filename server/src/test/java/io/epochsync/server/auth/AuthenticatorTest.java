@@ -194,7 +194,18 @@ class AuthenticatorTest {
   private Authenticator createAuthenticator(int refreshSeconds, JWK... keys) throws IOException {
     publishKeys(keys);
     return new Authenticator(
-        new NodeConfig.Auth(null, keyFile.toUri(), ISSUER, "epochsync", refreshSeconds, 100));
+        new NodeConfig.Auth(
+            null,
+            keyFile.toUri(),
+            ISSUER,
+            List.of("epochsync"),
+            List.of(),
+            "sub",
+            "device",
+            "scope",
+            Map.of(),
+            refreshSeconds,
+            100));
   }
 
   private void publishKeys(JWK... keys) throws IOException {

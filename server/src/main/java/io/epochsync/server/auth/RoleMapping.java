@@ -1,0 +1,83 @@
+package io.epochsync.server.auth;
+
+import com.nimbusds.jwt.JWTClaimsSet;
+import io.epochsync.server.config.ConfigException;
+import io.epochsync.server.config.NodeConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Translates the roles in a token into scopes. Immutable. */
+final class RoleMapping {
+  /**
+   * At the end of a role it matches any suffix, and in that role's scopes it stands for the suffix.
+   */
+  private static final String WILDCARD = "*";
+
+  private final String claim;
+  private final Map<String, List<String>> scopesByRole;
+
+  /** Throws {@link ConfigException} if a role has an unknown scope. */
+  RoleMapping(NodeConfig.Auth config) {
+    claim = config.roleClaim();
+    scopesByRole = config.roles();
+    scopesByRole.forEach(
+        (role, scopes) -> scopes.forEach(scope -> requireScope(role, String.valueOf(scope))));
+  }
+
+  List<String> readScopes(JWTClaimsSet claims) {
+    List<String> roles =
+        switch (findClaim(claims.getClaims(), claim)) {
+          case null -> List.of();
+          case String text -> List.of(text.split(" ", -1));
+          case List<?> values -> values.stream().map(String.class::cast).toList();
+          default ->
+              throw Authenticator.createRefusal(
+                  "the token's " + claim + " must be a string or an array");
+        };
+    return scopesByRole.isEmpty()
+        ? roles
+        : roles.stream().flatMap(role -> listScopes(role).stream()).toList();
+  }
+
+  private List<String> listScopes(String role) {
+    List<String> granted = new ArrayList<>();
+    scopesByRole.forEach(
+        (pattern, scopes) -> {
+          int prefixLength = pattern.length() - 1;
+          if (pattern.endsWith(WILDCARD) && role.regionMatches(0, pattern, 0, prefixLength)) {
+            scopes.forEach(
+                scope -> granted.add(scope.replace(WILDCARD, role.substring(prefixLength))));
+          } else if (pattern.equals(role)) {
+            granted.addAll(scopes);
+          }
+        });
+    return granted;
+  }
+
+  /** Dots in {@code path} separate nested members, but can also be part of a name such as a URL. */
+  private static @Nullable Object findClaim(Map<?, ?> members, String path) {
+    Object value = members.get(path);
+    for (int index = path.indexOf('.');
+        value == null && index >= 0;
+        index = path.indexOf('.', index + 1)) {
+      if (members.get(path.substring(0, index)) instanceof Map<?, ?> nested) {
+        value = findClaim(nested, path.substring(index + 1));
+      }
+    }
+    return value;
+  }
+
+  private static void requireScope(String role, String scope) {
+    if (!Permission.isKnownScope(
+        role.endsWith(WILDCARD) ? scope.replace(WILDCARD, "TEAM") : scope)) {
+      throw new ConfigException(
+          "auth.roles."
+              + role
+              + " has '"
+              + scope
+              + "', expected a scope such as admin, admin:read or review:TEAM");
+    }
+  }
+}
