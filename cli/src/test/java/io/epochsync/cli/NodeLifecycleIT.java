@@ -1,8 +1,10 @@
 package io.epochsync.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochsync.cli.admin.AdminRunner;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,10 +20,50 @@ final class NodeLifecycleIT {
   @TempDir private Path directory;
 
   @Test
+  void changedClusterSettingStopsAnOldAndAnEmptyNode() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(createOptions())) {
+      cluster.stopNode(2);
+      Path file = cluster.getNodeDirectory(2).resolve("node.yaml");
+      String original = Files.readString(file);
+
+      Files.writeString(file, original.replace("replicas: 3", "replicas: 5"));
+      assertThat(runFailingServer(file, ""))
+          .contains("cluster.replicas is 5, but the cluster was created with 3");
+
+      Files.move(cluster.getDataDirectory(2), directory.resolve("lost-disk"));
+      Files.writeString(file, original.replace("partitions: 4", "partitions: 8"));
+      assertThat(runFailingServer(file, ""))
+          .contains("cluster.partitions is 8, but the cluster was created with 4");
+    }
+  }
+
+  @Test
+  void namesANoexecTemporaryDirectory() throws Exception {
+    String mountPoint = Files.createDirectory(directory.resolve("noexec")).toString();
+    String[] wrapper = {
+      "unshare",
+      "--mount",
+      "sh",
+      "-c",
+      "mount -t tmpfs -o noexec tmpfs \"$0\" && exec \"$@\"",
+      mountPoint
+    };
+    assumeTrue(new ProcessBuilder(wrapper).start().waitFor() == 0, "a private mount needs root");
+    Path file =
+        Files.writeString(
+            directory.resolve("node.yaml"),
+            """
+    {nodeId: 0, dataDirectory: data, client: {listen: "127.0.0.1:0"}, peer: {listen: "127.0.0.1:0"},
+     cluster: {seeds: ["127.0.0.1:0"]}, auth: {secretFile: missing}}
+    """);
+
+    assertThat(runFailingServer(file, "-Djava.io.tmpdir=" + mountPoint, wrapper))
+        .contains("java.io.tmpdir " + mountPoint + " is mounted with noexec");
+  }
+
+  @Test
   void dataOutlivesEveryOriginalDisk() throws Exception {
-    LocalClusterOptions options =
-        LocalClusterOptions.of(directory, 3, 4, LocalClusterOptions.findFreeBasePort(4))
-            .withJvmOptions(List.of("-Xmx512m"));
+    LocalClusterOptions options = createOptions();
     AdminRunner admin = new AdminRunner("--data-dir", directory.toString());
     try (LocalCluster _ = LocalCluster.start(options)) {
       for (String patient : PATIENTS) {
@@ -49,5 +91,28 @@ final class NodeLifecycleIT {
             .containsExactly(patient);
       }
     }
+  }
+
+  private LocalClusterOptions createOptions() throws IOException {
+    return LocalClusterOptions.of(directory, 3, 4, LocalClusterOptions.findFreeBasePort(4))
+        .withJvmOptions(List.of("-Xmx512m"));
+  }
+
+  private String runFailingServer(Path configFile, String javaOptions, String... wrapper)
+      throws Exception {
+    Path logFile = directory.resolve("failure.log");
+    ProcessBuilder builder =
+        new ProcessBuilder("../bin/epochsync", "server", "--config", configFile.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile());
+    builder.command().addAll(0, List.of(wrapper));
+    builder.environment().put("EPOCHSYNC_JAVA_OPTS", "-Xmx512m " + javaOptions);
+    Process process = builder.start();
+    try {
+      assertThat(process.waitFor()).isOne();
+    } finally {
+      process.destroyForcibly();
+    }
+    return Files.readString(logFile);
   }
 }

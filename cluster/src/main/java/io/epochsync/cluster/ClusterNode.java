@@ -205,6 +205,11 @@ public final class ClusterNode {
   }
 
   private void openHost(JoinedNode.Context context) {
+    String mismatch = context.cache().getState().getSettings().findMismatch(config);
+    if (mismatch != null) {
+      loop.halt(new IllegalStateException(mismatch));
+      return;
+    }
     readiness.reportWaiting("the node is reading its write-ahead log");
     Futures.continueOnLoop(
         loop,

@@ -95,6 +95,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void startComponents(boolean createsCluster) throws IOException {
+    TemporaryDirectoryCheck.requireExecutableFiles(Path.of(System.getProperty("java.io.tmpdir")));
     KernelCheck.checkSocketCalls();
     MemoryPool memory =
         config

@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 
-/** Refuses a start with the wrong release, before the node changes a file. */
+/** Refuses a start with the wrong release or settings, before the node changes a file. */
 public final class StartupCheck {
   private StartupCheck() {}
 
@@ -40,6 +40,10 @@ public final class StartupCheck {
         CacheContent content = CacheContent.decode(bytes);
         state.applyChanges(content.changes());
         state.requireSupportedLevel(levels);
+        String mismatch = state.isEmpty() ? null : state.getSettings().findMismatch(config);
+        if (mismatch != null) {
+          throw new IOException(mismatch);
+        }
         if (!content.isFromEarlierRelease() && !state.isEmpty()) {
           return;
         }

@@ -2,6 +2,8 @@ package io.epochsync.server.api;
 
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
 import io.epochsync.server.auth.Permission;
 import io.epochsync.server.http.Request;
@@ -19,6 +21,8 @@ import java.util.function.Supplier;
 
 /** The calls of administrators that read, import and review record data. */
 final class PatientRoutes {
+  private static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
+
   private final Supplier<AdminService> service;
 
   private record SkippedLine(int line, String patient, String reason) {}
@@ -40,9 +44,19 @@ final class PatientRoutes {
 
   private CompletableFuture<Response> truncateFeeds(Request request) {
     String before = request.parseBody("before").getString("before");
+    long beforeMillis = Parameters.parseTime("before", before);
+    long nowMillis = System.currentTimeMillis();
+    if (beforeMillis > nowMillis + MAX_CLOCK_SKEW_MILLIS) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "before is "
+              + before
+              + ", which is in the future; the server's time is "
+              + Documents.formatTime(nowMillis));
+    }
     return service
         .get()
-        .truncateFeeds(request.getCall(), Parameters.parseTime("before", before))
+        .truncateFeeds(request.getCall(), beforeMillis)
         .thenApply(
             isChanged ->
                 Response.createDocument(Documents.describeChange(isChanged, "no_older_changes")));

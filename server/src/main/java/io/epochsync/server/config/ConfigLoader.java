@@ -2,12 +2,14 @@ package io.epochsync.server.config;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -37,7 +39,9 @@ public final class ConfigLoader {
   public static NodeConfig load(Path file) {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     try (InputStream defaults = ConfigLoader.class.getResourceAsStream("defaults.yaml")) {
-      if (!(MAPPER.readTree(Files.readAllBytes(file)) instanceof ObjectNode content)) {
+      byte[] yaml = Files.readAllBytes(file);
+      requireDecimalIntegers(file, yaml);
+      if (!(MAPPER.readTree(yaml) instanceof ObjectNode content)) {
         throw new ConfigException(file + ": expected a YAML mapping");
       }
       if (!content.hasNonNull("nodeId")) {
@@ -61,6 +65,30 @@ public final class ConfigLoader {
       throws IOException {
     MAPPER.writeValue(
         file.toFile(), merge(MAPPER.valueToTree(content), MAPPER.valueToTree(overrides)));
+  }
+
+  /** YAML 1.1 reads 010 as 8. */
+  private static void requireDecimalIntegers(Path file, byte[] yaml) throws IOException {
+    try (JsonParser parser = MAPPER.createParser(yaml)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token == JsonToken.VALUE_NUMBER_INT && parser.getText().matches("[-+]?0.+")) {
+          String key =
+              parser
+                  .getParsingContext()
+                  .pathAsPointer()
+                  .toString()
+                  .replaceFirst("/", "")
+                  .replace('/', '.');
+          throw new ConfigException(
+              file
+                  + ": "
+                  + key
+                  + " is "
+                  + parser.getText()
+                  + ", expected a decimal integer without a leading zero, or text in quotes");
+        }
+      }
+    }
   }
 
   private static ObjectNode merge(ObjectNode target, ObjectNode overrides) {
@@ -89,6 +117,9 @@ public final class ConfigLoader {
           + key
           + ", expected one of "
           + unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
+    }
+    if (error instanceof InvalidFormatException invalid && invalid.getTargetType() == int.class) {
+      return key + " is '" + invalid.getValue() + "', expected an integer without a unit";
     }
     String message =
         error.getCause() instanceof ConfigException cause

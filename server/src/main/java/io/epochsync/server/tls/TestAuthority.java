@@ -131,7 +131,7 @@ public final class TestAuthority {
     return context;
   }
 
-  private static KeyPair generateKeys() throws GeneralSecurityException {
+  static KeyPair generateKeys() throws GeneralSecurityException {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(new ECGenParameterSpec("secp256r1"));
     return generator.generateKeyPair();
@@ -141,7 +141,7 @@ public final class TestAuthority {
     return new X500NameBuilder().addRDN(BCStyle.CN, commonName).build();
   }
 
-  private static X509v3CertificateBuilder createBuilder(
+  static X509v3CertificateBuilder createBuilder(
       X500Name issuer, X500Name subject, PublicKey key, Duration validity)
       throws IOException, GeneralSecurityException {
     Instant now = Instant.now();
@@ -158,8 +158,8 @@ public final class TestAuthority {
             new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
   }
 
-  private static X509CertificateHolder signCertificate(
-      X509v3CertificateBuilder builder, PrivateKey key) throws GeneralSecurityException {
+  static X509CertificateHolder signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
+      throws GeneralSecurityException {
     try {
       return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
     } catch (OperatorCreationException error) {

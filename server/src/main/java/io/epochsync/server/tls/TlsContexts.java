@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -52,6 +53,7 @@ public final class TlsContexts implements AutoCloseable {
           Thread.ofPlatform().name("tls-reload").daemon().factory());
   private volatile Contexts contexts;
   private List<String> fileContents;
+  private @Nullable String lastError;
 
   /** Kept until the next reload, because a thread may be about to use one of them. */
   private @Nullable Contexts replacedContexts;
@@ -85,7 +87,7 @@ public final class TlsContexts implements AutoCloseable {
     return new PeerTls(current.peerServer(), current.peerClient());
   }
 
-  /** Returns the earliest expiry of the certificates that this node presents. */
+  /** Returns the earliest expiry of the chains that this node presents, and of its authority. */
   public Instant getCertificateExpiry() {
     return contexts.expiresAt();
   }
@@ -108,15 +110,20 @@ public final class TlsContexts implements AutoCloseable {
     try {
       List<String> contents = readFiles();
       if (!contents.equals(fileContents)) {
-        fileContents = contents;
         Contexts previous = contexts;
         contexts = buildContexts();
+        // Refused files are read again, because a certificate can become valid.
+        fileContents = contents;
+        lastError = null;
         LOGGER.info("reloaded the TLS certificates, which expire at {}", contexts.expiresAt());
         releaseContexts(replacedContexts);
         replacedContexts = previous;
       }
     } catch (ConfigException error) {
-      LOGGER.error("the previous TLS certificates stay in use: {}", error.getMessage());
+      if (!Objects.equals(lastError, error.getMessage())) {
+        lastError = error.getMessage();
+        LOGGER.error("the previous TLS certificates stay in use: {}", lastError);
+      }
     }
   }
 
@@ -142,12 +149,16 @@ public final class TlsContexts implements AutoCloseable {
 
   private Contexts buildContexts() {
     try {
-      Credential peer = Credential.read(config.certificateFile(), config.keyFile());
+      Credential peer =
+          Credential.read(config.certificateFile(), config.keyFile(), "serverAuth", "clientAuth");
       Credential api =
           config.clientCertificateFile() == null
               ? peer
               : Credential.read(
-                  config.clientCertificateFile(), Objects.requireNonNull(config.clientKeyFile()));
+                  config.clientCertificateFile(),
+                  Objects.requireNonNull(config.clientKeyFile()),
+                  "serverAuth");
+      Instant authorityExpiry = peer.verifyAuthority(config.authorityFile());
       var authorities = PemFiles.readCertificates(config.authorityFile());
       return new Contexts(
           buildContext(
@@ -164,7 +175,7 @@ public final class TlsContexts implements AutoCloseable {
                   .protocols("TLSv1.3")
                   .trustManager(authorities)
                   .endpointIdentificationAlgorithm(null)),
-          peer.getExpiry().isBefore(api.getExpiry()) ? peer.getExpiry() : api.getExpiry());
+          Collections.min(List.of(peer.getExpiry(), api.getExpiry(), authorityExpiry)));
     } catch (IOException | GeneralSecurityException error) {
       throw new ConfigException("tls: " + error.getMessage(), error);
     }

@@ -250,6 +250,7 @@ class ApiTest {
       POST /v1/admin/purges | {'scope':'records','patient':'p','records':[]} | 400 | scope must be
       POST /v1/admin/purges | {'scope':'records','patient':'p'} | 400 | scope must be
       POST /v1/admin/purges | {'scope':'patient','patient':'p','records':['r']} | 400 | scope must be
+      POST /v1/admin/truncate | {'before':'2999-01-01T00:00:00Z'} | 400 | before is 2999-01-01T00:00:00Z, which is in the future
       POST /v1/admin/truncate | {'before':'yesterday'} | 400 | before must be
       POST /v1/admin/truncate | {'before':'+999999999-01-01T00:00:00Z'} | 400 | before must be
       POST /v1/admin/cluster/nodes/first/drain | {} | 400 | node must be

@@ -9,6 +9,7 @@ import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.server.TestConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,7 @@ class ConfigLoaderTest {
       cluster | partitions | many | cluster.partitions
       limits | maxConection | 5 | unknown key limits.maxConection
       limits | readTimeoutSeconds | 0 | limits.readTimeoutSeconds is 0
+      limits | readTimeoutSeconds | 30s | limits.readTimeoutSeconds is '30s', expected an integer without a unit
       auth | jwksUrl | file:///keys.json | exactly one of auth.secretFile and auth.jwksUrl
       tls | certificateFile | node.pem | tls.keyFile is required
       """)
@@ -79,5 +81,24 @@ class ConfigLoaderTest {
     assertThatThrownBy(() -> TestConfig.load(directory, Map.of(section, Map.of(key, value))))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      nodeId: 0 | nodeId: 010 | nodeId is 010, expected a decimal integer
+      partitions: 2 | partitions: 064 | cluster.partitions is 064
+      auth:\\s+secretFile.* | auth: {jwksUrl: "file:///keys.json", issuer: a} | auth.roleClaim is required
+      """)
+  void namesTheInvalidLine(
+      String pattern, String replacement, String expectedMessage, @TempDir Path directory)
+      throws IOException {
+    TestConfig.load(directory, Map.of());
+    Path file = directory.resolve("node.yaml");
+    Files.writeString(file, Files.readString(file).replaceFirst(pattern, replacement));
+
+    assertThatThrownBy(() -> ConfigLoader.load(file)).hasMessageContaining(expectedMessage);
   }
 }

@@ -17,11 +17,24 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TlsContextsTest {
   @Test
@@ -53,16 +66,105 @@ class TlsContextsTest {
     TestConfig.createAuthority(directory);
     TestConfig.createAuthority(foreignDirectory);
     // The foreign node trusts this cluster, so only this cluster's side can refuse.
-    Files.copy(
-        directory.resolve(TestAuthority.CERTIFICATE_FILE),
+    Files.write(
         foreignDirectory.resolve(TestAuthority.CERTIFICATE_FILE),
-        StandardCopyOption.REPLACE_EXISTING);
+        Files.readAllBytes(directory.resolve(TestAuthority.CERTIFICATE_FILE)),
+        StandardOpenOption.APPEND);
     try (TlsContexts own = loadContexts(directory);
         TlsContexts foreign = loadContexts(foreignDirectory)) {
       assertThat(runHandshake(own, own)).isTrue();
       assertThat(runHandshake(foreign, own)).isFalse();
       assertThat(runHandshake(own, foreign)).isFalse();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-1, 48, true, CN=node in .* is valid only from",
+    "48, -1, true, CN=intermediate in .* is valid only from",
+    "48, 48, false, lacks the extended key usage clientAuth"
+  })
+  void refusesAnUnusableCertificate(
+      int nodeHours,
+      int intermediateHours,
+      boolean hasClientAuth,
+      String expectedMessage,
+      @TempDir Path directory)
+      throws Exception {
+    TestConfig.createAuthority(directory);
+    try (TlsContexts contexts = loadContexts(directory)) {
+      SslContext original = contexts.getApiContext();
+
+      writeChain(directory, nodeHours, intermediateHours, hasClientAuth);
+      contexts.reloadIfChanged();
+
+      assertThat(contexts.getApiContext()).isSameAs(original);
+      assertThatThrownBy(() -> loadContexts(directory))
+          .hasMessageMatching(".*" + expectedMessage + ".*");
+    }
+  }
+
+  @Test
+  void refusesACertificateOfAnotherAuthority(@TempDir Path directory) throws Exception {
+    TestConfig.createAuthority(directory);
+    Files.delete(directory.resolve(TestAuthority.CERTIFICATE_FILE));
+    TestAuthority.readOrCreate(directory);
+
+    assertThatThrownBy(() -> loadContexts(directory)).hasMessageContaining("no authority in");
+  }
+
+  @Test
+  void expiryIncludesIntermediates(@TempDir Path directory) throws Exception {
+    TestConfig.createAuthority(directory);
+    writeChain(directory, 480, 48, true);
+
+    try (TlsContexts contexts = loadContexts(directory)) {
+      assertThat(runHandshake(contexts, contexts)).isTrue();
+      assertThat(contexts.getCertificateExpiry())
+          .isEqualTo(
+              PemFiles.readCertificates(directory.resolve("node.pem"))
+                  .getLast()
+                  .getNotAfter()
+                  .toInstant());
+    }
+  }
+
+  /** Replaces the node's certificate by one that an intermediate of the authority has signed. */
+  private static void writeChain(
+      Path directory, int nodeHours, int intermediateHours, boolean hasClientAuth)
+      throws Exception {
+    X509Certificate authority =
+        PemFiles.readCertificates(directory.resolve(TestAuthority.CERTIFICATE_FILE)).getFirst();
+    X500Name intermediateName = new X500Name("CN=intermediate");
+    KeyPair intermediateKeys = TestAuthority.generateKeys();
+    KeyPair nodeKeys = TestAuthority.generateKeys();
+    KeyPurposeId[] purposes = {
+      KeyPurposeId.id_kp_serverAuth,
+      hasClientAuth ? KeyPurposeId.id_kp_clientAuth : KeyPurposeId.id_kp_codeSigning
+    };
+    var intermediate =
+        TestAuthority.createBuilder(
+                X500Name.getInstance(authority.getSubjectX500Principal().getEncoded()),
+                intermediateName,
+                intermediateKeys.getPublic(),
+                Duration.ofHours(intermediateHours))
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0));
+    var node =
+        TestAuthority.createBuilder(
+                intermediateName,
+                new X500Name("CN=node"),
+                nodeKeys.getPublic(),
+                Duration.ofHours(nodeHours))
+            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
+    try (JcaPEMWriter writer =
+        new JcaPEMWriter(Files.newBufferedWriter(directory.resolve("node.pem")))) {
+      writer.writeObject(TestAuthority.signCertificate(node, intermediateKeys.getPrivate()));
+      writer.writeObject(
+          TestAuthority.signCertificate(
+              intermediate, PemFiles.readPrivateKey(directory.resolve("authority-key.pem"))));
+    }
+    PemFiles.write(
+        directory.resolve("node-key.pem"), new JcaPKCS8Generator(nodeKeys.getPrivate(), null));
   }
 
   private static TlsContexts loadContexts(Path directory) throws IOException {

@@ -1,8 +1,11 @@
 package io.epochsync.cluster.control.state;
 
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is fixed when a cluster is created.
@@ -21,6 +24,19 @@ public record ClusterSettings(
         reader.readVarintAsInt(),
         reader.readVarintAsInt(),
         reader.readList(ByteReader::readLong));
+  }
+
+  /** Returns an error message if {@code config} has other values, and otherwise null. */
+  public @Nullable String findMismatch(ClusterNodeConfig config) {
+    String format = "%s is %d, but the cluster was created with %d, which cannot change";
+    if (config.partitionCount() != partitionCount) {
+      return String.format(
+          Locale.ROOT, format, "cluster.partitions", config.partitionCount(), partitionCount);
+    }
+    return config.replicationFactor() == replicationFactor
+        ? null
+        : String.format(
+            Locale.ROOT, format, "cluster.replicas", config.replicationFactor(), replicationFactor);
   }
 
   @Override
