@@ -58,6 +58,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A purge is not erased after an hour. Its pendingReplicas names the nodes that it waits for.
+      - alert: EpochsyncHeldWriteBacklog
+        expr: max(epochsync_held_write_age_seconds) > 86400 or max(epochsync_held_writes) > 10000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Held writes are in no chart until they are reviewed. 'epochsync admin held teams' lists the queues.
       - alert: EpochsyncBackupLagging
         expr: max(epochsync_backup_lag_seconds) > 60
         for: 10m

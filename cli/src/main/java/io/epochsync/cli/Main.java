@@ -8,6 +8,7 @@ import io.epochsync.cli.bench.BenchCommand;
 import io.epochsync.cli.bench.ExtremeCommand;
 import io.epochsync.cli.bench.HistoryCommand;
 import io.epochsync.cli.demo.DemoCommand;
+import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.server.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,7 +30,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     showDefaultValues = true,
-    version = "epochsync 0.3.0")
+    version = "epochsync " + NodeRuntime.RELEASE_VERSION)
 public final class Main {
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(

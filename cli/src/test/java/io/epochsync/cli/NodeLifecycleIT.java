@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochsync.cli.admin.AdminRunner;
+import io.epochsync.core.testing.Conditions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,7 +79,17 @@ final class NodeLifecycleIT {
         Files.move(cluster.getDataDirectory(node), directory.resolve("lost-disk-" + node));
         cluster.restartNode(node);
       }
+      Conditions.waitUntil("node 0 can stop", () -> admin.run("node ok-to-stop 0").exitCode() == 0);
+      admin.runUnsuccessfully("node ok-to-stop 0 1");
       cluster.killNode(2);
+      Conditions.waitUntil(
+          "node 0 must keep running",
+          () ->
+              admin
+                  .run("node ok-to-stop 0")
+                  .output()
+                  .contains("no serving majority: 0, 1, 2, 3, controller"));
+      admin.runUnsuccessfully("node ok-to-stop 1");
       cluster.startNode(3);
       cluster.waitUntilReady(3);
       admin.runSuccessfully("node replace 2 --with 3 --wait");

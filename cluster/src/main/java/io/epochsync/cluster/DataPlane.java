@@ -75,6 +75,10 @@ public interface DataPlane {
   /** Any thread may call this method. */
   ExportService getExportService();
 
+  default boolean leadsPartition(int partition) {
+    return false;
+  }
+
   /** Returns the number of pulls that this shard has passed to a follower. */
   default long getMovedReaderCount() {
     return 0;

@@ -24,6 +24,8 @@ public record NodeRuntime(
     StoreProvider stores,
     LevelRange supportedLevels) {
 
+  public static final String RELEASE_VERSION = "0.3.0";
+
   /** The feature levels at which this release runs. It also replays the entries of lower ones. */
   public static final LevelRange RELEASE_LEVELS =
       new LevelRange(FeatureLevel.LATEST, FeatureLevel.LATEST);

@@ -26,11 +26,12 @@ public record NodeStatistics(
     long oldestUnerasedPurgeAgeMillis,
     long backupLagMillis,
     long movedReaderCount,
+    boolean leadsFirstPartition,
     Map<SchedulingDecision, Long> decisionCounts,
     List<QueueStatistics> queues) {
   /** The statistics of a node that has not joined a cluster. */
   public static final NodeStatistics EMPTY =
-      new NodeStatistics(0, 0, 0, 0, 0, 0, 0, Map.of(), List.of());
+      new NodeStatistics(0, 0, 0, 0, 0, 0, 0, false, Map.of(), List.of());
 
   /** Returns the statistics of two shards together. Both have the same queues. */
   public NodeStatistics combineWith(NodeStatistics other) {
@@ -45,6 +46,7 @@ public record NodeStatistics(
         Math.max(oldestUnerasedPurgeAgeMillis, other.oldestUnerasedPurgeAgeMillis),
         Math.max(backupLagMillis, other.backupLagMillis),
         movedReaderCount + other.movedReaderCount,
+        leadsFirstPartition || other.leadsFirstPartition,
         counts,
         IntStream.range(0, queues.size())
             .mapToObj(index -> queues.get(index).combineWith(other.queues.get(index)))

@@ -35,6 +35,7 @@ final class ClusterMetrics implements AutoCloseable {
   private final ClusterNode node;
   private final Supplier<Readiness> readiness;
   private final MeterRegistry registry;
+  private final HeldWriteMetrics heldWrites;
   private final Map<String, QueueStatistics> queuesByName = new ConcurrentHashMap<>();
   private volatile NodeStatistics statistics = NodeStatistics.EMPTY;
 
@@ -45,6 +46,7 @@ final class ClusterMetrics implements AutoCloseable {
     this.readiness = readiness;
     this.node = node;
     this.registry = registry;
+    heldWrites = new HeldWriteMetrics(registry, node);
     Gauge.builder("epochsync.ready", () -> readiness.get().isReady() ? 1 : 0).register(registry);
     Gauge.builder("epochsync.replicas", () -> statistics.voterCount()).register(registry);
     Gauge.builder("epochsync.waiting.replicas", () -> statistics.waitingVoterCount())
@@ -101,6 +103,7 @@ final class ClusterMetrics implements AutoCloseable {
     statistics = node.collectStatistics().join();
     long elapsedNanos = System.nanoTime() - startNanos;
     delayNanos = () -> elapsedNanos;
+    heldWrites.updateSummary(statistics.leadsFirstPartition());
     for (QueueStatistics queue : statistics.queues()) {
       if (queuesByName.put(queue.name(), queue) == null) {
         registerQueue(queue.name());

@@ -573,6 +573,20 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/ImportResult"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/import/dry-run:
+    post:
+      operationId: previewImport
+      summary: Check an import without changing anything
+      security: [{token: ["admin:write"]}]
+      requestBody:
+        required: true
+        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ImportLine"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ImportResult"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/batch:
     post:
       operationId: runBatch
@@ -615,6 +629,20 @@ paths:
           description: Success
           content:
             application/json: {schema: {$ref: "#/components/schemas/PurgeResult"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/purges/dry-run:
+    post:
+      operationId: previewPurge
+      summary: Check a purge without changing anything
+      security: [{token: ["admin:purge"]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PurgeRequest"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PurgePreview"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/purges/{purge}:
     parameters:
@@ -1558,6 +1586,13 @@ components:
         missingRecords: {type: array, items: {$ref: "#/components/schemas/Id"}}
         purge: {$ref: "#/components/schemas/Id"}
         status: {enum: [fenced]}
+    PurgePreview:
+      type: object
+      required: [changed, missingRecords]
+      properties:
+        changed: {type: boolean}
+        reason: {$ref: "#/components/schemas/UnchangedReason"}
+        missingRecords: {type: array, items: {$ref: "#/components/schemas/Id"}}
     PurgeList:
       type: object
       required: [purges, next, total]
@@ -1722,7 +1757,7 @@ components:
         - {level: 3}
     Cluster:
       type: object
-      required: [clusterId, isCurrent, reportingNode, isSettled, replicationFactor, teamCount, signingKeyId, featureLevel, history, isClosed, nodes, controller, partitions]
+      required: [clusterId, isCurrent, reportingNode, isSettled, replicationFactor, teamCount, signingKeyId, featureLevel, history, isClosed, warnings, nodes, controller, partitions]
       properties:
         clusterId: {type: string}
         isCurrent: {type: boolean}
@@ -1734,12 +1769,13 @@ components:
         featureLevel: {type: integer}
         history: {type: string}
         isClosed: {type: boolean}
+        warnings: {type: array, items: {type: string}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         controller: {$ref: "#/components/schemas/RaftGroup"}
         partitions: {type: array, items: {$ref: "#/components/schemas/RaftGroup"}}
     Node:
       type: object
-      required: [id, peerAddress, clientUrl, zone, mode, health, replicaCount, leaderCount, loadPerSecond, minFeatureLevel, maxFeatureLevel]
+      required: [id, peerAddress, clientUrl, zone, mode, health, replicaCount, leaderCount, loadPerSecond, version, minFeatureLevel, maxFeatureLevel]
       properties:
         id: {type: integer}
         peerAddress: {type: string}
@@ -1750,6 +1786,7 @@ components:
         replicaCount: {type: integer}
         leaderCount: {type: integer}
         loadPerSecond: {type: integer, format: int64}
+        version: {type: string, description: Empty if the node has not reported.}
         minFeatureLevel: {type: integer, description: 0 if the node has not reported.}
         maxFeatureLevel: {type: integer}
     RaftGroup:

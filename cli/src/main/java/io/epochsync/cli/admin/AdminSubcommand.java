@@ -58,6 +58,12 @@ abstract class AdminSubcommand {
     return finding.filter(ResultCheck.Finding::isFailure).isPresent() ? 1 : 0;
   }
 
+  final void printWarnings(JsonNode status) {
+    status
+        .path("warnings")
+        .forEach(warning -> getOutput().printDiagnostic("epochsync: warning: " + warning.asText()));
+  }
+
   /** Prints the array {@code member} of every page of a listing. Null filter values are omitted. */
   final void printListing(String path, String member, Filter... filters) throws IOException {
     StringBuilder query = new StringBuilder(path + "?limit=" + PAGE_ROW_COUNT);

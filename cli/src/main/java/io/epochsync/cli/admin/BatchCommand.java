@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code admin batch} command. Requests are sequential, which keeps each target's order. */
@@ -22,9 +23,13 @@ import picocli.CommandLine.Parameters;
     description = "Run team, member, assignment and purge calls from a JSON Lines file.")
 final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
   private static final int BATCH_LINE_COUNT = 2500;
+  private static final String PURGE_PATH = "/v1/admin/purges";
 
   @Parameters(paramLabel = "FILE", description = "Lines of {\"method\", \"path\", \"body\"}.")
   private Path file;
+
+  @Option(names = "--dry-run", description = "Check a file of purges, and change nothing.")
+  private boolean isDryRun;
 
   /** One line. Binding it here keeps a misspelled member from failing its whole batch. */
   record Call(@Nullable String method, @Nullable String path, @Nullable ObjectNode body) {}
@@ -34,7 +39,7 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    LineErrors errors = new LineErrors(file, getOutput());
+    LineErrors errors = new LineErrors(file, getOutput(), isDryRun);
     try (JsonLinesReader reader = new JsonLinesReader(file, errors)) {
       for (List<JsonLinesReader.Line> lines = reader.readBatch(BATCH_LINE_COUNT);
           !lines.isEmpty();
@@ -52,7 +57,7 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
             .put("unchanged", unchangedCount));
   }
 
-  private static Map<Long, Call> parseCalls(List<JsonLinesReader.Line> lines, LineErrors errors)
+  private Map<Long, Call> parseCalls(List<JsonLinesReader.Line> lines, LineErrors errors)
       throws IOException {
     Map<Long, Call> callsByLine = new LinkedHashMap<>();
     for (JsonLinesReader.Line line : lines) {
@@ -60,8 +65,13 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
         Call call = Json.MAPPER.readValue(line.content(), Call.class);
         if (call == null || call.method() == null || call.path() == null) {
           errors.report(line.number(), "method and path are required");
-        } else {
+        } else if (!isDryRun) {
           callsByLine.put(line.number(), call);
+        } else if (call.path().equals(PURGE_PATH)) {
+          callsByLine.put(
+              line.number(), new Call(call.method(), PURGE_PATH + "/dry-run", call.body()));
+        } else {
+          errors.report(line.number(), "--dry-run checks only calls whose path is " + PURGE_PATH);
         }
       } catch (JsonProcessingException e) {
         errors.report(

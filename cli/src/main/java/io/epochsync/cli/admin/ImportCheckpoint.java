@@ -11,6 +11,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The batches that an unfinished import has completed, as one SHA-256 digest a line. A batch is
@@ -20,12 +21,13 @@ import java.util.Set;
 final class ImportCheckpoint {
   private static final String HEADER = "epochsync import checkpoint 1";
 
-  private final Path file;
+  private final @Nullable Path file;
   private final Set<String> digests = new HashSet<>();
 
-  ImportCheckpoint(Path file) throws IOException {
+  /** Records nothing if {@code file} is null. */
+  ImportCheckpoint(@Nullable Path file) throws IOException {
     this.file = file;
-    if (!Files.exists(file) || Files.size(file) == 0) {
+    if (file == null || !Files.exists(file) || Files.size(file) == 0) {
       clear();
       return;
     }
@@ -50,19 +52,25 @@ final class ImportCheckpoint {
   }
 
   void add(String digest) throws IOException {
-    Files.writeString(file, "\n" + digest, StandardOpenOption.APPEND);
+    if (file != null) {
+      Files.writeString(file, "\n" + digest, StandardOpenOption.APPEND);
+    }
   }
 
   void clear() throws IOException {
     digests.clear();
     try {
-      Files.writeString(file, HEADER);
+      if (file != null) {
+        Files.writeString(file, HEADER);
+      }
     } catch (IOException e) {
       throw new IOException("cannot write " + file + "; choose another --checkpoint-file", e);
     }
   }
 
   void delete() throws IOException {
-    Files.delete(file);
+    if (file != null) {
+      Files.delete(file);
+    }
   }
 }

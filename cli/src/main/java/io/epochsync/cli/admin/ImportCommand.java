@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -42,6 +43,9 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
       description = "Where to record progress. Default: the input's path plus .checkpoint.")
   private @Nullable Path checkpointFile;
 
+  @Option(names = "--dry-run", description = "Check every line, and change nothing.")
+  private boolean isDryRun;
+
   private record Upload(
       List<JsonLinesReader.Line> lines, String digest, Future<JsonNode> response) {
     /** Returns the number in the file of the request's line that {@code element} names. */
@@ -60,15 +64,17 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     AdminClient client = getClient();
-    LineErrors errors = new LineErrors(file, getOutput());
+    LineErrors errors = new LineErrors(file, getOutput(), isDryRun);
+    String path = isDryRun ? "/import/dry-run" : "/import";
     try (JsonLinesReader reader = new JsonLinesReader(file, errors);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<JsonLinesReader.Line> lines = reader.readBatch(BATCH_LINE_COUNT);
       ImportCheckpoint checkpoint =
           new ImportCheckpoint(
-              checkpointFile != null ? checkpointFile : Path.of(file + ".checkpoint"));
-      for (List<JsonLinesReader.Line> lines = reader.readBatch(BATCH_LINE_COUNT);
-          !lines.isEmpty();
-          lines = reader.readBatch(BATCH_LINE_COUNT)) {
+              isDryRun
+                  ? null
+                  : Objects.requireNonNullElse(checkpointFile, Path.of(file + ".checkpoint")));
+      for (; !lines.isEmpty(); lines = reader.readBatch(BATCH_LINE_COUNT)) {
         byte[] body = joinLines(lines);
         String digest = ImportCheckpoint.computeDigest(body);
         if (checkpoint.contains(digest) && isCheckpointVerified) {
@@ -79,8 +85,7 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
             new Upload(
                 lines,
                 digest,
-                executor.submit(
-                    () -> client.send("POST", "/import", "application/x-ndjson", body)));
+                executor.submit(() -> client.send("POST", path, "application/x-ndjson", body)));
         if (checkpoint.contains(digest)) {
           verifyCheckpoint(upload, checkpoint);
         }

@@ -38,6 +38,7 @@ final class JsonLinesReader implements AutoCloseable {
   private int position;
   private int limit;
   private long lineCount;
+  private boolean hasContent;
   private @Nullable Line nextLine;
 
   JsonLinesReader(Path file, LineErrors errors) throws IOException {
@@ -78,6 +79,7 @@ final class JsonLinesReader implements AutoCloseable {
       lineCount++;
       String text = readTruncatedText();
       byte[] content = text.trim().getBytes(outputCharset);
+      hasContent |= content.length > 0;
       if (lineCount == 1 && content.length > 0 && content[0] == '[') {
         throw new IOException(
             file + " is a JSON array, expected one object on each line (JSON Lines)");
@@ -87,6 +89,9 @@ final class JsonLinesReader implements AutoCloseable {
       } else if (content.length > 0) {
         return new Line(lineCount, content);
       }
+    }
+    if (!hasContent) {
+      throw new IOException(file + " is empty, expected one JSON object on each line");
     }
     return null;
   }

@@ -12,9 +12,11 @@ final class LineErrors {
   private final Path file;
   private final Output output;
   private final ArrayNode keptErrors = Json.MAPPER.createArrayNode();
+  private final boolean isDryRun;
   private long errorCount;
 
-  LineErrors(Path file, Output output) {
+  LineErrors(Path file, Output output, boolean isDryRun) {
+    this.isDryRun = isDryRun;
     this.file = file;
     this.output = output;
   }
@@ -41,6 +43,9 @@ final class LineErrors {
     totals.put("errorCount", errorCount);
     ObjectNode document = totals.deepCopy().setAll(lists);
     output.printDocument(document.set("errors", keptErrors), totals);
+    if (isDryRun) {
+      output.printDiagnostic("This was a dry run: nothing has changed.");
+    }
     return errorCount == 0 ? 0 : 1;
   }
 }

@@ -40,6 +40,20 @@ final class NodeCommands extends AdminSubcommand {
     changeNode(target, "add", Map.of());
   }
 
+  @Command(
+      name = "ok-to-stop",
+      description = "Exit with 0 only if every partition keeps a majority without these nodes.")
+  int checkStop(
+      @Parameters(arity = "1..*", paramLabel = "NODE", description = "Node IDs.")
+          List<Integer> nodes)
+      throws IOException {
+    String reason = StopCheck.findRefusal(getClient().send("GET", "/cluster"), nodes);
+    getOutput()
+        .printDocument(
+            Json.MAPPER.createObjectNode().put("isOkToStop", reason == null).put("reason", reason));
+    return reason == null ? 0 : 1;
+  }
+
   @Command(name = "drain", description = "Move all replicas off a node, which stays a member.")
   void drainNode(@Mixin Target target) throws IOException {
     changeNode(target, "drain", Map.of());
@@ -114,10 +128,11 @@ final class NodeCommands extends AdminSubcommand {
     JsonNode response =
         getClient().send("POST", "/cluster/nodes/" + target.node + "/" + action, body);
     if (target.waitsForMoves) {
-      pollUntil(
-          "/cluster",
-          status -> status.path("isSettled").asBoolean(),
-          status -> describeProgress(status, target.node));
+      printWarnings(
+          pollUntil(
+              "/cluster",
+              status -> status.path("isSettled").asBoolean(),
+              status -> describeProgress(status, target.node)));
     }
     getOutput()
         .printResult(

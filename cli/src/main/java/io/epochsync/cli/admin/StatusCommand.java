@@ -51,6 +51,7 @@ final class StatusCommand extends AdminSubcommand implements Callable<Integer> {
       view.set("partitions", Json.MAPPER.valueToTree(rows));
     }
     getOutput().printDocument(status, view);
+    printWarnings(status);
     return 0;
   }
 

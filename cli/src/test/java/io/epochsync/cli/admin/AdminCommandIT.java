@@ -14,6 +14,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the commands against server processes. JavaClientIT covers those that need a tablet. */
 @Timeout(300)
@@ -106,6 +108,52 @@ final class AdminCommandIT {
     assertThat(admin.runSuccessfully("import", file)).contains("filled: 1");
     assertThat(admin.runSuccessfully("patient show p6")).contains("{\"bed\":6}");
     assertThat(admin.readJson("import", file).at("/skipped/0/line").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void dryRunOfAnImportReportsErrorsAndCreatesNothing() throws IOException {
+    Path file =
+        writeLines("{'patient':'p7','teams':['north']}", "{'patient':'p8','teams':['typo']}");
+
+    AdminRunner.Result result = admin.run("import --dry-run", file);
+
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.output()).contains("created: 1");
+    assertThat(result.errorOutput()).contains(file + ":2: teams names a team");
+    assertThat(admin.readJson("patient list").findValuesAsText("patient")).doesNotContain("p7");
+  }
+
+  @Test
+  void dryRunOfABatchReportsErrorsAndPurgesNothing() throws IOException {
+    admin.runSuccessfully(
+        "import",
+        writeLines(
+            "{'patient':'p9','teams':['north'],'records':[{'record':'chart','fields':{'bed':9}}]}",
+            "{'patient':'p10','teams':['north']}"));
+    admin.runSuccessfully("legal-hold place p10 --reference matter-17");
+    String purge = "{'method':'POST','path':'/v1/admin/purges','body':{'scope':";
+    Path file =
+        writeLines(
+            purge + "'records','patient':'p9','records':['chart']}}",
+            purge + "'records','patient':'p9','records':['typo']}}",
+            purge + "'patient','patient':'p9'}}",
+            purge + "'patient','patient':'p10'}}",
+            purge + "'patient','patient':'typo'}}",
+            "{'method':'PUT','path':'/v1/admin/patients/p9/teams','body':{'teams':[]}}");
+
+    AdminRunner.Result result = admin.run("batch --dry-run", file);
+
+    assertThat(result.output()).contains("succeeded: 2", "unchanged: 0", "error count: 4");
+    assertThat(result.errorOutput())
+        .contains("never had these records: typo", ":4: HTTP 409", ":5: HTTP 404", ":6: --dry-run");
+    assertThat(admin.runSuccessfully("patient show p9")).contains("teams: north", "{\"bed\":9}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"import", "batch"})
+  void emptyFileIsAnError(String command) throws IOException {
+    assertThat(admin.runUnsuccessfully(command, writeLines())).contains("is empty");
+    assertThat(admin.runUnsuccessfully(command, writeLines("\uFEFF", " "))).contains("is empty");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.epochsync.cluster.api;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.PurgeFindings;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.ApiException;
@@ -114,6 +115,13 @@ public interface AdminService {
 
   /** Sends a {@link GatedResponse.Patient} to {@code channel}, or fails it. */
   void readPatient(String patient, ResponseChannel channel);
+
+  /** Returns what {@link #importPatients} would, but with {@code EXISTING} for {@code FILLED}. */
+  CompletableFuture<List<ImportOutcome>> previewImport(
+      String actor, List<ImportedPatient> patients);
+
+  /** Returns what {@link #purge} would find, or fails as it would. */
+  CompletableFuture<PurgeFindings> previewPurge(PurgeRequest request);
 
   /** Completes when the purge is fenced. */
   CompletableFuture<AccessResult> purge(AdminCall call, PurgeRequest request);

@@ -27,6 +27,7 @@ public record ClusterStatus(
     int featureLevel,
     String history,
     boolean isClosed,
+    List<String> warnings,
     List<Node> nodes,
     Group controller,
     List<Group> partitions) {
@@ -71,6 +72,7 @@ public record ClusterStatus(
    * One node. The counts cover partitions only.
    *
    * @param loadPerSecond the work that its replicas served recently
+   * @param version its release, or the empty string if it has not reported
    * @param minFeatureLevel the lowest level that its release supports, or 0 if it has not reported
    * @param maxFeatureLevel the highest such level
    */
@@ -84,6 +86,7 @@ public record ClusterStatus(
       int replicaCount,
       int leaderCount,
       long loadPerSecond,
+      String version,
       int minFeatureLevel,
       int maxFeatureLevel) {}
 

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.control;
 
 import io.epochsync.cluster.ClusterNodeConfig;
+import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.control.discovery.Discovery;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.HeartbeatResponse;
@@ -65,6 +66,7 @@ final class HeartbeatSender {
                 new NodeReport(
                     NodeDescriptor.fromConfig(config),
                     node.cache().getSupportedLevels(),
+                    NodeRuntime.RELEASE_VERSION,
                     isStopping,
                     durableVersion,
                     replicas)),

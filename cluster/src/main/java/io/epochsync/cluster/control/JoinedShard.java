@@ -92,6 +92,7 @@ final class JoinedShard {
         dataPlane.getOldestUnerasedPurgeAgeMillis(),
         dataPlane.getBackupLagMillis(),
         dataPlane.getMovedReaderCount(),
+        dataPlane.leadsPartition(0),
         dataPlane.getDecisionCounts(),
         dataPlane.collectQueueStatistics());
   }

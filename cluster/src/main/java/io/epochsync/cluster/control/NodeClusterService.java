@@ -2,6 +2,7 @@ package io.epochsync.cluster.control;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
@@ -191,6 +192,7 @@ record NodeClusterService(
             ClusterStatus.NodeHealth.UP,
             0,
             cache.getSupportedLevels(),
+            NodeRuntime.RELEASE_VERSION,
             replicas);
     return new StatusBuilder(
             cache.getState(), new Observation(List.of(localNode)), host.getLostNodes())

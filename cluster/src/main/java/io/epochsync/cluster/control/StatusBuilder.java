@@ -13,10 +13,13 @@ import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftHost;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** Combines the cluster state and an {@link Observation} into a {@link ClusterStatus}. */
 record StatusBuilder(ClusterState state, Observation observation, List<Integer> lostNodes) {
@@ -41,9 +44,42 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
         state.getFeatureLevel(),
         state.getHistory().formatId(),
         state.getHistory().isClosed(),
+        listZoneWarnings(),
         buildNodes(partitions),
         buildGroup(state.getPlacement(RaftHost.CONTROLLER_GROUP)),
         partitions);
+  }
+
+  /** Reports the partitions whose replicas are in fewer zones than the nodes permit. */
+  private List<String> listZoneWarnings() {
+    Map<Integer, String> zonesByNode = new HashMap<>();
+    for (NodeRecord node : state.getNodes()) {
+      if (node.mode() != ClusterStatus.NodeMode.REMOVED) {
+        zonesByNode.put(node.getId(), node.descriptor().zone());
+      }
+    }
+    int zoneCount =
+        Math.min(Set.copyOf(zonesByNode.values()).size(), state.getSettings().replicationFactor());
+    Map<String, Integer> partitionCounts = new TreeMap<>();
+    for (Placement placement : state.getPartitionPlacements()) {
+      List<String> zones =
+          placement.voters().stream()
+              .map(voter -> zonesByNode.getOrDefault(voter.node(), ""))
+              .toList();
+      Set<String> distinctZones = Set.copyOf(zones);
+      if (distinctZones.size() < zoneCount) {
+        distinctZones.stream()
+            .filter(zone -> Collections.frequency(zones, zone) > 1)
+            .forEach(zone -> partitionCounts.merge(zone, 1, Integer::sum));
+      }
+    }
+    return partitionCounts.entrySet().stream()
+        .map(
+            entry ->
+                entry.getValue()
+                    + " partitions have more than one replica in zone "
+                    + entry.getKey())
+        .toList();
   }
 
   private List<ClusterStatus.Node> buildNodes(List<ClusterStatus.Group> partitions) {
@@ -74,6 +110,7 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
               replicaCounts.getOrDefault(node.id(), 0),
               leaderCounts.getOrDefault(node.id(), 0),
               load,
+              observation.getNode(node.id()).release(),
               levels.minimum(),
               levels.maximum()));
     }

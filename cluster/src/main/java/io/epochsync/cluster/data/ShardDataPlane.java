@@ -96,6 +96,7 @@ final class ShardDataPlane implements DataPlane {
           DeviceLookup.SCAN,
           PatientListing.LIST,
           Purges.READ_LEGAL_HOLD,
+          Purges.PREVIEW,
           LeaseGrantor.REQUEST_LEASE,
           LeaseGrantor.AWAIT_FENCE,
           Directories.READ_PATIENTS,
@@ -352,6 +353,12 @@ final class ShardDataPlane implements DataPlane {
     return replica == null || !replica.isLeader()
         ? 0
         : replica.getState().getBackups().computeLagMillis(loop.getWallMillis());
+  }
+
+  @Override
+  public boolean leadsPartition(int partition) {
+    PartitionReplica replica = replicas.get(partition);
+    return replica != null && replica.isLeader();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.epochsync.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.api.ClusterStatus.Node;
@@ -54,6 +55,21 @@ class MembershipTest {
         .containsExactlyInAnyOrder(1, 2, 3);
     assertThat(IntStream.range(0, PARTITION_COUNT)).noneMatch(node::hasStoredState);
     assertThat(node.isReady()).isTrue();
+  }
+
+  @Test
+  void statusWarnsWhenADrainLeavesTwoReplicasInOneZone() {
+    cluster.addNode(3, "zone-1", false).startProcess(false);
+    cluster.addNode(4, "zone-2", false).startProcess(false);
+    cluster.waitForStatus(status -> status.nodes().size() == 5 && status.isSettled());
+    assertThat(cluster.assertFullyReplicated().warnings()).isEmpty();
+
+    cluster.awaitResult(cluster.getService().drainNode(AdminCall.of("admin"), 4));
+
+    ClusterStatus status = cluster.assertFullyReplicated();
+    assertThat(status.warnings())
+        .containsExactly("12 partitions have more than one replica in zone zone-0");
+    assertThat(status.nodes()).extracting(Node::version).containsOnly(NodeRuntime.RELEASE_VERSION);
   }
 
   @Test

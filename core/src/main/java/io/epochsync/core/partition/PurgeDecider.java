@@ -19,7 +19,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a purge of records does to a patient's home. It stores nothing. */
-final class PurgeDecider {
+public final class PurgeDecider {
   private PurgeDecider() {}
 
   /**
@@ -55,7 +55,8 @@ final class PurgeDecider {
   /**
    * Returns the decision for the state that {@code home} has after the decided writes. It can miss.
    */
-  static PurgeDecision decidePurge(Partition partition, PatientCopy home, List<String> purgedIds) {
+  public static PurgeDecision decidePurge(
+      Partition partition, PatientCopy home, List<String> purgedIds) {
     PatientImage image = home.getDecidedImage();
     List<String> newIds =
         purgedIds.stream().filter(id -> !home.getPurgedRecords().contains(id)).toList();

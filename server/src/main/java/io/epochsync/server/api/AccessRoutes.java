@@ -70,7 +70,9 @@ final class AccessRoutes {
             Permission.LEGAL_HOLD),
         Route.create(
             "PUT /v1/admin/patients/{patient}/teams", this::assignPatient, Permission.ACCESS),
-        Route.create("POST /v1/admin/purges", this::purgeData, Permission.PURGE));
+        Route.create("POST /v1/admin/purges", this::purgeData, Permission.PURGE),
+        Route.create("POST /v1/admin/purges/dry-run", this::previewPurge, Permission.PURGE)
+            .withOptions(Route.Option.IS_READ_ONLY));
   }
 
   /** Returns the target that {@code request} changes, or null if it creates a team. */
@@ -167,6 +169,19 @@ final class AccessRoutes {
                         .put("purge", result.outcome().purge())
                         .put("status", "fenced")
                         .putPOJO("missingRecords", result.missingRecords())));
+  }
+
+  private CompletableFuture<Response> previewPurge(Request request) {
+    return service
+        .get()
+        .previewPurge(parsePurge(request))
+        .thenApply(
+            findings ->
+                Response.createDocument(
+                    Documents.describeChange(
+                            findings.hasRemovedData() || !findings.missingRecords().isEmpty(),
+                            "already_purged")
+                        .putPOJO("missingRecords", findings.missingRecords())));
   }
 
   /** Only a suspension keeps a grant that is not outdated from making the user a member. */

@@ -34,6 +34,8 @@ final class PatientRoutes {
   List<Route> getRoutes() {
     return List.of(
         Route.create("POST /v1/admin/import", this::importPatients, Permission.WRITE),
+        Route.create("POST /v1/admin/import/dry-run", this::previewImport, Permission.WRITE)
+            .withOptions(Route.Option.IS_READ_ONLY),
         Route.createGated("GET /v1/admin/patients/{patient}", this::readPatient, Permission.READ),
         Route.create("POST /v1/admin/truncate", this::truncateFeeds, Permission.CLUSTER));
   }
@@ -67,6 +69,14 @@ final class PatientRoutes {
     return service
         .get()
         .importPatients(request.getCall(), parsed.patients())
+        .thenApply(outcomes -> Response.createJson(() -> encodeImportResult(parsed, outcomes)));
+  }
+
+  private CompletableFuture<Response> previewImport(Request request) {
+    ImportParser.Import parsed = ImportParser.parse(request.body());
+    return service
+        .get()
+        .previewImport(request.getActor(), parsed.patients())
         .thenApply(outcomes -> Response.createJson(() -> encodeImportResult(parsed, outcomes)));
   }
 

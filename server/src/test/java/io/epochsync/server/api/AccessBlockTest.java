@@ -3,6 +3,7 @@ package io.epochsync.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.core.testing.Conditions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,6 +129,27 @@ class AccessBlockTest {
 
     assertThat(node.callAsAdmin("POST /v1/admin/purges", purge).get("changed").asBoolean())
         .isTrue();
+  }
+
+  @Test
+  void metricsCountTheHeldWrites() throws Exception {
+    node.createTeam("backlog", "former", "p7", "note");
+    node.callAsAdmin("PUT /v1/admin/users/former/suspension", "");
+    pushVisit(node.createDeviceToken("former", "tablet"), "p7");
+    int total = node.callAsAdmin("GET /v1/admin/held/teams", "").get("total").asInt();
+    assertThat(total).isPositive();
+
+    // A new leader counts at once.
+    node.restartNode(_ -> {}, Map.of());
+
+    Conditions.waitUntil(
+        "the writes are counted",
+        () ->
+            node.sendRequest("GET /metrics", "", null)
+                .body()
+                .contains("epochsync_held_writes " + total + ".0"));
+    assertThat(node.sendRequest("GET /metrics", "", null).body())
+        .containsPattern("epochsync_held_write_age_seconds [0.]*[1-9]");
   }
 
   @Test

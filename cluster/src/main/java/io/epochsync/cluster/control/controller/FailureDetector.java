@@ -67,6 +67,7 @@ final class FailureDetector {
           report.isStopping() ? NodeHealth.STOPPING : NodeHealth.UP,
           silenceMillis,
           report.supportedLevels(),
+          report.release(),
           report.replicas());
     }
     NodeHealth health = NodeHealth.DOWN;
@@ -80,6 +81,7 @@ final class FailureDetector {
         health,
         silenceMillis,
         heartbeat == null ? LevelRange.UNKNOWN : heartbeat.report().supportedLevels(),
+        heartbeat == null ? "" : heartbeat.report().release(),
         List.of());
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 public record NodeReport(
     NodeDescriptor descriptor,
     LevelRange supportedLevels,
+    String release,
     boolean isStopping,
     long durableVersion,
     List<ReplicaReport> replicas) {
@@ -20,6 +21,7 @@ public record NodeReport(
     return new NodeReport(
         NodeDescriptor.read(reader),
         new LevelRange(reader.readVarintAsInt(), reader.readVarintAsInt()),
+        reader.readString(),
         reader.readBoolean(),
         reader.readVarint(),
         reader.readList(ReplicaReport::read));
@@ -30,6 +32,7 @@ public record NodeReport(
     writer
         .writeVarint(supportedLevels.minimum())
         .writeVarint(supportedLevels.maximum())
+        .writeString(release)
         .writeBoolean(isStopping)
         .writeVarint(durableVersion)
         .writeList(replicas, ReplicaReport::write);

@@ -19,6 +19,7 @@ public final class Observation {
    *
    * @param silenceMillis the time since its last heartbeat or, without one, since the election
    * @param supportedLevels those of its last heartbeat, or {@link LevelRange#UNKNOWN}
+   * @param release the version in its last heartbeat, or the empty string
    * @param replicas empty unless the node is running
    */
   public record Node(
@@ -26,6 +27,7 @@ public final class Observation {
       NodeHealth health,
       long silenceMillis,
       LevelRange supportedLevels,
+      String release,
       List<ReplicaReport> replicas) {}
 
   private record ReplicaId(int group, int node) {}
@@ -62,6 +64,7 @@ public final class Observation {
                     input.readEnum(NodeHealth.values()),
                     input.readVarint(),
                     new LevelRange(input.readVarintAsInt(), input.readVarintAsInt()),
+                    input.readString(),
                     input.readList(ReplicaReport::read))));
   }
 
@@ -75,6 +78,7 @@ public final class Observation {
                 .writeVarint(node.silenceMillis())
                 .writeVarint(node.supportedLevels().minimum())
                 .writeVarint(node.supportedLevels().maximum())
+                .writeString(node.release())
                 .writeList(node.replicas(), ReplicaReport::write));
   }
 
@@ -82,7 +86,7 @@ public final class Observation {
     Node observed = nodes.get(node);
     return observed != null
         ? observed
-        : new Node(node, NodeHealth.UNKNOWN, 0, LevelRange.UNKNOWN, List.of());
+        : new Node(node, NodeHealth.UNKNOWN, 0, LevelRange.UNKNOWN, "", List.of());
   }
 
   public NodeHealth getHealth(int node) {

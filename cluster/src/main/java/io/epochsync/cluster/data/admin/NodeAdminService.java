@@ -22,6 +22,7 @@ import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.LegalHold;
+import io.epochsync.core.directory.PurgeFindings;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
@@ -181,11 +182,18 @@ public final class NodeAdminService implements AdminService {
   @Override
   public CompletableFuture<List<ImportOutcome>> importPatients(
       AdminCall call, List<ImportedPatient> patients) {
-    return runOnLoop(
-        () ->
-            new PatientImport(
-                    loop, view, hashes, adminRouter, directories, importedPatients, call, patients)
-                .run());
+    return runOnLoop(() -> createImport(call, patients).run());
+  }
+
+  @Override
+  public CompletableFuture<List<ImportOutcome>> previewImport(
+      String actor, List<ImportedPatient> patients) {
+    return runOnLoop(() -> createImport(AdminCall.of(actor), patients).previewOutcomes());
+  }
+
+  @Override
+  public CompletableFuture<PurgeFindings> previewPurge(PurgeRequest request) {
+    return runOnLoop(() -> purges.previewPurge(request));
   }
 
   @Override
@@ -231,6 +239,11 @@ public final class NodeAdminService implements AdminService {
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> call) {
     return ApiCalls.runOnLoop(loop, call);
+  }
+
+  private PatientImport createImport(AdminCall call, List<ImportedPatient> patients) {
+    return new PatientImport(
+        loop, view, hashes, adminRouter, directories, importedPatients, call, patients);
   }
 
   /** A team is never deleted, so a delayed copy of its creation cannot undo a later call. */

@@ -19,6 +19,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
@@ -33,9 +34,11 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +85,50 @@ final class PatientImport {
   }
 
   CompletableFuture<List<ImportOutcome>> run() {
+    return preparePatients()
+        .thenCompose(encoded -> createRemainingPatients(encoded, new ArrayList<>(patients.size())));
+  }
+
+  /**
+   * Changes nothing. It reads no records, so it reports a patient that it would fill as existing.
+   */
+  CompletableFuture<List<ImportOutcome>> previewOutcomes() {
+    Set<String> earlierPatients = new HashSet<>();
+    return preparePatients()
+        .thenCombine(
+            directories.readPatients(
+                patients.stream().map(AdminService.ImportedPatient::patient).toList()),
+            (encoded, entries) ->
+                encoded.stream()
+                    .map(
+                        patient ->
+                            previewOutcome(
+                                patient, entries.get(patient.source.patient()), earlierPatients))
+                    .toList());
+  }
+
+  private ImportOutcome previewOutcome(
+      Encoded patient, @Nullable PatientEntry entry, Set<String> earlierPatients) {
+    ImportOutcome refusal = findRefusal(patient);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (entry != null && entry.isPurged()) {
+      return ImportOutcome.PURGED;
+    }
+    return (entry == null && earlierPatients.add(patient.source.patient()))
+        ? ImportOutcome.CREATED
+        : ImportOutcome.EXISTING;
+  }
+
+  private @Nullable ImportOutcome findRefusal(Encoded patient) {
+    if (!teams.keySet().containsAll(patient.source.teams())) {
+      return ImportOutcome.UNKNOWN_TEAM;
+    }
+    return patient.image == null ? ImportOutcome.TOO_LARGE : null;
+  }
+
+  private CompletableFuture<List<Encoded>> preparePatients() {
     CompletableFuture<List<Encoded>> encoding = new CompletableFuture<>();
     loop.runInBackground(
         EventLoop.Priority.BULK_READ,
@@ -95,8 +142,7 @@ final class PatientImport {
                 found.stream()
                     .flatMap(Optional::stream)
                     .forEach(team -> teams.put(team.name(), team)))
-        .thenCompose(_ -> encoding)
-        .thenCompose(encoded -> createRemainingPatients(encoded, new ArrayList<>(encoded.size())));
+        .thenCompose(_ -> encoding);
   }
 
   /** Creates the patients that have no element in {@code outcomes} yet, one batch at a time. */
@@ -124,11 +170,9 @@ final class PatientImport {
   }
 
   private CompletableFuture<ImportOutcome> createPatient(AdminCall part, Encoded patient) {
-    if (!teams.keySet().containsAll(patient.source.teams())) {
-      return completedFuture(ImportOutcome.UNKNOWN_TEAM);
-    }
-    if (patient.image == null) {
-      return completedFuture(ImportOutcome.TOO_LARGE);
+    ImportOutcome refusal = findRefusal(patient);
+    if (refusal != null) {
+      return completedFuture(refusal);
     }
     CompletableFuture<ImportOutcome> earlier = submitted.get(patient.source.patient());
     if (earlier != null) {
@@ -141,7 +185,7 @@ final class PatientImport {
     AccessOperation creation =
         new AccessOperation.CreatePatient(
             patient.source.teams().stream().map(team -> requireNonNull(teams.get(team))).toList(),
-            patient.image);
+            requireNonNull(patient.image));
     Target target = Target.ofPatient(patient.source.patient());
     CompletableFuture<ImportOutcome> result =
         importedPatients

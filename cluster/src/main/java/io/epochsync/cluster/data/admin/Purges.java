@@ -1,5 +1,6 @@
 package io.epochsync.cluster.data.admin;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ClusterView;
@@ -20,10 +21,12 @@ import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.PurgeFindings;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.partition.PurgeDecider;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.ApiException;
@@ -63,6 +66,10 @@ public final class Purges {
                   state.getDirectory().findPatient(patient.id()),
                   state.getDirectory().findLegalHold(patient.id())));
 
+  public static final PartitionCall<RecordQuery, Preview> PREVIEW =
+      PartitionCall.createQuery(
+          RpcTypes.PREVIEW_PURGE, RecordQuery.class, Preview.class, Purges::previewAtHome);
+
   private final ClusterView view;
   private final Hashes hashes;
   private final PartitionRouter router;
@@ -70,6 +77,11 @@ public final class Purges {
   private final DeviceConfirmations devices;
 
   record HoldStatus(@Nullable PatientEntry patient, @Nullable LegalHold hold) {}
+
+  record RecordQuery(String home, String patient, List<String> records) {}
+
+  /** {@code findings} is null if the home is moving. */
+  record Preview(@Nullable PurgeFindings findings) {}
 
   record Time(long millis) {}
 
@@ -106,12 +118,40 @@ public final class Purges {
               new AccessOperation.ReservePatient())
           .thenCompose(_ -> submitPurge(call, request));
     }
-    String key =
-        request.records().isEmpty() ? null : HeldWrite.findPurgedKey(request.records().getFirst());
-    return key == null
-        ? submitPurge(call, request)
-        : requireDiscardedWrite(request.patient(), key)
-            .thenCompose(_ -> submitPurge(call, request));
+    return requireDiscardedWrite(request).thenCompose(_ -> submitPurge(call, request));
+  }
+
+  CompletableFuture<PurgeFindings> previewPurge(AdminService.PurgeRequest request) {
+    String patient = request.patient();
+    List<String> records = request.records().stream().distinct().sorted().toList();
+    return readHoldStatus(patient)
+        .thenCompose(
+            status -> {
+              if (status.hold != null) {
+                throw createLegalHoldError(patient);
+              }
+              boolean isPurged = requireNonNull(status.patient).isPurged();
+              if (isPurged || records.isEmpty()) {
+                return completedFuture(new PurgeFindings(!isPurged, List.of()));
+              }
+              return requireDiscardedWrite(request)
+                  .thenCompose(
+                      _ ->
+                          directories.callHomeLeader(
+                              patient,
+                              PREVIEW,
+                              home -> new RecordQuery(home, patient, records),
+                              preview -> preview.findings != null))
+                  .thenApply(preview -> requireNonNull(preview.findings));
+            });
+  }
+
+  private static Preview previewAtHome(Partition state, RecordQuery query) {
+    PatientCopy home = state.findCopy(query.home, query.patient);
+    return new Preview(
+        (home == null || home.getRole() == PatientCopy.Role.MIRROR)
+            ? null
+            : PurgeDecider.decidePurge(state, home, query.records).findings());
   }
 
   CompletableFuture<Optional<LegalHold>> readLegalHold(String patient) {
@@ -137,7 +177,13 @@ public final class Purges {
   }
 
   /** A discard is final, so the answer still holds when the purge runs. */
-  private CompletableFuture<Void> requireDiscardedWrite(String patient, String key) {
+  private CompletableFuture<Void> requireDiscardedWrite(AdminService.PurgeRequest request) {
+    String patient = request.patient();
+    String key =
+        request.records().isEmpty() ? null : HeldWrite.findPurgedKey(request.records().getFirst());
+    if (key == null) {
+      return CompletableFuture.allOf();
+    }
     return directories
         .callHomeLeader(
             patient,

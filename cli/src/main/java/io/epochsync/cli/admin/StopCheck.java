@@ -1,0 +1,57 @@
+package io.epochsync.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from a cluster's status whether some nodes can stop together. */
+final class StopCheck {
+  private StopCheck() {}
+
+  /** Returns why {@code nodes} must keep running, or null. */
+  static @Nullable String findRefusal(JsonNode status, List<Integer> nodes) {
+    Map<Integer, String> healthByNode = new HashMap<>();
+    status
+        .path("nodes")
+        .forEach(node -> healthByNode.put(node.path("id").asInt(), node.path("health").asText()));
+    for (int node : nodes) {
+      if (!healthByNode.containsKey(node)) {
+        return "node " + node + " does not exist";
+      }
+    }
+    if (!status.path("isCurrent").asBoolean()) {
+      return "the controller did not respond, so the condition of the other nodes is unknown";
+    }
+    IntPredicate isRemaining = node -> !nodes.contains(node) && "up".equals(healthByNode.get(node));
+    List<String> groups =
+        Stream.concat(status.path("partitions").valueStream(), Stream.of(status.path("controller")))
+            .filter(
+                group ->
+                    group.findValues("node").stream()
+                        .anyMatch(node -> nodes.contains(node.asInt())))
+            .filter(group -> !keepsMajority(group.path("replicas"), isRemaining))
+            .map(group -> group.path("id").asInt() < 0 ? "controller" : group.path("id").asText())
+            .toList();
+    return groups.isEmpty()
+        ? null
+        : "these partitions would have no serving majority: " + String.join(", ", groups);
+  }
+
+  /** A learner can become a voter at any time, so it counts toward the size of the majority. */
+  private static boolean keepsMajority(JsonNode replicas, IntPredicate isRemaining) {
+    long servingCount =
+        replicas
+            .valueStream()
+            .filter(
+                replica ->
+                    isRemaining.test(replica.path("node").asInt())
+                        && !replica.hasNonNull("waitingFor")
+                        && !replica.path("role").asText().equals("learner"))
+            .count();
+    return servingCount > replicas.size() / 2;
+  }
+}
