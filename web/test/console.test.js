@@ -15,9 +15,11 @@ import {
   errors,
   getPanel,
   getReviewButton,
+  getSectionLink,
   MARKUP,
   openConsole,
   openReview,
+  openSection,
   page,
   pullPage,
   pushHeldNotes,
@@ -27,6 +29,7 @@ import {
   VIEWPORT,
 } from './support/console.js';
 import {
+  assertAccessible,
   assertIdempotencyHeaders,
   assertWithinViewport,
   confirmDecision,
@@ -58,10 +61,50 @@ it('signs out with the reason if the token is refused or has expired', async () 
   }
 });
 
-it('shows the panels that the scopes permit, and forgets the token at sign-out', async () => {
+it('does not look signed in before a node has accepted the token', async () => {
+  await page.route('**/v1/admin/session', (route) => route.abort());
+
+  await signIn(cluster.createAdminToken());
+
+  await page.getByText('No node is available').waitFor();
+  assert.equal(await getButton(page, 'Sign out').count(), 0);
+  await getButton(page, 'Cancel').click();
+  await page.unrouteAll({ behavior: 'wait' });
+});
+
+it('closes an open review and signs out when the token expires', async () => {
+  await pushHeldNotes('expiring');
+  await signIn(cluster.createAdminToken());
+  await openReview('expiring');
+  const expiredToken = cluster.createToken({ sub: 'administrator', scope: 'admin', exp: 1 });
+
+  await page.route('**/v1/admin/**', (route) =>
+    route.continue({
+      headers: { ...route.request().headers(), authorization: `Bearer ${expiredToken}` },
+    }),
+  );
+
+  await page.getByText(/The token was refused\. 401 .*expired/).waitFor();
+  assert.equal(await page.getByText(MARKUP).count(), 0);
+  await page.unrouteAll({ behavior: 'wait' });
+});
+
+it('offers no decision to a token that can only read', async () => {
+  await signIn(cluster.createToken({ sub: 'auditor', scope: 'admin:read' }));
+  await openReview('expiring');
+
+  assert.deepEqual(await dialog.getByRole('button').allInnerTexts(), ['Close']);
+  await page.keyboard.press('Escape');
+  await getButton(page, 'Sign out').click();
+  await discardWrites('expiring');
+});
+
+it('shows the sections that the scopes permit, and forgets the token at sign-out', async () => {
+  await signIn(cluster.createToken({ sub: 'administrator', scope: 'admin:export' }));
+  await page.getByText('The token permits no part of the console.').waitFor();
   await signIn(cluster.createToken({ sub: 'administrator', scope: 'admin:purge' }));
   await getPanel('Purges').getByText('Nothing has been purged.').waitFor();
-  await getPanel('Held writes').getByText(/^403 /).waitFor();
+  assert.deepEqual(await page.getByRole('link').allInnerTexts(), ['Purges']);
   await getButton(page, 'Sign out').click();
   assert.equal(await page.evaluate(() => sessionStorage.length), 0);
 });
@@ -71,6 +114,7 @@ it('shows the nodes and the replicas of a partition', async () => {
   await waitForTexts(getPanel('Cluster').locator('td .badge'), ['up', 'up', 'up']);
   await getPanel('Cluster').getByRole('radio', { name: '2' }).click();
   await getPanel('Cluster').getByText('Partition 2: 3 of 3 replicas serving').waitFor();
+  await assertAccessible(page);
 });
 
 it('shows open pulls, the write rate and resyncs', async () => {
@@ -86,6 +130,7 @@ it('shows open pulls, the write rate and resyncs', async () => {
   await getPanel('Catch-up')
     .getByText(/sum of 3 of 3 nodes.*initial_sync 1\s*$/s)
     .waitFor();
+  await saveScreenshot(page, 'console.png');
 });
 
 it('keeps the focus while the partitions change, and passes them with one Tab', async () => {
@@ -96,9 +141,11 @@ it('keeps the focus while the partitions change, and passes them with one Tab', 
   await cluster.pushEdits([createEdit('p1', 'chart', { pulse: 61 })]);
   await waitUntil(async () => assert.notEqual(await replicas.textContent(), previousText));
 
+  assert.equal(await page.locator('[type=radio]:checked:focus').count(), 1);
+
   await page.keyboard.press('Tab');
 
-  assert.equal(await getPanel('Purges').locator(':focus').count(), 1);
+  assert.equal(await page.locator('[type=radio]:focus').count(), 0);
 });
 
 for (const [moment, urlPattern, isLoaded] of [
@@ -137,8 +184,8 @@ for (const [moment, urlPattern, isLoaded] of [
     const token = cluster.createToken({ sub: 'administrator', scope: 'admin', jti: moment });
     await signIn(token);
     // Two polls take longer than the delay of a retry.
-    await page.waitForResponse('**/v1/admin/held?*');
-    await page.waitForResponse('**/v1/admin/held?*');
+    await page.waitForResponse('**/v1/admin/held/teams');
+    await page.waitForResponse('**/v1/admin/held/teams');
     page.off('request', recordToken);
     assert.deepEqual([...tokens].filter(Boolean), [`Bearer ${token}`]);
     assert.equal(await page.locator('dialog').innerText(), '');
@@ -205,8 +252,7 @@ it('shows a purge, and lists a device until it has confirmed it', async () => {
   await item.getByText('tablet-1').waitFor();
   const values = await item.locator('dd').allTextContents();
   assert.deepEqual(values.slice(0, 3), [purge, 'administrator', 'the whole patient']);
-  await getReviewButton('visit-18').waitFor();
-  await saveScreenshot(page, 'console.png');
+  await assertAccessible(page);
 
   await pullPage(await pullPage(cursor));
   await cluster.sendRequest('POST', '/v1/admin/erasure-sweeps');
@@ -214,12 +260,18 @@ it('shows a purge, and lists a device until it has confirmed it', async () => {
   await item.locator('dt:text("Erased at") + dd', { hasText: /, 20\d\d/ }).waitFor();
 });
 
-it('finds a purge beyond the first page, and shows its status beside a long ID', async () => {
-  const patients = Array.from({ length: 10 }, (_, index) => String(index).padStart(128, 'x'));
+it('finds a purge among 200, and shows its status beside a long ID', async () => {
+  const patients = Array.from({ length: 197 }, (_, index) => String(index).padStart(128, 'x'));
   await cluster.importPatients(patients.map((patient) => ({ patient, teams: ['north'] })));
-  await Promise.all(patients.map((patient) => cluster.purgeData(patient)));
+  const requests = patients.map((patient) => ({
+    method: 'POST',
+    path: '/v1/admin/purges',
+    body: { scope: 'patient', patient },
+  }));
+  await cluster.sendRequest('POST', '/v1/admin/batch', { requests });
+  await getPanel('Purges').getByText('200 purges.').waitFor();
   const targets = getPanel('Purges').locator('summary strong');
-  await waitUntil(async () => assert.deepEqual((await targets.allTextContents()).sort(), patients));
+  assert.ok(patients.includes(await targets.last().textContent()));
   for (const viewport of [PHONE_VIEWPORT, VIEWPORT]) {
     await page.setViewportSize(viewport);
     await assertWithinViewport(page, getPanel('Purges').locator('summary .badge').last());
@@ -274,6 +326,7 @@ it("finds a patient's held writes, and leaves a page that has become empty", asy
 it('fails over from the node that served it, and shows that node as down', async () => {
   cluster.killNode(cluster.urls[0]);
 
+  await getSectionLink('Overview').getByText('1 not up').click();
   await waitForTexts(getPanel('Cluster').locator('td .badge'), ['down', 'up', 'up']);
   await getPanel('Cluster').getByText(': 2 of 3 replicas serving').waitFor();
   await getPanel('Catch-up').getByText('sum of 2 of 3 nodes').waitFor();
@@ -282,6 +335,7 @@ it('fails over from the node that served it, and shows that node as down', async
 });
 
 it("shows the data's age, and no node as up, while no node answers", async () => {
+  await openSection('Overview');
   await browser.setOffline(true);
 
   await waitForTexts(getPanel('Cluster').locator('td .badge'), Array(3).fill('unknown'));

@@ -16,6 +16,7 @@ import {
   MARKUP,
   openConsole,
   openReview,
+  openSection,
   page,
   pushHeldEdits,
   pushHeldNotes,
@@ -25,6 +26,7 @@ import {
   VIEWPORT,
 } from './support/console.js';
 import {
+  assertAccessible,
   assertIdempotencyHeaders,
   assertWithinViewport,
   confirmDecision,
@@ -40,6 +42,7 @@ before(async () => {
   await openConsole();
   colleagueToken = cluster.createToken({ sub: 'doctor-1', scope: 'admin' });
   await signIn(cluster.createAdminToken());
+  await openSection('Held writes');
 });
 
 after(closeConsole);
@@ -159,6 +162,7 @@ it('shows a group in order with whole records and their last authors, and confir
   assert.equal(await dialog.locator('.primary').count(), 0);
   await getButton(dialog, 'Discard all 2').click({ trial: true });
   await saveScreenshot(dialog, 'review.png');
+  await assertAccessible(page);
   await page.setViewportSize(PHONE_VIEWPORT);
   await assertWithinViewport(page, dialog.locator('td.changed').first());
   await assertWithinViewport(page, getButton(dialog, 'Release all 2 and overwrite'));
@@ -391,10 +395,11 @@ it('discards a whole group, and then lists, shows and purges its writes', async 
   await confirmDecision(page, 'Purge permanently', 'Purged.');
 
   await waitForTexts(panel.locator('.key'), ['wrong-2']);
+  await getButton(panel, 'Held').click();
+  await openSection('Purges');
   const item = getPanel('Purges').locator('details', { hasText: 'Request 12' });
   await item.getByText('A discarded write of p3').waitFor();
   assert.equal(await item.locator('dt:text("Write key") + dd').textContent(), 'wrong-1');
-  await getButton(panel, 'Held').click();
 });
 
 it('says that a release admits a new patient', async () => {

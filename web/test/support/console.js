@@ -4,7 +4,7 @@ import { waitForTexts } from '../../../clients/typescript/test/support/browser.j
 import { createEdit, TestCluster } from '../../../clients/typescript/test/support/cluster.js';
 import { getButton, openPage } from './page.js';
 
-export const VIEWPORT = { width: 1440, height: 1140 };
+export const VIEWPORT = { width: 1280, height: 800 };
 export const MARKUP = '<b>dose</b> & more';
 export let cluster, browser, page, errors, changes, dialog, deviceToken;
 
@@ -26,11 +26,20 @@ export function closeConsole() {
 }
 
 export function getPanel(name) {
-  return page.getByRole('region', { name });
+  return page.getByRole('region', { name, exact: true });
+}
+
+export function getSectionLink(name) {
+  return page.getByRole('navigation').getByRole('link', { name });
+}
+
+export async function openSection(name) {
+  await getSectionLink(name).click();
+  await getSectionLink(name).and(page.locator('[aria-current]')).waitFor();
 }
 
 export async function signIn(token) {
-  await page.getByLabel('Administrator token').fill(token);
+  await page.getByLabel('token').fill(token);
   await page.getByRole('button', { name: 'Sign in' }).click();
 }
 
@@ -80,7 +89,8 @@ export async function openReview(key, groupKeys = [key]) {
   await waitForTexts(dialog.locator('.key'), groupKeys);
 }
 
-export async function searchPanel(name, text) {
+export async function searchPanel(name, text, sectionName = name) {
+  await openSection(sectionName);
   await getPanel(name).getByRole('searchbox').fill(text);
   await page.keyboard.press('Enter');
 }

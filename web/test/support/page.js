@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict';
+import axe from 'axe-core';
 import { launchBrowser } from '../../../clients/typescript/test/support/browser.js';
 import { createTemporaryDirectory } from '../../../clients/typescript/test/support/files.js';
 
@@ -68,6 +69,44 @@ export async function assertWithinViewport(page, locator) {
   const box = await locator.boundingBox();
   assert.ok(box.x >= 0 && box.x + box.width <= width, `${JSON.stringify(box)} exceeds ${width} px`);
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
+}
+
+/** Asserts that axe-core finds no violation of WCAG 2.1 A or AA, at this size and at a phone's. */
+export async function assertAccessible(page) {
+  await page.evaluate(axe.source);
+  for (const viewport of [PHONE_VIEWPORT, page.viewportSize()]) {
+    await page.setViewportSize(viewport);
+    const { violations } = await page.evaluate(() =>
+      globalThis.axe.run({ runOnly: ['wcag2a', 'wcag2aa', 'wcag21a', 'wcag21aa'], preload: false }),
+    );
+    assert.deepEqual(
+      violations.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${id}: ${html}`)),
+      [],
+    );
+    await assertWithinViewport(page, page.locator('main'));
+  }
+}
+
+export function hasFocus(locator) {
+  return locator.evaluate((element) => element === document.activeElement);
+}
+
+/** Presses Tab until `locator` has the focus, and fails if that takes more than `maxPressCount`. */
+export async function moveFocus(locator, maxPressCount) {
+  for (let pressCount = 0; !(await hasFocus(locator)); pressCount++) {
+    assert.ok(
+      pressCount < maxPressCount,
+      `${maxPressCount} presses of Tab did not reach ${locator}`,
+    );
+    await locator.page().keyboard.press('Tab');
+  }
+}
+
+/** Reaches `locator` like `moveFocus`, waits until it is enabled, and presses Enter. */
+export async function activateByKeyboard(locator, maxPressCount) {
+  await moveFocus(locator, maxPressCount);
+  await locator.and(locator.page().locator(':not([aria-disabled=true])')).waitFor();
+  await locator.page().keyboard.press('Enter');
 }
 
 /** Returns all text of the page, of its form controls, and of every kind of storage that it uses. */

@@ -5,6 +5,7 @@ const RETRY_DELAY_MILLIS = 1000;
 
 /**
  * @typedef {{code?: string, detail?: string, replicas?: string[], serverTime?: string}} Problem
+ * @typedef {{user: string, scopes: string[], reviewTeams: string[], nodeUrls: string[]}} Session
  * @typedef {{method: string, headers?: Record<string, string>, body?: string}} RequestOptions
  */
 
@@ -37,6 +38,8 @@ export class AdminApi {
   #clockOffsetMillis = 0;
   #closeController = new AbortController();
   #pendingChangeCount = 0;
+  /** @type {Session} */
+  #session = { user: '', scopes: [], reviewTeams: [], nodeUrls: [] };
   #token;
 
   /**
@@ -57,37 +60,35 @@ export class AdminApi {
     return this.#pendingChangeCount > 0;
   }
 
-  /** Returns the `sub` of the token, which the server records as the actor of each change. */
+  /** Reads what the token permits, and the nodes to fail over to. */
+  async refreshSession() {
+    this.#session = /** @type {Session} */ (await this.getJson('session'));
+    this.#baseUrls = new Set([...this.#baseUrls, ...this.#session.nodeUrls]);
+  }
+
+  /** Returns the user whom the server records as the actor of each change. */
   getUser() {
-    return this.#readClaims().sub ?? '';
+    return this.#session.user;
+  }
+
+  getNodeUrls() {
+    return this.#session.nodeUrls;
+  }
+
+  /** @param {string} scope such as `admin:read` */
+  hasScope(scope) {
+    return this.#session.scopes.includes(scope);
+  }
+
+  /** Returns whether the token may decide on the held writes of any team. */
+  canDecide() {
+    return this.hasScope('admin:write') || this.#session.reviewTeams.length > 0;
   }
 
   /** Returns the teams that the token reviews, or undefined if it reviews none or may read all. */
   findReviewTeams() {
-    const { scope = '' } = this.#readClaims();
-    const scopes = [scope].flat().flatMap((text) => text.split(' '));
-    const teams = scopes.flatMap((name) => /^review:(.+)/.exec(name)?.[1] ?? []);
-    return teams.length === 0 || scopes.some((name) => /^admin(:read)?$/.test(name))
-      ? undefined
-      : teams;
-  }
-
-  /** Returns no claims if the token is malformed, which the server then reports. */
-  #readClaims() {
-    try {
-      const base64 = (this.#token.split('.')[1] ?? '').replaceAll('-', '+').replaceAll('_', '/');
-      const bytes = Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
-      return /** @type {{sub?: string, scope?: string | string[]}} */ (
-        parseJson(new TextDecoder().decode(bytes)) ?? {}
-      );
-    } catch {
-      return {};
-    }
-  }
-
-  /** @param {readonly string[]} baseUrls further nodes to fail over to */
-  addNodes(baseUrls) {
-    this.#baseUrls = new Set([...this.#baseUrls, ...baseUrls]);
+    const { reviewTeams } = this.#session;
+    return reviewTeams.length === 0 || this.hasScope('admin:read') ? undefined : reviewTeams;
   }
 
   /** @param {string} path the part after `/v1/admin/` */

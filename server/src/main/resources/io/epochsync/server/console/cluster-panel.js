@@ -1,8 +1,8 @@
-import { html } from 'lit-html';
+import { html, nothing } from 'lit-html';
 import { repeat } from 'lit-html/directives/repeat.js';
 import { formatCount } from './format.js';
 import { Poller, renderPanel } from './poller.js';
-import { renderBadge, renderTable, updatePage } from './view.js';
+import { renderAlert, renderBadge, renderTable, updatePage } from './view.js';
 
 /**
  * @typedef {{id: number, clientUrl: string, zone: string, mode: string, health: string,
@@ -10,13 +10,15 @@ import { renderBadge, renderTable, updatePage } from './view.js';
  * @typedef {{node: number, role: string, appliedIndex: number, lag: number,
  *   waitingFor?: string | null}} Replica
  * @typedef {{id: number, leader: number, teamCount: number, replicas: Replica[]}} Group
- * @typedef {{clusterId: string, isCurrent: boolean, isSettled: boolean, reportingNode: number,
+ * @typedef {{clusterId: string, isCurrent: boolean, isSettled: boolean, isClosed: boolean,
  *   teamCount: number, nodes: ClusterNode[], controller: Group, partitions: Group[]}} ClusterStatus
  */
 
 /** The nodes, the condition of each partition, and the replicas of the selected one. */
 export class ClusterPanel {
-  poller = new Poller(() => this.#requestStatus());
+  poller = new Poller(
+    async () => /** @type {ClusterStatus} */ (await this.#api.getJson('cluster')),
+  );
   #selectedGroupId = 0;
   #api;
 
@@ -25,15 +27,19 @@ export class ClusterPanel {
     this.#api = api;
   }
 
-  /** Returns the member nodes of the last refresh, or requests them. */
-  async getNodes() {
-    return getMemberNodes(this.poller.value ?? (await this.#requestStatus()));
-  }
-
-  async #requestStatus() {
-    const status = /** @type {ClusterStatus} */ (await this.#api.getJson('cluster'));
-    this.#api.addNodes(getMemberNodes(status).map(({ clientUrl }) => clientUrl));
-    return status;
+  /** Renders nothing while every node is known to be up. */
+  renderProblemBadge() {
+    const status = this.poller.value;
+    if (!status) {
+      return nothing;
+    }
+    if (this.poller.isStale() || !status.isCurrent) {
+      return renderBadge('error', 'unknown');
+    }
+    const downCount = status.nodes.filter(
+      ({ mode, health }) => mode !== 'removed' && health !== 'up',
+    ).length;
+    return downCount > 0 ? renderBadge('error', `${downCount} not up`) : nothing;
   }
 
   render() {
@@ -87,20 +93,16 @@ export class ClusterPanel {
 }
 
 /** @param {ClusterStatus} status */
-function getMemberNodes({ nodes }) {
-  return nodes.filter(({ mode }) => mode !== 'removed');
-}
-
-/** @param {ClusterStatus} status */
-function renderSummary({ clusterId, isCurrent, isSettled, partitions, teamCount }) {
+function renderSummary({ clusterId, isCurrent, isSettled, isClosed, partitions, teamCount }) {
   const settlement = isSettled
     ? renderBadge('success', 'settled')
     : renderBadge('warning', 'not settled');
   return html`<p class="hint">
-    ${isCurrent ? settlement : renderBadge('error', 'controller unavailable: cached placement')}
-    ${formatCount(partitions.length, 'partition')}, ${formatCount(teamCount, 'team')}, cluster ID
-    ${clusterId}
-  </p>`;
+      ${isCurrent ? settlement : renderBadge('error', 'controller unavailable: cached placement')}
+      ${formatCount(partitions.length, 'partition')}, ${formatCount(teamCount, 'team')}, cluster ID
+      ${clusterId}
+    </p>
+    ${renderAlert('error', isClosed ? 'The cluster refuses tablets until it is opened after its restore.' : '')}`;
 }
 
 /**

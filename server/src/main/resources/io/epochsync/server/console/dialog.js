@@ -3,6 +3,7 @@
 // page can change the target of a click.
 import { html, render } from 'lit-html';
 import { keyed } from 'lit-html/directives/keyed.js';
+import { saveFocus } from './focus.js';
 import { formatError } from './format.js';
 import { renderActionButton, renderAlert } from './view.js';
 
@@ -32,8 +33,8 @@ const CHECK_INTERVAL_MILLIS = 2000;
 let currentState;
 /** The outcome of an action is shown only if this has not changed since the action started. */
 let resetCount = 0;
-/** @type {string | undefined} */
-let returnFocusSelector;
+/** Takes effect if the element that opened the dialog has been removed by the time it closes. */
+let restoreFocus = saveFocus();
 
 const element = document.body.appendChild(document.createElement('dialog'));
 element.setAttribute('aria-labelledby', 'dialog-title');
@@ -55,30 +56,21 @@ export function resetDialog() {
   closeDialog();
 }
 
-/**
- * Makes the dialog give the focus to an element when it closes, instead of the one that opened it.
- *
- * @param {string} selector
- */
-export function setReturnFocus(selector) {
-  returnFocusSelector = selector;
-}
-
 /** Closes the dialog, and removes its content from the page. */
 function closeDialog() {
   currentState = undefined;
   element.close();
   render(undefined, element);
-  if (returnFocusSelector) {
-    /** @type {HTMLElement | null} */ (document.querySelector(returnFocusSelector))?.focus();
-    returnFocusSelector = undefined;
-  }
+  restoreFocus();
 }
 
 /** @param {Step} step */
 export function showStep(step, errorText = '') {
   /** @type {State} */
   const state = { step, phase: 'opening', errorText };
+  if (!element.open) {
+    restoreFocus = saveFocus();
+  }
   currentState = state;
   setPhase(state, 'opening');
   element.showModal();
@@ -170,10 +162,10 @@ function renderState(state) {
   );
   return html`<h2 id="dialog-title" tabindex="-1">${step.title}</h2>
     ${renderAlert('warning', step.notice)}
-    <div class="content" aria-busy=${phase === 'running'}>${step.content}</div>
+    <div class="content" tabindex="0" aria-busy=${phase === 'running'}>${step.content}</div>
     ${renderAlert('error', errorText)}
     <footer class="actions">
-      ${renderActionButton(step.closeLabel ?? (buttons ? 'Cancel' : 'Close'), closeDialog, {
+      ${renderActionButton(step.closeLabel ?? (buttons?.length ? 'Cancel' : 'Close'), closeDialog, {
         isDisabled: phase === 'running',
       })}
       ${buttons}

@@ -15,6 +15,16 @@ export function formatTime(time) {
   return time ? TIME_FORMAT.format(new Date(time)) : 'unknown';
 }
 
+/** Returns, for example, "59 s", "3 min", "47 h" or "2 days". */
+export function formatDuration(/** @type {number} */ durationMillis) {
+  const seconds = Math.max(0, Math.floor(durationMillis / 1000));
+  const hours = Math.floor(seconds / 3600);
+  if (hours === 0) {
+    return seconds < 60 ? `${seconds} s` : `${Math.floor(seconds / 60)} min`;
+  }
+  return hours < 48 ? `${hours} h` : `${Math.floor(hours / 24)} days`;
+}
+
 /** @param {unknown} error */
 export function formatError(error) {
   return error instanceof Error ? error.message : String(error);

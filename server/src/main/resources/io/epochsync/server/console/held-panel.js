@@ -2,58 +2,55 @@ import { html, nothing } from 'lit-html';
 import { repeat } from 'lit-html/directives/repeat.js';
 import { joinPath } from './admin-api.js';
 import { openBulkRelease } from './bulk-release.js';
-import { setReturnFocus } from './dialog.js';
-import { formatTime } from './format.js';
+import { HeldCounts } from './held-counts.js';
 import { Listing, PAGE_SIZE, readListing } from './listing.js';
 import { Review } from './review.js';
 import { HOLD_REASON_LABELS, renderReasonBadge } from './review-view.js';
-import { renderActionButton } from './view.js';
+import { renderActionButton, renderAge } from './view.js';
 
-/**
- * @typedef {import('./held-write.js').HeldWrite} HeldWrite
- * @typedef {{teams: {team: string, count: number, oldestHeldAt: string}[], total: number}} Counts
- */
+/** @typedef {import('./held-write.js').HeldWrite} HeldWrite */
 
 const TEXTS = { title: 'Held writes', searchLabel: 'Part of a patient ID', noun: 'write' };
-/** Counting a long queue takes time, so a count is reused for this multiple of that time. */
-const COUNT_REUSE_FACTOR = 20;
 const STATUS_LABELS = { held: 'Held', discarded: 'Discarded' };
 
 /** The held or the discarded writes. Rows move as the list changes, so a row can only open a review. */
 export class HeldPanel {
   #filters = { status: 'held', team: '', reason: '', user: '' };
-  /** @type {{counts: Counts, expiryMillis: number}} */
-  #lastCount = { counts: { teams: [], total: 0 }, expiryMillis: 0 };
   #listing = new Listing((search, after) => this.#loadPage(search, after));
   poller = this.#listing.poller;
   #api;
-  #reviewTeams;
 
   /** @param {import('./admin-api.js').AdminApi} api */
   constructor(api) {
     this.#api = api;
-    this.#reviewTeams = api.findReviewTeams();
-    this.#filters.team = this.#reviewTeams?.[0] ?? '';
+    this.counts = new HeldCounts(api);
+    this.#filters.team = api.findReviewTeams()?.[0] ?? '';
+  }
+
+  /** Returns an empty string while all teams are listed. */
+  getTeam() {
+    return this.#filters.team;
+  }
+
+  /** @param {Partial<Record<'status' | 'team' | 'reason' | 'user', string>>} changes */
+  changeFilters(changes) {
+    Object.assign(this.#filters, changes);
+    this.#listing.startSearch();
   }
 
   render() {
-    const { status, reason, user } = this.#filters;
+    const { status, reason, user } = this.#getEffectiveFilters();
+    const emptyText = reason || user ? 'No write matches the filters.' : `No write is ${status}.`;
     return this.#listing.render(
-      {
-        ...TEXTS,
-        emptyText: reason || user ? 'No write matches the filters.' : `No write is ${status}.`,
-      },
-      (writes) =>
-        html`<ul>
-            ${repeat(
-              writes,
-              ({ patient, key }) => joinPath(patient, key),
-              (write) => this.#renderItem(write),
-            )}
-          </ul>
-          ${status === 'held' && writes.length > 1 ? renderActionButton('Release several…', () => openBulkRelease(this.#api, writes, () => this.#finishDecision())) : nothing}`,
+      { ...TEXTS, emptyText },
+      (writes) => this.#renderWrites(writes),
       this.#renderFilters(),
     );
+  }
+
+  /** A discarded write no longer has the reason for which it was held. */
+  #getEffectiveFilters() {
+    return { ...this.#filters, ...(this.#filters.status !== 'held' && { reason: '' }) };
   }
 
   /**
@@ -61,115 +58,73 @@ export class HeldPanel {
    * @param {string | undefined} after
    */
   async #loadPage(search, after) {
-    const { status, team, user } = this.#filters;
-    const reason = status === 'held' ? this.#filters.reason : '';
-    const [page, { teams, total }] = await Promise.all([
-      readListing(this.#api, 'held', {
-        limit: PAGE_SIZE,
-        after,
-        search,
-        status,
-        team,
-        reason,
-        user,
-      }),
-      this.#readCounts(),
-    ]);
-    const queueCount = team ? teams.find((queue) => queue.team === team)?.count : total;
-    return {
-      items: /** @type {HeldWrite[]} */ (page.items),
-      next: page.next,
-      total: status === 'held' && !search && !reason && !user ? queueCount : undefined,
-    };
+    const filters = { ...this.#getEffectiveFilters(), search };
+    const page = /** @type {import('./listing.js').Page<HeldWrite>} */ (
+      await readListing(this.#api, 'held', { ...filters, limit: PAGE_SIZE, after })
+    );
+    return (after ?? page.next) ? { ...page, ...(await this.counts.countMatches(filters)) } : page;
   }
 
-  async #readCounts() {
-    const startMillis = performance.now();
-    if (startMillis >= this.#lastCount.expiryMillis) {
-      const counts = /** @type {Counts} */ (await this.#api.getJson('held/teams'));
-      this.#lastCount = {
-        counts,
-        expiryMillis: startMillis + COUNT_REUSE_FACTOR * (performance.now() - startMillis),
-      };
-    }
-    return this.#lastCount.counts;
-  }
-
-  /** The decided row disappears, so it cannot take the focus back. */
-  #finishDecision() {
-    setReturnFocus(`[aria-label="${TEXTS.title}"] > .content`);
-    this.#lastCount.expiryMillis = 0;
+  #refreshAfterDecision = () => {
+    this.counts.clearCache();
     return this.poller.refresh();
-  }
-
-  /** @param {Partial<Record<'status' | 'team' | 'reason' | 'user', string>>} changes */
-  #changeFilters(changes) {
-    Object.assign(this.#filters, changes);
-    this.#listing.startSearch();
-  }
+  };
 
   #renderFilters() {
-    const buttons = Object.entries(STATUS_LABELS).map(([status, label]) =>
-      renderActionButton(label, () => this.#changeFilters({ status }), {
+    const statusButtons = Object.entries(STATUS_LABELS).map(([status, label]) =>
+      renderActionButton(label, () => this.changeFilters({ status }), {
         isPressed: status === this.#filters.status,
       }),
     );
-    const changeUser = (/** @type {{target: HTMLInputElement}} */ { target }) =>
-      this.#changeFilters({ user: target.value.trim() });
-    return html`<div class="actions" role="group" aria-label="Status">${buttons}</div>
-      <div class="actions">
-        ${this.#renderSelect('Team', 'team', this.#listTeamOptions())}
-        ${this.#filters.status === 'held' ? this.#renderSelect('Reason', 'reason', [['', 'Any reason'], ...HOLD_REASON_LABELS]) : nothing}
-        <input aria-label="Author" placeholder="Author's user ID" @change=${changeUser} />
+    const changeFilter = (/** @type {{target: HTMLInputElement}} */ { target }) =>
+      this.changeFilters({ [target.name]: target.value.trim() });
+    return html`${this.#renderTeam()}
+      <div class="actions" @change=${changeFilter}>
+        <div class="segmented" role="group" aria-label="Status">${statusButtons}</div>
+        <select name="reason" aria-label="Reason" ?hidden=${this.#filters.status !== 'held'}>
+          <option value="">Any reason</option>
+          ${HOLD_REASON_LABELS.map(([reason, label]) => html`<option value=${reason}>${label}</option>`)}
+        </select>
+        <input name="user" aria-label="Author" placeholder="Author's ID" autocapitalize="off" />
       </div>`;
   }
 
-  /** @returns {[string, string][]} */
-  #listTeamOptions() {
-    const labels = new Map(
-      [...(this.#reviewTeams ?? ['']), this.#filters.team].map((team) => [
-        team,
-        team ? `${team}: none held` : 'All teams',
-      ]),
-    );
-    for (const { team, count, oldestHeldAt } of this.#lastCount.counts.teams) {
-      labels.set(
-        team,
-        `${team}: ${count.toLocaleString('en')} held, since ${formatTime(oldestHeldAt)}`,
-      );
-    }
-    return [...labels].sort(([left], [right]) => (left < right ? -1 : 1));
+  #renderTeam() {
+    const { team } = this.#filters;
+    const clearButton = this.#api.findReviewTeams()
+      ? nothing
+      : renderActionButton('Show all teams', () => this.changeFilters({ team: '' }));
+    return team
+      ? html`<p class="actions">
+          <span>Team <strong>${team}</strong></span> ${clearButton}
+        </p>`
+      : nothing;
   }
 
-  /**
-   * @param {string} label
-   * @param {'team' | 'reason'} filter
-   * @param {[value: string, text: string][]} options
-   */
-  #renderSelect(label, filter, options) {
-    const changeValue = (/** @type {{target: HTMLSelectElement}} */ { target }) =>
-      this.#changeFilters({ [filter]: target.value });
-    return html`<select aria-label=${label} @change=${changeValue}>
-      ${repeat(
-        options,
-        ([value]) => value,
-        ([value, text]) =>
-          html`<option value=${value} .selected=${value === this.#filters[filter]}>
-            ${text}
-          </option>`,
-      )}
-    </select>`;
+  /** @param {HeldWrite[]} writes */
+  #renderWrites(writes) {
+    const openDialog = () => openBulkRelease(this.#api, writes, this.#refreshAfterDecision);
+    const hasBulkRelease =
+      this.#filters.status === 'held' && writes.length > 1 && this.#api.canDecide();
+    return html`<ul>
+        ${repeat(
+          writes,
+          ({ patient, key }) => joinPath(patient, key),
+          (write) => this.#renderWrite(write),
+        )}
+      </ul>
+      ${hasBulkRelease ? html`<div>${renderActionButton('Release several…', openDialog)}</div>` : nothing}`;
   }
 
   /** @param {HeldWrite} write */
-  #renderItem(write) {
+  #renderWrite(write) {
     const { patient, key, user, heldAt, status } = write;
-    const openReview = () => new Review(this.#api, write, () => this.#finishDecision()).open();
+    const openReview = () => new Review(this.#api, write, this.#refreshAfterDecision).open();
     return html`<li class="row">
-      <div>
-        <strong>${patient}</strong> ${renderReasonBadge(write)}
-        <p class="hint">${user}, ${formatTime(heldAt)}</p>
-        <code class="key">${key}</code>
+      <div class="held-summary">
+        <p><strong>${patient}</strong> ${renderReasonBadge(write)}</p>
+        <p class="hint">${user}, ${renderAge(heldAt)}</p>
+        <code class="key" title=${key}>${key}</code>
       </div>
       ${renderActionButton(status === 'held' ? 'Review' : 'Read', openReview)}
     </li>`;

@@ -1,13 +1,15 @@
 import { html, nothing } from 'lit-html';
 import { formatCount } from './format.js';
 import { Poller, renderPanel } from './poller.js';
+import { renderSearchForm } from './view.js';
 
 export const PAGE_SIZE = 10;
 export const MAX_LISTING_LIMIT = 10_000;
 
 /**
  * @template Item
- * @typedef {{items: Item[], next: string | undefined, total?: number | undefined}} Page
+ * @typedef {{items: Item[], next: string | undefined, total?: number | undefined,
+ *   isLowerBound?: boolean}} Page `isLowerBound` says that the count of `total` stopped at a limit
  */
 
 /**
@@ -43,6 +45,24 @@ export async function readListing(api, name, { limit, after, ...filters }, membe
 }
 
 /**
+ * Returns one page of a list that is in memory.
+ *
+ * @template Item
+ * @param {Item[]} allItems
+ * @param {string | undefined} after the `next` of the previous page
+ * @returns {Page<Item>}
+ */
+export function slicePage(allItems, after) {
+  const startIndex = Number(after ?? 0);
+  const endIndex = startIndex + PAGE_SIZE;
+  return {
+    items: allItems.slice(startIndex, endIndex),
+    next: endIndex < allItems.length ? String(endIndex) : undefined,
+    total: allItems.length,
+  };
+}
+
+/**
  * A panel that polls one page of a searchable listing.
  *
  * @template Item
@@ -62,7 +82,7 @@ export class Listing {
 
   /** Removes the shown items at once, and loads the first page for `searchText`. */
   startSearch(searchText = this.#request.searchText) {
-    this.#request = { searchText: searchText.trim(), positions: [] };
+    this.#request = { searchText, positions: [] };
     void this.poller.reload();
   }
 
@@ -90,9 +110,8 @@ export class Listing {
     return renderPanel(
       title,
       this.poller,
-      ({ items, next, total, positions, searchText }) => {
-        const seenCount = positions.length * PAGE_SIZE + items.length;
-        const countText = `${next && total === undefined ? 'At least ' : ''}${formatCount(next ? Math.max(total ?? 0, seenCount) : seenCount, noun)}`;
+      ({ items, next, total = 0, isLowerBound, positions, searchText }) => {
+        const countText = `${isLowerBound ? 'At least ' : ''}${formatCount(Math.max(total, items.length), noun)}`;
         const absenceText = searchText ? `Nothing matches "${searchText}".` : emptyText;
         const hint =
           items.length === 0 ? absenceText : `${countText}${searchText && ` for "${searchText}"`}.`;
@@ -102,25 +121,8 @@ export class Listing {
           positions.length > 0 || next ? this.#renderPageControls(positions, next) : nothing,
         ];
       },
-      [filters, this.#renderSearchForm(searchLabel)],
+      [filters, renderSearchForm(searchLabel, (text) => this.startSearch(text))],
     );
-  }
-
-  /** @param {string} label */
-  #renderSearchForm(label) {
-    const onSubmit = (/** @type {Event & {target: HTMLFormElement}} */ event) => {
-      event.preventDefault();
-      this.startSearch(event.target.querySelector('input')?.value ?? '');
-    };
-    const onInput = (/** @type {{target: HTMLInputElement}} */ { target }) => {
-      if (target.value === '') {
-        this.startSearch('');
-      }
-    };
-    return html`<form class="actions" role="search" @submit=${onSubmit}>
-      <input type="search" aria-label=${label} placeholder=${label} @input=${onInput} />
-      <button>Search</button>
-    </form>`;
   }
 
   /**
@@ -131,15 +133,17 @@ export class Listing {
     /** @type {(label: string, target: string[], isDisabled: boolean) => unknown} */
     const renderControl = (label, target, isDisabled) => {
       const openPage = () => {
-        this.#request.positions = target;
-        void this.poller.refresh();
+        if (!isDisabled) {
+          this.#request.positions = target;
+          void this.poller.refresh();
+        }
       };
-      return html`<button ?disabled=${isDisabled} @click=${openPage}>${label}</button>`;
+      return html`<button aria-disabled=${isDisabled} @click=${openPage}>${label}</button>`;
     };
-    return html`<nav class="actions">
+    return html`<div class="actions pages" role="group" aria-label="Pages">
       ${renderControl('Previous', positions.slice(0, -1), positions.length === 0)}
       <span class="hint">Page ${positions.length + 1}</span>
       ${renderControl('Next', [...positions, next ?? ''], !next)}
-    </nav>`;
+    </div>`;
   }
 }

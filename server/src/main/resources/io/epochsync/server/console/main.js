@@ -1,24 +1,19 @@
 import { html, nothing } from 'lit-html';
 import { AdminApi, hasStatus } from './admin-api.js';
-import { ClusterPanel } from './cluster-panel.js';
 import { resetDialog } from './dialog.js';
 import { formatError } from './format.js';
-import { HeldPanel } from './held-panel.js';
-import { PurgePanel } from './purge-panel.js';
-import { StormPanel } from './storm-panel.js';
+import { Poller } from './poller.js';
+import { POLL_INTERVAL_MILLIS, Sections } from './sections.js';
 import { mountPage, renderAlert, updatePage } from './view.js';
 
 const TOKEN_KEY = 'epochsync-token';
-const POLL_INTERVAL_MILLIS = 2000;
 const SESSION_CHECK_INTERVAL_MILLIS = 250;
 
 /**
- * Empty while signed out. Each panel fails by itself, so a token needs only some of the scopes.
+ * Undefined while signed out. `sections` exists once a node has accepted the token.
  *
- * @type {(StormPanel | ClusterPanel | PurgePanel | HeldPanel)[]}
+ * @type {{token: string, api: AdminApi, poller: Poller<void>, sections?: Sections} | undefined}
  */
-let panels = [];
-/** @type {{api: AdminApi, token: string} | undefined} */
 let session;
 let signOutReason = '';
 
@@ -26,19 +21,23 @@ let signOutReason = '';
 function signIn(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
   const api = new AdminApi([location.origin], token);
-  session = { api, token };
-  const cluster = new ClusterPanel(api);
-  const storm = new StormPanel(() => cluster.getNodes());
-  const held = new HeldPanel(api);
-  panels = api.findReviewTeams() ? [held] : [storm, cluster, new PurgePanel(api), held];
-  panels.forEach(({ poller }) => poller.start(POLL_INTERVAL_MILLIS));
+  const poller = new Poller(async () => {
+    await api.refreshSession();
+    if (session?.api === api && !session.sections) {
+      session.sections = new Sections(api);
+      session.sections.updatePolling();
+    }
+  });
+  session = { token, api, poller };
+  poller.start(POLL_INTERVAL_MILLIS);
   updatePage();
 }
 
 function signOut(reason = '') {
   sessionStorage.removeItem(TOKEN_KEY);
-  panels.forEach(({ poller }) => poller.stop());
-  panels = [];
+  history.replaceState(null, '', location.pathname);
+  session?.poller.stop();
+  session?.sections?.stopPolling();
   const warning = session?.api.hasPendingChange()
     ? 'A decision was sent before the sign-out and was not confirmed. It may have taken effect.'
     : '';
@@ -47,6 +46,7 @@ function signOut(reason = '') {
   session = undefined;
   resetDialog();
   updatePage();
+  document.getElementById('token')?.focus();
 }
 
 /**
@@ -54,15 +54,26 @@ function signOut(reason = '') {
  * out while this one was in the back/forward cache. Otherwise updates the panels' ages.
  */
 function checkSession() {
-  const errors = panels.map(({ poller }) => poller.error);
-  const refusal = errors.every((error) => hasStatus(error, 403))
-    ? errors[0]
-    : errors.find((error) => hasStatus(error, 401));
-  if (refusal) {
-    signOut(`The token was refused. ${formatError(refusal)}`);
+  const error = session?.poller.error;
+  if (hasStatus(error, 401) || hasStatus(error, 403)) {
+    signOut(`The token was refused. ${formatError(error)}`);
+  } else if (session?.sections?.isEmpty()) {
+    signOut('The token permits no part of the console. The scope admin:read shows all of them.');
   } else if (session && session.token !== sessionStorage.getItem(TOKEN_KEY)) {
     signOut();
   } else {
+    updatePage();
+  }
+}
+
+/** Signs in with the fragment's token, or else shows the section that the fragment names. */
+function applyFragment() {
+  const token = new URLSearchParams(location.hash.slice(1)).get('token');
+  if (token) {
+    signOut();
+    signIn(token);
+  } else {
+    session?.sections?.updatePolling();
     updatePage();
   }
 }
@@ -73,8 +84,9 @@ function renderSignInForm() {
     signIn(event.target.querySelector('input')?.value.trim() ?? '');
   };
   return html`<form class="card" id="sign-in" @submit=${onSubmit}>
-    <h2><label for="token">Administrator token</label></h2>
+    <h2>Sign in</h2>
     ${renderAlert('error', signOutReason)}
+    <label for="token">Administrator's or reviewer's token</label>
     <input
       id="token"
       type="password"
@@ -82,6 +94,7 @@ function renderSignInForm() {
       pattern="\\s*[\\w.\\-]+\\s*"
       title="A JWT"
       required
+      autofocus
     />
     <p class="hint">
       It is kept until this tab is closed. For a development cluster, run
@@ -91,21 +104,42 @@ function renderSignInForm() {
   </form>`;
 }
 
-function renderConsole() {
-  const isSignedIn = panels.length > 0;
-  return html`<header>
-      <h1>epochsync <span>console</span></h1>
-      ${isSignedIn ? html`<button @click=${() => signOut()}>Sign out</button>` : nothing}
-    </header>
-    ${isSignedIn ? html`<main>${panels.map((panel) => panel.render())}</main>` : renderSignInForm()}`;
+function renderContent() {
+  if (!session) {
+    return renderSignInForm();
+  }
+  const { error } = session.poller;
+  return (
+    session.sections?.renderPanels() ??
+    html`<div class="card" id="sign-in">
+      <p role="status">Checking the token…</p>
+      ${error === undefined ? nothing : renderAlert('error', formatError(error))}
+      <button @click=${() => signOut()}>Cancel</button>
+    </div>`
+  );
 }
 
-const token =
-  new URLSearchParams(location.hash.slice(1)).get('token') ?? sessionStorage.getItem(TOKEN_KEY);
-history.replaceState(null, '', location.pathname);
-if (token) {
-  signIn(token);
+function renderConsole() {
+  const controls =
+    session?.sections &&
+    html`${session.sections.renderNavigation()}
+      <div class="account">
+        <span class="hint">${session.api.getUser()}</span>
+        <button @click=${() => signOut()}>Sign out</button>
+      </div>`;
+  return html`<header>
+      <h1>epochsync <span>console</span></h1>
+      ${controls}
+    </header>
+    <main tabindex="-1">${renderContent()}</main>`;
 }
+
 mountPage(renderConsole);
+const storedToken = sessionStorage.getItem(TOKEN_KEY);
+if (storedToken) {
+  signIn(storedToken);
+}
+applyFragment();
+addEventListener('hashchange', applyFragment);
 addEventListener('pageshow', checkSession);
 setInterval(checkSession, SESSION_CHECK_INTERVAL_MILLIS);

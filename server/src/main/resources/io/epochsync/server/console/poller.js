@@ -1,5 +1,5 @@
 import { html, nothing } from 'lit-html';
-import { formatError } from './format.js';
+import { formatDuration, formatError } from './format.js';
 import { renderAlert, updatePage } from './view.js';
 
 const MAX_FRESH_AGE_MILLIS = 10_000;
@@ -30,8 +30,10 @@ export class Poller {
 
   /** @param {number} intervalMillis the time from a response to the next request */
   start(intervalMillis) {
-    this.#intervalMillis = intervalMillis;
-    void this.refresh();
+    if (this.#intervalMillis === undefined) {
+      this.#intervalMillis = intervalMillis;
+      void this.refresh();
+    }
   }
 
   stop() {
@@ -92,16 +94,15 @@ export class Poller {
  */
 export function renderPanel(title, poller, renderValue, controls = nothing) {
   const { value, error } = poller;
-  const age = `Updated ${Math.floor(poller.getAgeMillis() / 1000)} s ago`;
-  return html`<section class="card" aria-label=${title}>
+  const age = `Updated ${formatDuration(poller.getAgeMillis())} ago`;
+  return html`<section class="card" aria-label=${title} tabindex="-1">
     <header>
       <h2>${title}</h2>
       <span class="hint">${value === undefined ? 'No data yet' : age}</span>
     </header>
-    ${controls}
+    ${controls} ${error === undefined ? nothing : renderAlert('error', formatError(error))}
     <div class="content ${poller.isStale() ? 'stale' : ''}" tabindex="-1">
       ${value === undefined ? nothing : renderValue(value)}
     </div>
-    ${error === undefined ? nothing : renderAlert('error', formatError(error))}
   </section>`;
 }

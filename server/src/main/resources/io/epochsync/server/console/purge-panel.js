@@ -2,9 +2,9 @@ import { html, nothing } from 'lit-html';
 import { repeat } from 'lit-html/directives/repeat.js';
 import { joinPath } from './admin-api.js';
 import { formatCount, formatTime } from './format.js';
-import { Listing, PAGE_SIZE, readListing } from './listing.js';
+import { Listing, PAGE_SIZE, readListing, slicePage } from './listing.js';
 import { PurgeSearch } from './purge-search.js';
-import { renderBadge, renderTable } from './view.js';
+import { renderAge, renderBadge, renderTable } from './view.js';
 
 /**
  * @typedef {{team: string, user: string, device: string, store?: string | null,
@@ -48,9 +48,9 @@ export class PurgePanel {
    * @param {string | undefined} after
    */
   async #loadPage(searchText, after) {
-    const { items, ...page } = await (searchText
-      ? this.#readMatches(searchText, Number(after ?? 0))
-      : this.#readPurges(after));
+    const { items, ...page } = searchText
+      ? slicePage(await this.#search.findPurges(searchText), after)
+      : await this.#readPurges(after);
     const details = items.map((purge) => this.#api.getJson(joinPath('purges', purge)));
     return { ...page, items: /** @type {PurgeDetail[]} */ (await Promise.all(details)) };
   }
@@ -61,20 +61,6 @@ export class PurgePanel {
       await readListing(this.#api, 'purges', { limit: PAGE_SIZE, after })
     );
     return { ...page, items: page.items.map(({ purge }) => purge) };
-  }
-
-  /**
-   * @param {string} searchText
-   * @param {number} startIndex
-   */
-  async #readMatches(searchText, startIndex) {
-    const matches = await this.#search.findPurges(searchText);
-    const endIndex = startIndex + PAGE_SIZE;
-    return {
-      items: matches.slice(startIndex, endIndex),
-      next: endIndex < matches.length ? String(endIndex) : undefined,
-      total: matches.length,
-    };
   }
 }
 
@@ -98,7 +84,9 @@ function renderPurge(purge) {
     <summary class="row">
       <div>
         ${target}<strong>${patient}</strong>
-        <p class="hint">${reference}</p>
+        <p class="hint">
+          ${reference && `${reference}, `}${purge.fencedAt && renderAge(purge.fencedAt)}
+        </p>
         ${renderMissingRecords(purge)}
       </div>
       <span class="badges">

@@ -159,10 +159,13 @@ export class Review {
   #createDecisionStep(review, notice = '') {
     if (review.status === 'discarded') {
       const run = () => this.#createPurgeStep(review);
-      const actions = this.#api.findReviewTeams()
-        ? []
-        : [{ label: 'Purge', className: 'danger', run }];
+      const actions = this.#api.hasScope('admin:purge')
+        ? [{ label: 'Purge', className: 'danger', run }]
+        : [];
       return this.#createStep(review, notice, actions);
+    }
+    if (!this.#api.canDecide()) {
+      return this.#createStep(review, 'A decision needs the scope admin:write or review:TEAM.', []);
     }
     const { group } = review;
     const quantity = group.length === 1 ? '' : ` all ${group.length}`;

@@ -32,36 +32,35 @@ const FIGURES = [
 
 /** The progress of a reconnection storm: the sum of every node's `/metrics`, with its history. */
 export class StormPanel {
-  /** @type {Map<number, Sample>} the last sample of each node */
+  /** @type {Map<string, Sample>} the last sample of each node, by its URL */
   #samples = new Map();
   /** @type {number[][]} the value of each figure after each refresh */
   #history = [];
   poller = new Poller(() => this.#sampleNodes());
-  #getNodes;
+  #api;
 
-  /** @param {() => Promise<import('./cluster-panel.js').ClusterNode[]>} getNodes */
-  constructor(getNodes) {
-    this.#getNodes = getNodes;
+  /** @param {import('./admin-api.js').AdminApi} api */
+  constructor(api) {
+    this.#api = api;
   }
 
   async #sampleNodes() {
-    const nodes = await this.#getNodes();
+    const urls = this.#api.getNodeUrls();
     const previousSamples = this.#samples;
-    const samples = (this.#samples = /** @type {Map<number, Sample>} */ (new Map()));
-    await Promise.allSettled(
-      nodes.map(async ({ id, clientUrl }) => samples.set(id, await scrapeNode(clientUrl))),
-    );
+    const samples = (this.#samples = /** @type {Map<string, Sample>} */ (new Map()));
+    await Promise.allSettled(urls.map(async (url) => samples.set(url, await scrapeNode(url))));
     if (samples.size === 0) {
       throw new Error('No node answered GET /metrics.');
     }
     const values = FIGURES.map(({ name, divisor = 1 }) =>
       [...samples].reduce(
-        (sum, [id, sample]) => sum + computeFigure(name, sample, previousSamples.get(id)) / divisor,
+        (sum, [url, sample]) =>
+          sum + computeFigure(name, sample, previousSamples.get(url)) / divisor,
         0,
       ),
     );
     this.#history = [...this.#history, values].slice(-HISTORY_LENGTH);
-    return { history: this.#history, samples: [...samples.values()], nodeCount: nodes.length };
+    return { history: this.#history, samples: [...samples.values()], nodeCount: urls.length };
   }
 
   render() {

@@ -1,5 +1,7 @@
 import { html, nothing, render } from 'lit-html';
 import { repeat } from 'lit-html/directives/repeat.js';
+import { saveFocus } from './focus.js';
+import { formatDuration, formatTime } from './format.js';
 
 /** @typedef {'success' | 'warning' | 'error' | 'info' | 'neutral'} Severity */
 
@@ -18,7 +20,9 @@ export function mountPage(renderFunction) {
 
 /** Renders the current state. Unchanged elements keep their focus, selection and scroll offset. */
 export function updatePage() {
+  const restoreFocus = saveFocus();
   render(renderPage(), document.body);
+  restoreFocus();
 }
 
 /**
@@ -27,6 +31,12 @@ export function updatePage() {
  */
 export function renderBadge(severity, text) {
   return html`<span class="badge ${severity}">${text}</span>`;
+}
+
+/** @param {string} time in RFC 3339 format */
+export function renderAge(time) {
+  const text = `${formatDuration(Date.now() - Date.parse(time))} ago`;
+  return html`<time datetime=${time} title=${formatTime(time)}>${text}</time>`;
 }
 
 /**
@@ -41,7 +51,8 @@ export function renderAlert(severity, text) {
 
 /**
  * Renders a button that ignores key repeats and the further clicks of a double click. Those can
- * arrive after the first activation has put another button under the pointer or in focus.
+ * arrive after the first activation has put another button under the pointer or in focus. A
+ * disabled one has `aria-disabled`, because `disabled` would drop its focus.
  *
  * @param {string} label
  * @param {() => unknown} action
@@ -52,8 +63,8 @@ export function renderActionButton(label, action, { className, isDisabled, isPre
     type="button"
     class=${className ?? nothing}
     aria-pressed=${isPressed ?? nothing}
-    ?disabled=${isDisabled}
-    @click=${(/** @type {MouseEvent} */ event) => event.detail <= 1 && action()}
+    aria-disabled=${isDisabled ?? nothing}
+    @click=${(/** @type {MouseEvent} */ event) => !isDisabled && event.detail <= 1 && action()}
     @keydown=${ignoreKeyRepeat}
   >
     ${label}
@@ -65,6 +76,34 @@ function ignoreKeyRepeat(event) {
   if (event.repeat && (event.key === 'Enter' || event.key === ' ')) {
     event.preventDefault();
   }
+}
+
+/**
+ * Calls `startSearch` with the text when the form is submitted or its field is cleared.
+ *
+ * @param {string} label
+ * @param {(text: string) => void} startSearch
+ */
+export function renderSearchForm(label, startSearch) {
+  const onSubmit = (/** @type {Event & {target: HTMLFormElement}} */ event) => {
+    event.preventDefault();
+    startSearch(event.target.querySelector('input')?.value.trim() ?? '');
+  };
+  const onInput = (/** @type {{target: HTMLInputElement}} */ { target }) => {
+    if (target.value === '') {
+      startSearch('');
+    }
+  };
+  return html`<form class="actions" role="search" @submit=${onSubmit}>
+    <input
+      type="search"
+      aria-label=${label}
+      placeholder=${label}
+      autocapitalize="off"
+      @input=${onInput}
+    />
+    <button>Search</button>
+  </form>`;
 }
 
 /**
@@ -80,7 +119,7 @@ export function renderTable(rows, getKey, columns) {
     html`<tr>
       ${Object.values(columns).map((renderCell) => html`<td>${renderCell(row)}</td>`)}
     </tr>`;
-  return html`<div class="table-scroller">
+  return html`<div class="table-scroller" tabindex="0">
     <table>
       <thead>
         <tr>
