@@ -82,12 +82,12 @@ export class AssignmentPanel {
         isPressed: choice.toSorted().join() === teams?.toSorted().join(),
         isDisabled: !teams,
       });
-    return html`<li>
+    return html`<li class="row">
       <div>
         ${teams ? html`<strong>${name}</strong>` : renderBadge('error', 'Purged')}
         <code>${patient}</code>
       </div>
-      <div class="actions">
+      <div class="segmented" role="group" aria-label="Teams of ${patient}">
         ${allTeams.map((team) => renderChoice(capitalizeWord(team), [team]))}
         ${renderChoice('Both', allTeams)}
       </div>

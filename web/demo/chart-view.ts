@@ -1,7 +1,9 @@
-import { renderActionButton, renderBadge } from '#console/view.js';
+import { formatCount } from '#console/format.js';
+import { renderActionButton, renderAlert, renderBadge } from '#console/view.js';
 import type { JsonText, PatientView } from '@epochsync/client';
 import { html } from 'lit-html';
 import { repeat } from 'lit-html/directives/repeat.js';
+import { openNoteForm } from './note-form.js';
 import type { Tablet } from './tablet.js';
 import { getText } from './texts.js';
 import { renderWrites } from './write-list.js';
@@ -15,9 +17,10 @@ export function renderChart(tablet: Tablet, patient: string): unknown {
   const summary = view
     ? `${getText(view.records.get('chart'), 'condition')} · version ${view.version.number}`
     : `${patient} is no longer on this tablet.`;
-  return html`<article class="chart" aria-label="Chart">
+  return html`<article class="chart" aria-label="Chart" tabindex="-1">
     <h2>${getPatientName(view)}</h2>
     <p class="hint">${summary}</p>
+    ${renderAwaitingWrites(tablet, patient)}
     <ul aria-label="Held and rejected writes">
       ${renderWrites(tablet, writes)}
     </ul>
@@ -35,17 +38,23 @@ function formatTime(fields: ReadonlyMap<string, JsonText>, name: string): string
   return new Date(getText(fields, name)).toLocaleString('en', TIME_OPTIONS);
 }
 
-function renderNotes({ writes, drafts }: Tablet, { patient, version, records }: PatientView) {
-  const queuedRecords = writes
+function renderAwaitingWrites(tablet: Tablet, patient: string): unknown {
+  const writes = tablet.listTeammateWrites(patient);
+  const users = [...new Set(writes.map(({ user }) => user))].join(', ');
+  const text = `Awaiting review, and not in this chart: ${formatCount(writes.length, 'write')} of ${users}.`;
+  return renderAlert('info', users && text);
+}
+
+function renderNotes(tablet: Tablet, { patient, version, records }: PatientView) {
+  const queuedRecords = tablet.writes
     .filter((write) => write.patient === patient && !write.result)
     .map(({ operations }) => operations[0]?.record);
-  const draft = drafts.findDraft(patient);
-  const hasUnsavedText = Boolean(draft?.isModified && draft.text);
+  const hasUnsavedText = tablet.drafts.hasUnsavedText(patient);
   const renderNote = ([record, fields]: [string, ReadonlyMap<string, JsonText>]): unknown => {
     const text = getText(fields, 'note');
     const editor = getText(fields, 'editor');
     const startEdit = (): void =>
-      drafts.putDraft({
+      openNoteForm(tablet, {
         patient,
         record,
         baseVersion: version,

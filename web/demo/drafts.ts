@@ -9,8 +9,10 @@ export interface Draft {
   readonly record: string;
   /** The version of the chart from which an edited note was copied. A new note has none. */
   readonly baseVersion?: ViewVersion;
+  /** The held write that a save withdraws. */
+  readonly replacedKey?: string;
   readonly text: string;
-  /** False while `text` is only a copy of the chart's. */
+  /** False while `text` is only a copy of the chart's or of a held write's. */
   readonly isModified: boolean;
 }
 
@@ -18,6 +20,11 @@ export interface Draft {
 export class Drafts extends StoredValue<readonly Draft[]> {
   findDraft(patient: string): Draft | undefined {
     return this.getValue().find((draft) => draft.patient === patient);
+  }
+
+  hasUnsavedText(patient: string): boolean {
+    const draft = this.findDraft(patient);
+    return Boolean(draft?.isModified && draft.text);
   }
 
   putDraft(draft: Draft): void {

@@ -7,6 +7,7 @@ import { AssignmentPanel } from './assignment-panel.js';
 import type { DemoConfig } from './config.js';
 import { renderTablet } from './tablet-view.js';
 import { Tablet } from './tablet.js';
+import { capitalizeWord } from './texts.js';
 
 const STORAGE_PREFIX = 'epochsync-demo/';
 const POLL_INTERVAL_MILLIS = 1000;
@@ -31,6 +32,7 @@ async function startDemo(): Promise<void> {
     config.tablets.map((tablet) => Tablet.open(tablet, config.baseUrls, runPrefix + tablet.user)),
   );
   const api = new AdminApi(config.baseUrls, config.adminToken);
+  await api.refreshSession();
   const panels = [new AssignmentPanel(api, config), new HeldPanel(api)];
   panels.forEach(({ poller }) => poller.start(POLL_INTERVAL_MILLIS));
   const consoleUrl = `${config.baseUrls[0]}/console/#token=${config.adminToken}`;
@@ -46,6 +48,11 @@ async function startDemo(): Promise<void> {
           </ol>
           <a href=${consoleUrl} target="_blank" rel="noreferrer">Operator console</a>
         </header>
+        <nav id="shortcuts" aria-label="Parts of the demo">
+          ${[...config.tablets.map(({ team }) => team), 'administrator'].map(
+            (id) => html`<a href="#${id}">${capitalizeWord(id)}</a>`,
+          )}
+        </nav>
         <main>
           ${tablets.map(renderTablet)}
           <section id="administrator" aria-label="Administrator">

@@ -5,6 +5,13 @@ import { live } from 'lit-html/directives/live.js';
 import type { Draft, Drafts } from './drafts.js';
 import type { Tablet } from './tablet.js';
 
+/** Shows `draft` in the form, and focuses it. */
+export function openNoteForm(tablet: Tablet, draft: Draft): void {
+  tablet.drafts.putDraft(draft);
+  tablet.selectedPatient.setValue(draft.patient);
+  document.getElementById(getInputId(tablet))?.focus();
+}
+
 /** Renders the draft for `patient`, also if the tablet has lost the patient, or an empty form. */
 export function renderNoteForm(tablet: Tablet, patient: string): unknown {
   const { drafts } = tablet;
@@ -13,14 +20,18 @@ export function renderNoteForm(tablet: Tablet, patient: string): unknown {
   if (!draft) {
     return nothing;
   }
+  const canSave = draft.isModified || draft.replacedKey !== undefined;
   const onSubmit = (event: Event): void => {
     event.preventDefault();
-    void tablet.saveDraft(patient);
+    if (canSave) {
+      void tablet.saveDraft(patient);
+    }
   };
   const onInput = ({ target }: { target: HTMLTextAreaElement }): void =>
     drafts.putDraft({ ...draft, text: target.value, isModified: true });
   const isEdit = draft.baseVersion !== undefined;
-  const inputId = `note-${tablet.config.user}`;
+  const inputId = getInputId(tablet);
+  const kind = draft.replacedKey ? 'Replacement' : isEdit ? 'Edited' : 'New';
   return html`<form @submit=${onSubmit}>
     ${view ? nothing : renderAlert('warning', 'If you save this draft, it is held for review.')}
     ${drafts.isStored ? nothing : renderAlert('warning', 'The drafts are too long to survive a reload.')}
@@ -33,11 +44,15 @@ export function renderNoteForm(tablet: Tablet, patient: string): unknown {
       @input=${onInput}
     ></textarea>
     <div class="actions">
-      <label class="hint" for=${inputId}>${isEdit ? 'Edited' : 'New'} note for ${patient}</label>
+      <label class="hint" for=${inputId}>${kind} note for ${patient}</label>
       ${isEdit || draft.text ? renderActionButton('Cancel', () => cancelDraft(drafts, draft)) : ''}
-      <button class="primary" ?disabled=${!draft.isModified}>Save</button>
+      <button class="primary" aria-disabled=${!canSave}>Save</button>
     </div>
   </form>`;
+}
+
+function getInputId({ config }: Tablet): string {
+  return `note-${config.user}`;
 }
 
 function createEmptyDraft(patient: string): Draft {

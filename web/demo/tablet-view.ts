@@ -18,7 +18,7 @@ export function renderTablet(tablet: Tablet): unknown {
       ? html`<p class="hint">This tablet has no patients.</p>`
       : [renderChart(tablet, patient), renderNoteForm(tablet, patient)];
   const otherWrites = tablet.writes.filter((write) => write.patient !== patient || !write.result);
-  return html`<section class="tablet" aria-label=${title}>
+  return html`<section class="tablet" id=${tablet.config.team} aria-label=${title} tabindex="-1">
     <header>
       <div>
         <h2>${title}</h2>
@@ -35,8 +35,10 @@ export function renderTablet(tablet: Tablet): unknown {
       </button>
     </header>
     <nav class="patients" aria-label="Patients">${renderPatientButtons(tablet)}</nav>
-    <div class="editor">${keyed(patient, editor)} ${renderAlert('error', tablet.errorText)}</div>
-    <footer>
+    <div class="editor" tabindex="-1">
+      ${keyed(patient, editor)} ${renderAlert('error', tablet.errorText)}
+    </div>
+    <footer tabindex="0">
       <ul aria-label="Unapplied writes">
         ${renderWrites(tablet, otherWrites)}
       </ul>

@@ -2,7 +2,7 @@ import { formatError } from '#console/format.js';
 import { Poller } from '#console/poller.js';
 import { updatePage } from '#console/view.js';
 import { openIndexedDbStore, SyncClient } from '@epochsync/client';
-import type { OperationInput, PatientView, QueuedMutation } from '@epochsync/client';
+import type { AwaitingWrite, OperationInput, PatientView, QueuedMutation } from '@epochsync/client';
 import type { TabletConfig } from './config.js';
 import { Drafts } from './drafts.js';
 import { StoredValue } from './stored-value.js';
@@ -10,6 +10,7 @@ import { attachSyncLog } from './sync-log.js';
 import type { LogEntry } from './sync-log.js';
 
 const REFRESH_INTERVAL_MILLIS = 2000;
+const CALL_TIMEOUT_MILLIS = 10_000;
 
 /** The state of one tablet: a client with its own IndexedDB database, and the user's drafts. */
 export class Tablet {
@@ -23,6 +24,7 @@ export class Tablet {
   isSaving = false;
   errorText = '';
   private readCount = 0;
+  private readonly awaitingWrites = new Poller(() => this.fetchAwaitingWrites());
 
   private constructor(
     readonly config: TabletConfig,
@@ -64,6 +66,7 @@ export class Tablet {
     await tablet.readStore();
     await tablet.setOnline(tablet.isOnline.getValue());
     new Poller(() => tablet.erasePurgedDrafts()).start(REFRESH_INTERVAL_MILLIS);
+    tablet.awaitingWrites.start(REFRESH_INTERVAL_MILLIS);
     return tablet;
   }
 
@@ -84,15 +87,20 @@ export class Tablet {
     if (!draft || this.isSaving) {
       return;
     }
-    const { record, baseVersion, text } = draft;
+    const { record, baseVersion, replacedKey, text } = draft;
     const [user, time] = [this.config.user, new Date().toISOString()];
     const operation: OperationInput = baseVersion
       ? { op: 'update', record, set: { note: text, editor: user, editedAt: time } }
       : { op: 'create', record, set: { note: text, author: user, writtenAt: time } };
+    const edit = { patient, baseVersion, operations: [operation] };
+    // A reviewer may have decided on the held write since the form opened.
+    const replaced = this.writes.find(({ key }) => key === replacedKey);
     this.isSaving = true;
     await this.runAction(async () => {
       try {
-        await this.client.write({ patient, baseVersion, operations: [operation] });
+        await (replaced
+          ? this.client.replaceWrite(replaced.key, edit, this.createCallOptions())
+          : this.client.write(edit));
       } finally {
         this.isSaving = false;
       }
@@ -105,6 +113,37 @@ export class Tablet {
       await this.client.dismissWrite(key);
       await this.readStore();
     });
+  }
+
+  async withdrawWrite({ patient, key }: QueuedMutation): Promise<void> {
+    await this.client.withdrawWrite(patient, key, this.createCallOptions());
+    await this.readStore();
+  }
+
+  /** Returns other users' held writes to `patient`, which are known only while it is selected online. */
+  listTeammateWrites(patient: string): readonly AwaitingWrite[] {
+    const { value } = this.awaitingWrites;
+    return value?.patient === patient && this.views.has(patient)
+      ? value.writes.filter(({ user }) => user !== this.config.user)
+      : [];
+  }
+
+  private async fetchAwaitingWrites() {
+    const patient = this.selectedPatient.getValue();
+    return patient && this.views.has(patient) && this.isOnline.getValue()
+      ? {
+          patient,
+          writes: await this.client.fetchAwaitingWrites(patient, this.createCallOptions()),
+        }
+      : undefined;
+  }
+
+  /** Throws while the tablet is switched offline, because the browser still reaches the server then. */
+  private createCallOptions(): { signal: AbortSignal } {
+    if (!this.isOnline.getValue()) {
+      throw new Error('This needs the server, and the tablet is offline.');
+    }
+    return { signal: AbortSignal.timeout(CALL_TIMEOUT_MILLIS) };
   }
 
   private async runAction(action: () => Promise<void>): Promise<void> {

@@ -1,8 +1,9 @@
 import { showStep } from '#console/dialog.js';
-import { renderActionButton } from '#console/view.js';
+import { renderActionButton, renderAlert } from '#console/view.js';
 import type { MutationResult, QueuedMutation } from '@epochsync/client';
-import { html } from 'lit-html';
+import { html, nothing } from 'lit-html';
 import { repeat } from 'lit-html/directives/repeat.js';
+import { openNoteForm } from './note-form.js';
 import type { Tablet } from './tablet.js';
 import { capitalizeWord, explainResult, getText, STATUS_SEVERITIES } from './texts.js';
 
@@ -15,22 +16,68 @@ export function renderWrites(tablet: Tablet, writes: readonly QueuedMutation[]):
   );
 }
 
-function renderWrite(tablet: Tablet, { key, patient, operations, result }: QueuedMutation) {
-  const status = result?.status ?? 'queued';
-  const title = `${capitalizeWord(status)}: note for ${patient}`;
-  const run = () => tablet.dismissWrite(key).then(() => undefined);
-  const confirmDismissal = (shownResult: MutationResult): void =>
+function formatTitle({ patient, result }: QueuedMutation): string {
+  return `${capitalizeWord(result?.status ?? 'queued')}: note for ${patient}`;
+}
+
+function renderWrite(tablet: Tablet, write: QueuedMutation): unknown {
+  const { patient, operations, result } = write;
+  return html`<li class="write ${STATUS_SEVERITIES[result?.status ?? 'queued']}">
+    <strong>${formatTitle(write)}</strong>
+    <p class="text">${getText(operations[0]?.set, 'note')}</p>
+    ${
+      result &&
+      html`<p class="hint">${explainResult(patient, result)}</p>
+        ${renderResolution(tablet, write) ?? renderDismissal(tablet, write, result)}`
+    }
+  </li>`;
+}
+
+/** Returns undefined unless `write` is held and the tablet still has its patient and its text. */
+function renderResolution(tablet: Tablet, write: QueuedMutation): unknown {
+  const { key, patient, operations, result } = write;
+  const [operation] = operations;
+  const view = tablet.views.get(patient);
+  if (result?.status !== 'held' || !view || !operation) {
+    return undefined;
+  }
+  const currentFields = view.records.get(operation.record);
+  const startReplacement = (): void =>
+    openNoteForm(tablet, {
+      patient,
+      record: operation.record,
+      ...(currentFields && { baseVersion: view.version }),
+      replacedKey: key,
+      text: getText(operation.set, 'note'),
+      isModified: false,
+    });
+  return html`${currentFields ? html`<p class="current-text"><span class="hint">In the chart now:</span> <span class="text">${getText(currentFields, 'note')}</span></p>` : nothing}
+    <div class="actions">
+      ${renderActionButton('Replace', startReplacement, { isDisabled: tablet.drafts.hasUnsavedText(patient) })}
+      ${renderActionButton('Withdraw', () => confirmWithdrawal(tablet, write))}
+    </div>`;
+}
+
+function confirmWithdrawal(tablet: Tablet, write: QueuedMutation): void {
+  const title = formatTitle(write);
+  const run = async () => {
+    await tablet.withdrawWrite(write);
+    return { title, content: renderAlert('success', 'Withdrawn. The chart is unchanged.') };
+  };
+  showStep({
+    title,
+    content: 'The note leaves the review queue and this tablet. Reviewers can still read it.',
+    actions: [{ label: 'Yes, withdraw', className: 'danger', run }],
+  });
+}
+
+function renderDismissal(tablet: Tablet, write: QueuedMutation, result: MutationResult): unknown {
+  const run = () => tablet.dismissWrite(write.key).then(() => undefined);
+  const confirmDismissal = (): void =>
     showStep({
-      title,
-      content: explainResult(patient, shownResult),
+      title: formatTitle(write),
+      content: explainResult(write.patient, result),
       actions: [{ label: 'Erase it from this tablet', className: 'danger', run }],
     });
-  return html`<li class="write ${STATUS_SEVERITIES[status]}">
-    <div>
-      <strong>${title}</strong>
-      <p class="text">${getText(operations[0]?.set, 'note')}</p>
-      <p class="hint">${result && explainResult(patient, result)}</p>
-    </div>
-    ${result && renderActionButton('Dismiss', () => confirmDismissal(result))}
-  </li>`;
+  return html`<div class="actions">${renderActionButton('Dismiss', confirmDismissal)}</div>`;
 }

@@ -6,11 +6,14 @@ import { after, before, it } from 'node:test';
 import { saveScreenshot, waitForTexts } from '../../clients/typescript/test/support/browser.js';
 import { startCommand, waitUntil } from '../../clients/typescript/test/support/cluster.js';
 import {
+  activateByKeyboard,
+  assertAccessible,
   assertIdempotencyHeaders,
   assertWithinViewport,
   confirmDecision,
   confirmRiskyDecision,
   getButton,
+  hasFocus,
   openPage,
   PHONE_VIEWPORT,
   readAllText,
@@ -252,6 +255,74 @@ it('erases a discarded note from the tablet, and keeps it for reviewers until it
   await getButton(administrator, 'Held').click();
 });
 
+/** Edits one note on both tablets, so that the edit of South is held. */
+async function createConflict(appliedText, heldText) {
+  for (const tablet of [north, south]) {
+    await getButton(
+      tablet.getByLabel('Notes').locator('li', { hasText: 'Glucose' }),
+      'Edit',
+    ).click();
+  }
+  await saveNote(north, appliedText);
+  await south.getByLabel('Notes').getByText(appliedText).waitFor();
+  await saveNote(south, heldText);
+  await south.getByText(`In the chart now: ${appliedText}`).waitFor();
+}
+
+it('tells a teammate that a write awaits review, without its text', async () => {
+  await createConflict('Glucose 140', 'Glucose 410');
+
+  await north.getByText('Awaiting review, and not in this chart: 1 write of nurse-2.').waitFor();
+  assert.equal(await north.getByText('Glucose 410').count(), 0);
+  await saveScreenshot(page, 'conflict.png');
+  await assertAccessible(page);
+});
+
+it('withdraws a held write on the tablet, but not while it is offline', async () => {
+  await setOnline(south, false);
+  await getButton(south, 'Withdraw').click();
+  await getButton(page, 'Yes, withdraw').click();
+  await page.getByText('the tablet is offline').waitFor();
+  await page.keyboard.press('Escape');
+  await setOnline(south, true);
+
+  await getButton(south, 'Withdraw').click();
+  await confirmDecision(page, 'Yes, withdraw', 'Withdrawn.');
+
+  await administrator.getByText('No write is held.').waitFor();
+  await waitForErasure(/Glucose 410|Awaiting review/);
+  assert.equal((await readNoteFields('p-103', 'Glucose')).note, 'Glucose 140');
+});
+
+it('replaces a held write on the tablet by keyboard, without a reviewer', async () => {
+  await createConflict('Glucose 150', 'Glucose 155');
+  await south.getByRole('switch').focus();
+
+  await activateByKeyboard(getButton(south, 'Replace'), 4);
+  await page.keyboard.press('End');
+  await page.keyboard.type(', measured again');
+  await activateByKeyboard(getButton(south, 'Save'), 2);
+
+  await north.getByLabel('Notes').getByText('Glucose 155, measured again').waitFor();
+  await administrator.getByText('No write is held.').waitFor();
+  await waitForTexts(south.locator('.write'), []);
+  assert.ok(await hasFocus(getButton(south, 'Save')));
+  assert.equal((await readNoteFields('p-103', 'Glucose')).author, 'nurse-1');
+});
+
+it('holds a replacement if the note changed again after its form opened', async () => {
+  await createConflict('Glucose 160', 'Glucose 165');
+  await getButton(south, 'Replace').click();
+  await getButton(north.locator('li', { hasText: 'Glucose' }), 'Edit').click();
+  await saveNote(north, 'Glucose 170');
+  await south.getByText('In the chart now: Glucose 170').waitFor();
+
+  await saveNote(south, 'Glucose 166');
+
+  await waitForTexts(south.getByLabel('Held and rejected').locator('li > .text'), ['Glucose 166']);
+  assert.equal((await readNoteFields('p-103', 'Glucose')).note, 'Glucose 170');
+});
+
 it('saves a long paste whole, and keeps one that is too long as a draft', async () => {
   await writeNote(south, 'p-101', `${'Long paste. '.repeat(500)}The end.`);
 
@@ -307,6 +378,8 @@ it('fits a phone, with a form of nearly its full width', async () => {
 
   await assertWithinViewport(page, getButton(south, 'Save'));
   assert.ok((await south.getByRole('textbox').boundingBox()).width > 0.8 * PHONE_VIEWPORT.width);
+  await page.getByRole('link', { name: 'Administrator' }).click();
+  assert.ok((await administrator.boundingBox()).y < PHONE_VIEWPORT.height / 2);
 });
 
 it('tells a second tab that the store is in use', async () => {
@@ -320,6 +393,7 @@ it('links to a signed-in console', async () => {
     browser.waitForEvent('page'),
     page.getByRole('link', { name: 'Operator console' }).click(),
   ]);
+  await consolePage.getByRole('link', { name: 'Purges' }).click();
   await consolePage.getByLabel('Purges').getByText('p-102').first().waitFor();
   assert.doesNotMatch(consolePage.url(), /token/);
 });
