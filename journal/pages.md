@@ -39,6 +39,20 @@ One run on three nodes and 3 cores, with 301 held writes of one patient: a revie
 paused and Release pressed. The node was shown as down after 8.4 s and the release completed after 10.4 s. After the node resumed,
 the patient's version had advanced by exactly 50.
 
+A reviewer had no failover at first, because the node URLs came from the cluster status, which that token cannot read.
+`GET /v1/admin/session` now returns them. It also replaced the page's parsing of the token, which configurable claims would have broken.
+
+## Sections and focus
+
+On one long page the queue began below the cluster's tables, and its counts and ages were options of a closed select. Each duty now has a
+section, and hidden listings are not polled.
+
+Returning the focus after one's own decision missed a colleague's decision, and a Next or Save button that became disabled. So each
+render now moves a lost focus to the nearest remaining container, and buttons use `aria-disabled`. axe-core then reported one more
+defect: a long review was a scrolling region without a tab stop.
+
+A count was reused for 20 times its duration, so a request of 5 s during a failover would have fixed it for 100 s. The limit is now 5 s.
+
 ## Drafts
 
 A draft is text that the client library does not know, and a tablet gets no purge notice for a patient that it has lost.

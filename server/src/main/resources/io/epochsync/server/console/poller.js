@@ -14,6 +14,7 @@ export class Poller {
   value;
   /** @type {unknown} */
   error;
+  isLoading = false;
   /** When the request for `value` started, by the wall clock and by the monotonic clock. */
   #requestTime = { wallMillis: 0, monotonicMillis: 0 };
   #requestCount = 0;
@@ -55,10 +56,12 @@ export class Poller {
     clearTimeout(this.#timer);
     const requestNumber = ++this.#requestCount;
     const requestTime = { wallMillis: Date.now(), monotonicMillis: performance.now() };
+    this.isLoading = true;
     const [result] = await Promise.allSettled([this.#loadValue()]);
     if (requestNumber !== this.#requestCount) {
       return;
     }
+    this.isLoading = false;
     if (result.status === 'fulfilled') {
       this.value = result.value;
       this.error = undefined;
@@ -78,8 +81,11 @@ export class Poller {
     return Math.max(Date.now() - wallMillis, performance.now() - monotonicMillis);
   }
 
+  /** A value that is not polled is shown with its age, and does not become stale by it. */
   isStale() {
-    return this.error !== undefined || this.getAgeMillis() > MAX_FRESH_AGE_MILLIS;
+    const isOverdue =
+      this.#intervalMillis !== undefined && this.getAgeMillis() > MAX_FRESH_AGE_MILLIS;
+    return this.error !== undefined || isOverdue;
   }
 }
 
@@ -95,10 +101,11 @@ export class Poller {
 export function renderPanel(title, poller, renderValue, controls = nothing) {
   const { value, error } = poller;
   const age = `Updated ${formatDuration(poller.getAgeMillis())} ago`;
+  const pendingText = poller.isLoading ? 'Loading…' : '';
   return html`<section class="card" aria-label=${title} tabindex="-1">
     <header>
       <h2>${title}</h2>
-      <span class="hint">${value === undefined ? 'No data yet' : age}</span>
+      <span class="hint">${value === undefined ? pendingText : age}</span>
     </header>
     ${controls} ${error === undefined ? nothing : renderAlert('error', formatError(error))}
     <div class="content ${poller.isStale() ? 'stale' : ''}" tabindex="-1">

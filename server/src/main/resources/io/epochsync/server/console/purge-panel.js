@@ -1,18 +1,17 @@
 import { html, nothing } from 'lit-html';
 import { repeat } from 'lit-html/directives/repeat.js';
 import { joinPath } from './admin-api.js';
+import { renderDevices } from './device-table.js';
 import { formatCount, formatTime } from './format.js';
 import { Listing, PAGE_SIZE, readListing, slicePage } from './listing.js';
 import { PurgeSearch } from './purge-search.js';
-import { renderAge, renderBadge, renderTable } from './view.js';
+import { renderAge, renderBadge, renderProperties } from './view.js';
 
 /**
- * @typedef {{team: string, user: string, device: string, store?: string | null,
- *   client?: string | null, lastSyncAt?: string | null}} PendingDevice
  * @typedef {{purge: string, patient: string, records: string[], missingRecords: string[],
  *   key?: string, status: string, actor: string,
  *   reference: string | null, fencedAt: string | null, erasedAt: string | null}} Purge
- * @typedef {Purge & {pendingReplicas: number[], pendingDevices: PendingDevice[]}} PurgeDetail
+ * @typedef {Purge & {pendingReplicas: number[], pendingDevices: import('./device-table.js').Device[]}} PurgeDetail
  * @typedef {import('./listing.js').Page<Purge>} PurgePage
  */
 
@@ -93,14 +92,8 @@ function renderPurge(purge) {
         ${hasDevices ? renderBadge('neutral', deviceCount) : nothing} ${renderStatusBadge(purge)}
       </span>
     </summary>
-    <dl>
-      ${Object.entries(properties).map(
-        ([name, value]) =>
-          html`<dt>${name}</dt>
-            <dd>${value}</dd>`,
-      )}
-    </dl>
-    ${hasDevices ? renderDevices(pendingDevices) : nothing}
+    ${renderProperties(properties)}
+    ${renderDevices('These devices may still hold the purged data:', pendingDevices)}
   </details>`;
 }
 
@@ -125,20 +118,4 @@ function renderStatusBadge({ records, missingRecords, status }) {
 function renderMissingRecords({ missingRecords: { length } }) {
   const text = `${formatCount(length, 'unknown record ID')} ${length === 1 ? 'was' : 'were'} blocked.`;
   return length > 0 ? html`<p class="hint">${text} Check for a typing error.</p>` : nothing;
-}
-
-/** @param {PendingDevice[]} devices */
-function renderDevices(devices) {
-  return html`<p class="hint">These devices may still hold the purged data:</p>
-    ${renderTable(
-      devices,
-      ({ team, user, device, store }) => joinPath(team, user, device, store ?? ''),
-      {
-        Team: ({ team }) => team,
-        User: ({ user }) => user,
-        Device: ({ device }) => device,
-        Client: ({ client }) => client || 'unknown',
-        'Last sync': ({ lastSyncAt }) => formatTime(lastSyncAt),
-      },
-    )}`;
 }

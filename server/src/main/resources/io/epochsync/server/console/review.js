@@ -1,4 +1,3 @@
-import { html } from 'lit-html';
 import { joinPath, ProblemError } from './admin-api.js';
 import { showLoadedStep } from './dialog.js';
 import { formatCount, formatTime } from './format.js';
@@ -11,7 +10,7 @@ import {
 } from './held-write.js';
 import { readListing } from './listing.js';
 import { renderReview } from './review-view.js';
-import { renderAlert } from './view.js';
+import { createReferenceField, renderAlert } from './view.js';
 
 /**
  * @typedef {import('./dialog.js').Step} Step
@@ -211,16 +210,14 @@ export class Review {
    * @returns {Step}
    */
   #createPurgeStep(review) {
-    // The element keeps its text if the step is shown again after an error.
-    const input = Object.assign(document.createElement('input'), { maxLength: 256 });
-    const run = () => this.#runDecision(review, () => this.#purgeWrite(input.value.trim()));
+    const field = createReferenceField();
+    const run = () => this.#runDecision(review, () => this.#purgeWrite(field.getValue()));
     const step = this.#createStep(
       review,
       "A purge erases this text from the server and from its author's tablet. It cannot be undone.",
       [{ label: 'Purge permanently', className: 'danger', run }],
     );
-    const field = html`<label class="actions">Reference (optional) ${input}</label>`;
-    return { ...step, content: [field, step.content] };
+    return { ...step, content: [field.content, step.content] };
   }
 
   /**
@@ -287,12 +284,12 @@ export class Review {
   }
 
   /**
-   * @param {string} reference
+   * @param {string | undefined} reference
    * @returns {Promise<Step>}
    */
   async #purgeWrite(reference) {
     const { patient, key } = this.#write;
-    const body = { scope: 'write', patient, key, reference: reference || undefined };
+    const body = { scope: 'write', patient, key, reference };
     const { changed } = /** @type {{changed: boolean}} */ (
       await this.#api.sendChange('POST', 'purges', body)
     );

@@ -1,6 +1,7 @@
 import { html, nothing } from 'lit-html';
 import { ClusterPanel } from './cluster-panel.js';
 import { HeldPanel } from './held-panel.js';
+import { createDevicePanel, createLegalHoldPanel, createUserPanel } from './lookups.js';
 import { PurgePanel } from './purge-panel.js';
 import { QueuePanel } from './queue-panel.js';
 import { StormPanel } from './storm-panel.js';
@@ -114,7 +115,15 @@ function createSections(api) {
     {
       name: 'purges',
       label: 'Purges',
-      panels: selectPermitted(['admin:purge'], new PurgePanel(api)),
+      panels: [
+        ...selectPermitted(['admin:purge'], new PurgePanel(api)),
+        ...selectPermitted(['admin:purge', 'admin:legal-hold'], createLegalHoldPanel(api)),
+      ],
+    },
+    {
+      name: 'access',
+      label: 'Access',
+      panels: selectPermitted(['admin:access'], createUserPanel(api), createDevicePanel(api)),
     },
   ];
 }

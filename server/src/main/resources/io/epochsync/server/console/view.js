@@ -106,6 +106,26 @@ export function renderSearchForm(label, startSearch) {
   </form>`;
 }
 
+/** Returns a field that keeps its text if its dialog step is shown again after an error. */
+export function createReferenceField() {
+  const input = document.createElement('input');
+  return {
+    content: html`<label class="actions">Reference (optional) ${input}</label>`,
+    getValue: () => input.value.trim() || undefined,
+  };
+}
+
+/** @param {Record<string, unknown>} properties the content by its label */
+export function renderProperties(properties) {
+  return html`<dl>
+    ${Object.entries(properties).map(
+      ([name, value]) =>
+        html`<dt>${name}</dt>
+          <dd>${value}</dd>`,
+    )}
+  </dl>`;
+}
+
 /**
  * Renders a table in which each row's elements stay with that row's key.
  *

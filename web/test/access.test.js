@@ -1,0 +1,96 @@
+// The tests are the steps of one session, and run in order.
+import assert from 'node:assert/strict';
+import { after, before, it } from 'node:test';
+import { waitUntil } from '../../clients/typescript/test/support/cluster.js';
+import {
+  changes,
+  closeConsole,
+  cluster,
+  dialog,
+  errors,
+  getPanel,
+  MARKUP,
+  openConsole,
+  page,
+  pullPage,
+  searchPanel,
+  signIn,
+} from './support/console.js';
+import {
+  assertAccessible,
+  assertIdempotencyHeaders,
+  confirmDecision,
+  getButton,
+} from './support/page.js';
+
+before(async () => {
+  await openConsole();
+  await pullPage(await pullPage());
+  await signIn(cluster.createAdminToken());
+});
+
+after(closeConsole);
+
+it('warns of a mistyped user or device', async () => {
+  for (const name of ['User', 'Device']) {
+    await searchPanel(name, 'mistyped', 'Access');
+    await getPanel(name).getByText('Check for a typing error.').waitFor();
+  }
+});
+
+it("shows a user's devices, and suspends and resumes the user", async () => {
+  const panel = getPanel('User');
+  await waitUntil(async () =>
+    assert.equal((await cluster.sendRequest('GET', '/v1/admin/users/nurse-1')).devices.length, 1),
+  );
+  await searchPanel('User', 'nurse-1', 'Access');
+  await panel.getByRole('cell', { name: 'tablet-1' }).waitFor();
+
+  await getButton(panel, 'Suspend').click();
+  await confirmDecision(page, 'Yes, suspend', 'Suspended.');
+  await assert.rejects(pullPage(), { actual: 403 });
+  await assertAccessible(page);
+
+  await getButton(panel, 'Resume').click();
+  await confirmDecision(page, 'Yes, resume', 'The suspension has ended.');
+  assert.ok(await pullPage());
+});
+
+it('revokes a device for all users', async () => {
+  await searchPanel('Device', 'tablet-1', 'Access');
+
+  await getButton(getPanel('Device'), 'Revoke for all users').click();
+  await confirmDecision(page, 'Yes, revoke for all users', 'Revoked.');
+
+  await getPanel('Device').getByText('revoked', { exact: true }).waitFor();
+  await assert.rejects(pullPage(), { actual: 403 });
+});
+
+it('blocks a purge until the legal hold is released', async () => {
+  const panel = getPanel('Legal hold');
+  await searchPanel('Legal hold', 'p3', 'Purges');
+  await getButton(panel, 'Place a hold').click();
+  await dialog.getByLabel('Reference').fill(MARKUP);
+  await confirmDecision(page, 'Yes, place a hold', 'The hold is placed.');
+  await panel.getByText(MARKUP).waitFor();
+  await assert.rejects(cluster.purgeData('p3'), /legal_hold/);
+
+  await getButton(panel, 'Release the hold').click();
+  await confirmDecision(page, 'Yes, release the hold', 'The hold is released.');
+
+  assert.ok((await cluster.purgeData('p3')).changed);
+});
+
+it('offers no change to a token that can only read', async () => {
+  await getButton(page, 'Sign out').click();
+  await signIn(cluster.createToken({ sub: 'auditor', scope: 'admin:read' }));
+  await searchPanel('User', 'nurse-1', 'Access');
+
+  await getPanel('User').getByText('not suspended').waitFor();
+  assert.deepEqual(await getPanel('User').getByRole('button').allInnerTexts(), ['Search']);
+});
+
+it('sends an idempotency key and an expiry time with each change', () =>
+  assertIdempotencyHeaders(changes));
+
+it('has no uncaught error and no policy violation', () => assert.deepEqual(errors, []));
