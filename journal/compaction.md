@@ -70,6 +70,10 @@ The limit of 16 MiB/s took 170 s for the remaining 2.7 GB. An idle machine there
 The rewritten blocks are 12% of the store, and are written three times: by the flush, the split and the merge. That bounds this design at about 1.2.
 The rest is mostly a merge of the recent levels that these blocks made due.
 
+A further build postponed the background merges from the first rewritten partition on, and then merged level 0 with all other files at once. In one run,
+its store grew from 3.1 to 6.5 GB without shrinking in between, and ended at 2.8 GB. It thus wrote about 1.1 times the initial size; the directory was sampled every 2 s.
+That needs free space for the whole store, and has no pauses between partitions during a storm. It was not run on a cluster.
+
 Rewriting only the files with purged data would gain nothing. The batch purges 0.8% of the patients, a file has about 2,600, and nearly every block has a change of one.
 
 ## What the disk holds
@@ -84,6 +88,26 @@ Rewriting only the files with purged data would gain nothing. The batch purges 0
 
 Scale 0.125 thus has 5.9 GB of live rows, and 0.3 GB of log. No compaction setting gets that under 6 GB. A trained zstd dictionary would shrink the
 text, but it would keep fragments of purged values.
+
+### Attempts to get under 6 GB
+
+Three nodes with 4 GiB each had 6.68 to 6.76 GB after a run at scale 0.125 on `6ded3518`. On one, images had 2.46 GB, journals 2.53, blocks 0.75, segments 0.12 and the log 0.28.
+A journal row had 6.7 entries on average, too few for zstd to find repeated words. Of an entry's 79 bytes, operations take 49, and the user and the author hash 13.
+
+The images and journals of one partition were written to one sorted run in each of these forms. A load decodes a patient's records from the page cache. Its
+CPU time is the best of five passes on shared cores.
+
+| Form | MB | Load, µs | Writing the files, ms |
+| --- | --- | --- | --- |
+| As stored, measured twice | 106.3 | 102, 116 | 172, 171 |
+| One journal row for each patient | 94.8 | 114 | 115 |
+| As stored, in zstd blocks of 32 KiB | 104.9 | 95 | 437 |
+| Uncompressed journal rows, in zstd blocks of 8 KiB | 101.0 | 157 | 601 |
+| The same with 32 KiB | 96.7 | 135 | 770 |
+| The same with 64 KiB | 94.2 | 214 | 575 |
+
+Only the two forms that save 11% come near 6 GB. One needs the merges of journal rows that were removed for their CPU time, and the other doubles a cold load. Neither was built.
+zstd's level 3 saves 2% of the images' values, and level 13 saves 5% for 19 times the CPU time.
 
 ## The expensive round of the queued writes
 

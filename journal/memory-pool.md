@@ -35,3 +35,19 @@ observed node, and 32 teams were pulled whole. That node had 246 MiB of live hea
   to 38 microseconds, but that run had a full collection and no storm was measured, so it was not kept.
 - With 400 MiB heaps, patients of about 64 MB of text, small fields or held writes were written, reassigned and pulled. Four concurrent
   reads by an administrator ran a node out of memory, so such reads now run in turn or are refused.
+
+## Extreme shapes with the cache outside the heap
+
+One run of `6ded3518` had 6 cores, which it shared with a build and another benchmark for most of its time. All 26 shapes gave right answers. The nodes retained
+465 to 491 MiB of heap with a pool of 614 MiB, of which at most 244 MiB were charged. Eight shapes exceeded 250 ms, and the run does not show whether they or the other jobs caused that.
+
+| Shape | Slowest unrelated write, ms |
+| --- | --- |
+| `readers` | 769 |
+| `patient_bytes` | 567 |
+| `purged_records` | 536 |
+| `held_count` | 422 |
+| `patient_teams` | 403 |
+| `removals` | 280 |
+| `purge_records` | 271 |
+| `held_bytes` | 252 |
