@@ -61,7 +61,7 @@ final class OverloadInjector {
                     null,
                     BODY_BYTES,
                     deadline,
-                    () -> {
+                    _ -> {
                       loop.setBulkDelayMicros(bulkDelayMicros);
                       CompletableFuture<Void> end = new CompletableFuture<>();
                       loop.getShardLoops()

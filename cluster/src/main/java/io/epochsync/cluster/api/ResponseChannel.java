@@ -10,6 +10,9 @@ public interface ResponseChannel {
   /** Starts to send {@code transmission}. The next one follows only after its {@code onWritten}. */
   void send(Transmission transmission);
 
+  /** If a page with record data has not started, finishes it as {@code WITHDRAWN}. */
+  void withdraw();
+
   /**
    * Requires that {@code transmission} finishes promptly, even if its request has ended. If none of
    * its bytes were written, it is dropped and finishes as {@code WITHDRAWN}. Otherwise the peer has

@@ -9,7 +9,7 @@ import io.epochsync.protocol.TeamRoute;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,15 +46,16 @@ public interface SyncService {
   /**
    * Starts {@code parse}, which must not block, when the node has capacity for a bulk push whose
    * request has {@code bodyBytes}. A parsed push is hundreds of objects that the collector would
-   * copy while it waits.
+   * copy while it waits. {@code parse} gets the deadline for {@link #push}, which keeps the
+   * position in the queue.
    *
-   * @param team probably that of the first mutation. It only selects the shard that waits.
+   * @param team probably that of the first mutation. It only affects scheduling.
    */
   <T> CompletableFuture<T> admitBulkPush(
       @Nullable String team,
       int bodyBytes,
       RequestDeadline deadline,
-      Supplier<CompletableFuture<T>> parse);
+      Function<RequestDeadline, CompletableFuture<T>> parse);
 
   /** Sends {@link GatedResponse.Frames} to {@code channel}, or fails it. */
   void pull(Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel);

@@ -25,7 +25,7 @@ final class BulkLimit {
    * Less than half of a push's timeout. With a shorter target, a node that is short of CPU delays
    * its live writes and drains no faster.
    */
-  private static final long TARGET_WAIT_MILLIS = 8_000;
+  static final long TARGET_WAIT_MILLIS = 8_000;
 
   /** Without samples for this long, the node has no live pushes. */
   private static final long LIVE_PUSH_MEMORY_MILLIS = 2_000;

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.data;
 
 import io.epochsync.cluster.SchedulingDecision;
+import io.epochsync.cluster.data.sync.ReaderBalancer;
 import java.util.Map;
 
 /**
@@ -11,6 +12,7 @@ public record BulkLoad(
     BulkWriteScheduler bulkWrites,
     AdmissionQueue changePages,
     AdmissionQueue resyncPages,
+    ReaderBalancer readers,
     Map<SchedulingDecision, Long> decisionCounts) {
   public void countDecision(SchedulingDecision decision) {
     decisionCounts.merge(decision, 1L, Long::sum);
@@ -18,7 +20,10 @@ public record BulkLoad(
 
   /** Returns whether bulk writes or pages have recently had to wait, so that other work should. */
   public boolean isUnderBulkLoad() {
-    return hasWaitingCatchUps() || bulkWrites.wasRecentlyBusy() || resyncPages.wasRecentlyBusy();
+    return hasWaitingCatchUps()
+        || bulkWrites.wasRecentlyBusy()
+        || resyncPages.wasRecentlyBusy()
+        || readers.hasWaitingReaders();
   }
 
   /** Returns whether the pushes or changes of returning tablets have recently had to wait. */

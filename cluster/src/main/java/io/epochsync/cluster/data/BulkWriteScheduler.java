@@ -4,9 +4,13 @@ import io.epochsync.cluster.QueueStatistics;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.PartitionTable;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits a shard's bulk writes under one {@link BulkLimit}. Unparsed pushes and the commands of its
@@ -34,6 +38,7 @@ public final class BulkWriteScheduler {
   private final BulkLimit limit = new BulkLimit();
   private final AdmissionQueue shardQueue;
   private final PartitionTable<AdmissionQueue> partitionQueues = new PartitionTable<>();
+  private final Map<String, Long> firstArrivalMillisByTeam = new HashMap<>();
   private double meanCommandMillis;
   private long unparsedBytes;
   private int unparsedPushCount;
@@ -48,17 +53,32 @@ public final class BulkWriteScheduler {
     loop.schedule(ADJUSTMENT_INTERVAL_MILLIS, this::adjustLimit);
   }
 
-  /** Starts {@code parse} for a push whose request has {@code bodyBytes}. */
+  /**
+   * Starts {@code parse} for a push whose request has {@code bodyBytes}, and passes it the deadline
+   * by which it was queued. The waiting pushes of one {@code team} start together. Their tablets
+   * then pull together, so no push invalidates a block or state between its readers.
+   */
   public <T> CompletableFuture<T> submitParse(
-      int bodyBytes, RequestDeadline deadline, Supplier<CompletableFuture<T>> parse) {
+      @Nullable String team,
+      int bodyBytes,
+      RequestDeadline deadline,
+      Function<RequestDeadline, CompletableFuture<T>> parse) {
+    // In a lasting overload, overtaking would starve the teams with few tablets.
+    long arrivalMillis =
+        team == null || shardQueue.getWaitMillis() > BulkLimit.TARGET_WAIT_MILLIS
+            ? deadline.arrivalMillis()
+            : firstArrivalMillisByTeam.computeIfAbsent(team, _ -> deadline.arrivalMillis());
+    RequestDeadline queued =
+        new RequestDeadline(arrivalMillis, deadline.expiryMillis(), deadline.isAbandoned());
     unparsedBytes += bodyBytes;
     unparsedPushCount++;
     return shardQueue
-        .submit(Math.ceilDiv(bodyBytes, BODY_BYTES_PER_WEIGHT), deadline, parse)
+        .submit(Math.ceilDiv(bodyBytes, BODY_BYTES_PER_WEIGHT), queued, () -> parse.apply(queued))
         .whenComplete(
             (_, _) -> {
               unparsedBytes -= bodyBytes;
               unparsedPushCount--;
+              firstArrivalMillisByTeam.remove(team, arrivalMillis);
             });
   }
 

@@ -202,18 +202,19 @@ final class ShardDataPlane implements DataPlane {
             memory.getGrantedBytes(MemoryGrant.PUSHES) / 16);
 
     queues = new AdmissionQueues(loop, memory);
+    balancer =
+        new ReaderBalancer(
+            loop, rpc, view, replicas, builds, queues.bulkWrites, queues.changePages);
     bulkLoad =
         new BulkLoad(
             queues.bulkWrites,
             queues.changePages,
             queues.resyncPages,
+            balancer,
             new EnumMap<>(SchedulingDecision.class));
     shortages = new ShortageGuard(shard, loop, host, rpc, view, config, replicas);
     devices = new DeviceConfirmations(loop, router);
     eraser = new ShardEraser(shard, loop, host, rpc, view, replicas, builds, bulkLoad);
-    balancer =
-        new ReaderBalancer(
-            loop, rpc, view, replicas, builds, queues.bulkWrites, queues.changePages);
     PullStarter pullStarter =
         new PullStarter(
             shard,

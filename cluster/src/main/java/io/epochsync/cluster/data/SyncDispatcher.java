@@ -14,7 +14,7 @@ import io.epochsync.protocol.TeamRoute;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +49,7 @@ record SyncDispatcher(DataPlanes dataPlanes) implements SyncService {
       @Nullable String team,
       int bodyBytes,
       RequestDeadline deadline,
-      Supplier<CompletableFuture<T>> parse) {
+      Function<RequestDeadline, CompletableFuture<T>> parse) {
     return getTeamService(team).admitBulkPush(team, bodyBytes, deadline, parse);
   }
 

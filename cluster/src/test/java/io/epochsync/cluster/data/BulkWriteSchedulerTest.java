@@ -51,15 +51,54 @@ final class BulkWriteSchedulerTest {
   void commandOfAnOlderPushOvertakesUnparsedPushes() {
     CompletableFuture<Boolean> running = new CompletableFuture<>();
     submitCommand(0, "running", 0, running);
-    var _ =
-        writes.submitParse(
-            1_000,
-            RequestDeadline.createUnlimited(2),
-            () -> CompletableFuture.completedFuture(startedNames.add("parse")));
+    submitParse("team", "parse", 2);
     submitCommand(1, "command", 1, CompletableFuture.completedFuture(true));
     running.complete(true);
     scheduler.runFor(50);
     assertThat(startedNames).containsExactly("running", "command", "parse");
+  }
+
+  @Test
+  void waitingPushesOfATeamStartTogether() {
+    writes.setPaused(true);
+    submitParses("a1", "b1", "a2", "b2");
+    writes.setPaused(false);
+    scheduler.runFor(50);
+    writes.setPaused(true);
+    submitParses("c1", "a3");
+    writes.setPaused(false);
+    scheduler.runFor(50);
+
+    assertThat(startedNames).containsExactly("a1", "a2", "b1", "b2", "c1", "a3");
+  }
+
+  @Test
+  void noPushOvertakesInALastingOverload() {
+    writes.setPaused(true);
+    submitParses("a1", "b1");
+    scheduler.runFor(BulkLimit.TARGET_WAIT_MILLIS);
+    submitParses("a2");
+    writes.setPaused(false);
+    scheduler.runFor(50);
+
+    assertThat(startedNames).containsExactly("a1", "b1", "a2");
+  }
+
+  /** The first letter of each name is its team. */
+  private void submitParses(String... names) {
+    for (String name : names) {
+      submitParse(name.substring(0, 1), name, loop.getMonotonicMillis());
+      scheduler.runFor(5);
+    }
+  }
+
+  private void submitParse(String team, String name, long arrivalMillis) {
+    var _ =
+        writes.submitParse(
+            team,
+            1_000,
+            RequestDeadline.createUnlimited(arrivalMillis),
+            _ -> CompletableFuture.completedFuture(startedNames.add(name)));
   }
 
   private void submitCommand(

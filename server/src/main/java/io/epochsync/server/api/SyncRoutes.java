@@ -88,9 +88,9 @@ final class SyncRoutes {
             getFormat(request).guessFirstTeam(request.body()),
             getFormat(request).estimateJsonBytes(request.body()),
             deadline,
-            () ->
+            queued ->
                 CompletableFuture.supplyAsync(
-                    () -> executePush(request, getFormat(request).parse(request.body()), deadline),
+                    () -> executePush(request, getFormat(request).parse(request.body()), queued),
                     workers))
         .thenCompose(response -> response);
   }

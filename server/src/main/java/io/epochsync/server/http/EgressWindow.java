@@ -2,10 +2,11 @@ package io.epochsync.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -19,6 +20,9 @@ import java.util.concurrent.TimeUnit;
  * stalled readers do not delay others.
  */
 final class EgressWindow {
+  /** The {@code sinceNanos} of an output that has started, which goes first. */
+  static final long STARTED = Long.MIN_VALUE;
+
   private static final long WINDOW_BYTES = 1 << 20;
   private static final long NEARBY_ROUND_TRIP_MICROS = 8_000;
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -30,10 +34,13 @@ final class EgressWindow {
 
   private final EventExecutor executor;
   private final Executor bulkExecutor;
-  private final Deque<Runnable> waitingWrites = new ArrayDeque<>();
+  private final Queue<Write> waitingWrites =
+      new PriorityQueue<>(Comparator.comparingLong(Write::sinceNanos));
   private final Map<Channel, Sender> senders = new HashMap<>();
   private long queuedBytes;
   private boolean isRunScheduled;
+
+  private record Write(Runnable task, long sinceNanos) {}
 
   private record Sender(SocketWriter socket, long lastWriteNanos) {}
 
@@ -42,13 +49,9 @@ final class EgressWindow {
     this.bulkExecutor = bulkExecutor;
   }
 
-  /** Runs {@code write} when the window has room. An output that has started goes first. */
-  void submit(Runnable write, boolean hasStarted) {
-    if (hasStarted) {
-      waitingWrites.addFirst(write);
-    } else {
-      waitingWrites.addLast(write);
-    }
+  /** Runs {@code write} when the window has room, in the order of {@code sinceNanos}. */
+  void submit(Runnable write, long sinceNanos) {
+    waitingWrites.add(new Write(write, sinceNanos));
     if (!isRunScheduled) {
       isRunScheduled = true;
       bulkExecutor.execute(this::runNextWrite);
@@ -78,7 +81,7 @@ final class EgressWindow {
       executor.schedule(this::runNextWrite, POLL_MICROS, TimeUnit.MICROSECONDS);
     } else {
       bulkExecutor.execute(this::runNextWrite);
-      waitingWrites.remove().run();
+      waitingWrites.remove().task.run();
     }
   }
 

@@ -38,6 +38,7 @@ final class GatedChannel implements ResponseChannel {
   private final HttpConnection connection;
   private final ServerContext server;
   private final boolean acceptsFrames;
+  private final long startNanos = System.nanoTime();
 
   /** The transmission that the kernel has not accepted in full. */
   private @Nullable Transmission current;
@@ -58,6 +59,16 @@ final class GatedChannel implements ResponseChannel {
   @Override
   public void send(Transmission transmission) {
     connection.execute(() -> startTransmission(transmission));
+  }
+
+  @Override
+  public void withdraw() {
+    connection.execute(
+        () -> {
+          if (current != null && !isCurrentStarted) {
+            withdrawCurrent();
+          }
+        });
   }
 
   @Override
@@ -116,13 +127,14 @@ final class GatedChannel implements ResponseChannel {
     current = transmission;
     isCurrentStarted = false;
     if (acceptsFrames && transmission.getResponse() instanceof GatedResponse.Frames page) {
-      sendFrames(transmission, page.frames());
+      sendFrames(transmission, page);
     } else {
       sendJson(transmission, new GatedJson(transmission.getResponse(), server.eventCache()));
     }
   }
 
-  private void sendFrames(Transmission transmission, List<PageFrame> frames) {
+  private void sendFrames(Transmission transmission, GatedResponse.Frames page) {
+    List<PageFrame> frames = page.frames();
     Deque<OutputPart> buffers = new ArrayDeque<>(2 * frames.size() + 4);
     long recordBytes = 0;
     for (PageFrame frame : frames) {
@@ -133,7 +145,11 @@ final class GatedChannel implements ResponseChannel {
     if (recordBytes <= MAX_URGENT_PAGE_BYTES) {
       writeChunk(transmission, buffers, null);
     } else {
-      connection.executeInEgressWindow(() -> writeChunk(transmission, buffers, null), false);
+      // A catch-up keeps its position, so it ends before its team changes much. The far more
+      // numerous pages of a resync each wait again.
+      connection.executeInEgressWindow(
+          () -> writeChunk(transmission, buffers, null),
+          page.isResync() ? System.nanoTime() : startNanos);
     }
   }
 
@@ -203,7 +219,7 @@ final class GatedChannel implements ResponseChannel {
             ? this::completeCurrent
             : () ->
                 connection.executeInEgressWindow(
-                    () -> sendJson(transmission, requireNonNull(json)), true);
+                    () -> sendJson(transmission, requireNonNull(json)), EgressWindow.STARTED);
     BooleanSupplier guard =
         () -> {
           connection.getTracker().armWatchdog();

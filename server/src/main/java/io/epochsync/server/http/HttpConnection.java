@@ -89,8 +89,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** As {@link #execute}, for a task that writes bulk data. See {@link EgressWindow#submit}. */
-  void executeInEgressWindow(Runnable task, boolean hasStarted) {
-    thread.egress.submit(() -> runTask(task), hasStarted);
+  void executeInEgressWindow(Runnable task, long sinceNanos) {
+    thread.egress.submit(() -> runTask(task), sinceNanos);
   }
 
   void resetConnection(ResetCause cause) {

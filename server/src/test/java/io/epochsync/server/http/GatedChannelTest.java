@@ -204,6 +204,25 @@ class GatedChannelTest {
   }
 
   @Test
+  void withdrawalEndsOnlyAPageThatHasNotStarted() throws Exception {
+    ResponseChannel channel = server.openChannel(reader, "application/json");
+    CompletableFuture<Boolean> workerRelease = server.blockWorker();
+    TestTransmission waiting = createStates("withdrawn", 40);
+    channel.send(waiting);
+    channel.withdraw();
+    waiting.awaitOutcome(Outcome.WITHDRAWN);
+    workerRelease.complete(true);
+    TestTransmission started = createStates("started", 400);
+    channel.send(started);
+    reader.readHead();
+    channel.withdraw();
+    while (reader.readChunk().length > 0) {
+      assertThat(started.getOutcomes()).doesNotContain(Outcome.WITHDRAWN);
+    }
+    started.awaitOutcome(Outcome.DELIVERED);
+  }
+
+  @Test
   void failureDuringAPageEndsTheStreamAfterThatPage() throws Exception {
     ResponseChannel channel = openStream();
     TestTransmission page = sendPage(channel, LARGE_PAGE_BYTES, false);

@@ -282,17 +282,17 @@ public final class SimulatedCluster {
             mutations.getFirst().team(),
             mutations.stream().mapToInt(mutation -> mutation.operations().getByteCount()).sum(),
             deadline,
-            () -> {
+            queued -> {
               if (scheduler.getTimeMillis() > arrivalMillis + 1) {
                 checkers.statistics().countEvent("bulk pushes that waited for admission");
               }
-              CompletableFuture<List<Mutation>> parsed = new CompletableFuture<>();
+              CompletableFuture<RequestDeadline> parsed = new CompletableFuture<>();
               scheduler
                   .getRunningLoop()
-                  .runInBackground(EventLoop.Priority.READ, () -> mutations, parsed::complete);
+                  .runInBackground(EventLoop.Priority.READ, () -> queued, parsed::complete);
               return parsed;
             })
-        .thenCompose(_ -> service.push(caller, mutations, deadline));
+        .thenCompose(queued -> service.push(caller, mutations, queued));
   }
 
   private SimulatedSocket openSocket(

@@ -7,6 +7,7 @@ import io.epochsync.cluster.api.Transmission;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.consensus.simulated.SimulatedEventLoop;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.Frame;
 import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.check.FenceChecker;
 import io.epochsync.simulation.check.ResponseChecker;
@@ -111,6 +112,18 @@ public final class SimulatedSocket implements ResponseChannel {
       loop.execute(this::writeBytes);
     } else {
       loop.execute(() -> transmission.onFinished(Transmission.Outcome.RESET));
+    }
+  }
+
+  @Override
+  public void withdraw() {
+    for (Transfer transfer : transfers) {
+      if (transfer.writtenBytes == 0
+          && transfer.response instanceof GatedResponse.Frames page
+          && page.frames().stream().anyMatch(frame -> frame.type() == Frame.Type.CHANGES)) {
+        finishTransfer(transfer, Transmission.Outcome.WITHDRAWN);
+        return;
+      }
     }
   }
 

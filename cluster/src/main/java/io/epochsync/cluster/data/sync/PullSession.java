@@ -174,12 +174,17 @@ final class PullSession implements GatedTransmission.Sender {
     return pull.isStream() && pendingMove == null;
   }
 
-  /** Ends the response now if its page waits in a queue, and otherwise after that page. */
+  /**
+   * Ends the response now if its page waits for a build or for the link, and otherwise after that
+   * page.
+   */
   void startMove(ReaderBalancer.Move move) {
     pendingMove = move;
     backlogEntry.setUnsentEventCount(0);
     if (isQueued) {
       finishMove();
+    } else {
+      pull.channel().withdraw();
     }
   }
 
@@ -436,7 +441,7 @@ final class PullSession implements GatedTransmission.Sender {
             || hasExpired
             || !(plan.hasMore() || isFollowing);
     List<PageFrame> frames = endPage(page.frames(), page.cursor(), plan.hasMore());
-    GatedResponse response = new GatedResponse.Frames(frames, isLast);
+    GatedResponse response = new GatedResponse.Frames(frames, isLast, plan.isResync());
     sentPage = new SentPage(page.cursor(), plan.hasMore(), isLast);
     replica.addLoad(frames.size());
     if (!plan.scope().hasRecordData()) {

@@ -93,6 +93,11 @@ public final class ReaderBalancer {
     loop.schedule(INTERVAL_MILLIS, this::offerReaders);
   }
 
+  /** Returns whether catch-ups wait for this shard's builds or for the node's link. */
+  public boolean hasWaitingReaders() {
+    return backlog.isContended();
+  }
+
   /** Returns the readers that this shard has redirected to a follower since it started. */
   public long getMovedReaderCount() {
     return movedReaderCount;

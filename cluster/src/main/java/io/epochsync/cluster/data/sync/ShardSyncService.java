@@ -34,6 +34,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -168,9 +169,12 @@ public final class ShardSyncService implements SyncService {
       @Nullable String team,
       int bodyBytes,
       RequestDeadline deadline,
-      Supplier<CompletableFuture<T>> parse) {
+      Function<RequestDeadline, CompletableFuture<T>> parse) {
     return ApiCalls.runOnLoop(
-        loop, () -> bulkWrites.submitParse(bodyBytes, deadline, () -> startParse(parse)));
+        loop,
+        () ->
+            bulkWrites.submitParse(
+                team, bodyBytes, deadline, queued -> startParse(() -> parse.apply(queued))));
   }
 
   private <T> CompletableFuture<T> startParse(Supplier<CompletableFuture<T>> parse) {
