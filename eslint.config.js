@@ -4,7 +4,7 @@ import globals from 'globals';
 import typescript from 'typescript-eslint';
 
 export default defineConfig(
-  { ignores: ['**/dist/', '**/target/'] },
+  { ignores: ['**/dist/', '**/target/', 'clients/react-native-test/*.ts'] },
   js.configs.recommended,
   {
     languageOptions: { globals: { ...globals.browser, ...globals.node } },
@@ -31,5 +31,18 @@ export default defineConfig(
       '@typescript-eslint/no-confusing-void-expression': ['error', { ignoreArrowShorthand: true }],
       '@typescript-eslint/restrict-template-expressions': ['error', { allowNumber: true }],
     },
+  },
+  {
+    files: ['clients/typescript/src/**'],
+    rules: {
+      'no-restricted-syntax': [
+        'error',
+        ...[
+          'MemberExpression[property.name=throwIfAborted]',
+          'CallExpression[callee.property.name=abort][arguments.length=1]',
+        ].map((selector) => ({ selector, message: 'React Native lacks this. Use abort.ts.' })),
+      ],
+    },
+    ignores: ['**/abort.ts'],
   },
 );

@@ -87,6 +87,11 @@ export function createConfig(options: ClientOptions): ClientConfig {
   if (typeof userClaim !== 'string' || typeof deviceClaim !== 'string') {
     throw new TypeError('userClaim and deviceClaim must be names of claims');
   }
+  if (typeof (globalThis.crypto as Crypto | undefined)?.getRandomValues !== 'function') {
+    throw new TypeError(
+      'crypto.getRandomValues is missing; in React Native, install that of expo-crypto',
+    );
+  }
   if (user !== undefined) {
     checkUser(user);
   }

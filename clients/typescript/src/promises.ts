@@ -1,3 +1,5 @@
+import { getAbortReason, throwIfAborted } from './abort.js';
+
 /**
  * Returns the result of `promise`. Throws the result of `createError` after `timeoutMillis`, or the
  * reason of `signal` when it aborts. Neither depends on the cooperation of the awaited operation.
@@ -13,9 +15,9 @@ export async function awaitWithTimeout<T>(
   try {
     return await new Promise<T>((resolve, reject) => {
       promise.then(resolve, reject);
-      signal?.throwIfAborted();
+      throwIfAborted(signal);
       timer = setTimeout(() => reject(createError()), timeoutMillis);
-      handleAbort = () => reject(signal?.reason as Error);
+      handleAbort = () => reject(getAbortReason(signal));
       signal?.addEventListener('abort', handleAbort);
     });
   } finally {

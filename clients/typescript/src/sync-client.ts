@@ -1,3 +1,4 @@
+import { createAbortError, getAbortReason, throwIfAborted } from './abort.js';
 import { createConfig } from './config.js';
 import type { ClientConfig, ClientOptions } from './config.js';
 import { ClientClosedError, IdentityError } from './errors.js';
@@ -59,7 +60,7 @@ export class SyncClient {
       typeof (options.store as Partial<ClientOptions['store']> | undefined)?.commit !== 'function'
     ) {
       throw new TypeError(
-        'store must be the awaited result of openIndexedDbStore or openSqliteStore',
+        'store must be the awaited result of openIndexedDbStore, openSqliteStore or openExpoSqliteStore',
       );
     }
     let client: SyncClient | undefined;
@@ -88,9 +89,9 @@ export class SyncClient {
   sync({ signal }: CallOptions = {}): Promise<void> {
     return this.syncMutex.runWithPermit(async () => {
       this.checkOpen();
-      signal?.throwIfAborted();
+      throwIfAborted(signal);
       const session = (this.syncSession = new SyncSession(this.context, false));
-      const abortSession = (): void => void session.stop(signal?.reason);
+      const abortSession = (): void => void session.stop(getAbortReason(signal));
       signal?.addEventListener('abort', abortSession);
       try {
         await this.updateFollowingSession();
@@ -210,7 +211,7 @@ export class SyncClient {
       throw new TypeError(`force is ${String(force)}, expected true or false`);
     }
     await this.database.read((state) => state.checkCanWipe(force));
-    const reason = new DOMException('the store is being wiped', 'AbortError');
+    const reason = createAbortError('the store is being wiped');
     void this.syncSession?.stop(reason);
     this.callRunners.forEach((runner) => void runner.stop(reason));
     await this.syncMutex.runWithPermit(async () => {
@@ -246,9 +247,9 @@ export class SyncClient {
   ): Promise<void> {
     await this.runAsOwner('read', () => undefined);
     this.checkOpen();
-    signal?.throwIfAborted();
+    throwIfAborted(signal);
     const runner = new TaskRunner(this.context, false);
-    const abortCall = (): void => void runner.stop(signal?.reason);
+    const abortCall = (): void => void runner.stop(getAbortReason(signal));
     signal?.addEventListener('abort', abortCall);
     this.callRunners.add(runner);
     try {

@@ -11,6 +11,7 @@ import Database from 'better-sqlite3';
 import { createEdit, TestCluster, waitUntil } from './support/cluster.js';
 import { createTemporaryDirectory, findTextInFiles, ROOT_DIRECTORY } from './support/files.js';
 import { formatRecords } from './support/fixture-runner.js';
+import { pushVisits } from './support/platform-suite.js';
 
 let cluster;
 let scenarioCount = 0;
@@ -324,6 +325,27 @@ it('resumes a split state after a restart', async (context) => {
   assert.equal(Object.keys(records).length, 101);
   assert.deepEqual(records.chart, { pulse: '99' });
   assert.deepEqual(notices, []);
+});
+
+it('syncs a backlog on a slow link through a fetch that does not stream', async (context) => {
+  const { patient, openDevice } = await createScenario(context);
+  const visits = await pushVisits(cluster, patient, 500);
+  const client = await openDevice('tablet', {
+    maxDelayMillis: 1,
+    fetch: async (url, request) => {
+      const response = await fetch(url, request);
+      const { ok, status, headers } = response;
+      const content = await response.arrayBuffer();
+      if (content.byteLength > 100_000) {
+        throw new Error('the connection was lost before the end of the response');
+      }
+      return { ok, status, headers, arrayBuffer: async () => content };
+    },
+  });
+
+  await client.sync();
+
+  assert.deepEqual(await readRecords(client, patient), { chart: { pulse: '60' }, ...visits });
 });
 
 it('equals the server after a backlog that is folded many times', async (context) => {

@@ -1,53 +1,17 @@
 import assert from 'node:assert/strict';
-import { readdirSync } from 'node:fs';
-import { join } from 'node:path';
-import { after, before, describe, it } from 'node:test';
+import { describe, it } from 'node:test';
 import { MalformedDataError } from '@epochsync/client';
 import { openSqliteStore } from '@epochsync/client/sqlite';
-import { openBundlePage } from './support/browser.js';
-import { createTemporaryDirectory, FIXTURE_DIRECTORY, readFixture } from './support/files.js';
+import { FIXTURE_NAMES, readFixture } from './support/files.js';
 import { decodePages, runFixture } from './support/fixture-runner.js';
-
-const FIXTURE_NAMES = readdirSync(FIXTURE_DIRECTORY).filter((name) => name.endsWith('.json'));
-
-function assertChecks(checks) {
-  assert.notEqual(checks.length, 0);
-  for (const { stepIndex, actual, expected } of checks) {
-    assert.deepEqual({ stepIndex, value: actual }, { stepIndex, value: expected });
-  }
-}
+import { assertChecks } from './support/platform-suite.js';
+import { createPath } from './support/sqlite-suite.js';
 
 describe('fixtures on SQLite', () => {
   for (const name of FIXTURE_NAMES) {
     it(name, async () => {
-      const path = join(createTemporaryDirectory(), 'store.db');
+      const path = createPath();
       assertChecks(await runFixture(readFixture(name).steps, () => openSqliteStore(path)));
-    });
-  }
-});
-
-describe('fixtures on IndexedDB in Chromium', () => {
-  let page, close;
-
-  before(async () => {
-    ({ page, close } = await openBundlePage());
-  });
-
-  after(() => close?.());
-
-  for (const name of FIXTURE_NAMES) {
-    it(name, async () => {
-      // Values cross as JSON text, because Playwright drops members that are named __proto__.
-      const checks = await page.evaluate(
-        async ([name, steps]) => {
-          const { runFixture, openIndexedDbStore } = globalThis.bundle;
-          return JSON.stringify(
-            await runFixture(JSON.parse(steps), () => openIndexedDbStore(name)),
-          );
-        },
-        [name, JSON.stringify(readFixture(name).steps)],
-      );
-      assertChecks(JSON.parse(checks));
     });
   }
 });

@@ -1,5 +1,6 @@
 import { ClientClosedError, StoreError } from '../errors.js';
 import type { Listeners } from '../listeners.js';
+import { createKey } from '../protocol/keys.js';
 import { Semaphore } from '../semaphore.js';
 import { GuardedMarker } from '../store/guarded-marker.js';
 import { GuardedStore } from '../store/guarded-store.js';
@@ -67,7 +68,7 @@ export class LocalDatabase {
         this.deferredActions.push((state) => state.device.refuseUnknownIdentity());
       }
       this.state = this.deferredActions.length > 0 ? this.createState() : storedState;
-      const storeId = crypto.randomUUID();
+      const storeId = createKey(Date.now());
       await this.runDeferrable((state) => {
         state.device.setStoreId(storeId);
         state.device.bindOwner(owner);

@@ -30,7 +30,7 @@ export function validateConflictRules(rules: ConflictRules): ConflictRules {
       'conflictRules.overwriteFields must map record ID prefixes to arrays of field names',
     );
   }
-  return structuredClone({ wholeRecords, overwriteFields });
+  return JSON.parse(JSON.stringify({ wholeRecords, overwriteFields })) as ConflictRules;
 }
 
 export function isWholeRecord({ wholeRecords = [] }: ConflictRules, record: string): boolean {

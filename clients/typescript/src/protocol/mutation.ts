@@ -125,17 +125,20 @@ function normalizeOperations(inputs: readonly OperationInput[]): Operation[] {
   if (!isArray(inputs) || inputs.length === 0) {
     throw new TypeError('operations must be an array with at least one element');
   }
-  return inputs.map(({ op, record, set = {}, unset = [], ...unknownMembers }, index) => {
+  return inputs.map(({ op, record, set: fields = {}, unset = [], ...unknownMembers }, index) => {
     const path = `operations[${index}]`;
     checkNoMembers(path, unknownMembers);
     if (!OPERATION_KINDS.includes(op)) {
       throw new TypeError(`${path}.op must be one of ${OPERATION_KINDS.join(', ')}`);
     }
     checkIdentifier(`${path}.record`, record);
-    if (!(set instanceof Map || isPlainObject(set)) || !isArray(unset)) {
+    if (!(fields instanceof Map || isPlainObject(fields)) || !isArray(unset)) {
       throw new TypeError(`${path}.set must be an object or a Map, and ${path}.unset an array`);
     }
-    const entries = (set instanceof Map ? [...set] : Object.entries(set)) as [string, JsonInput][];
+    const entries = (fields instanceof Map ? [...fields] : Object.entries(fields)) as [
+      string,
+      JsonInput,
+    ][];
     const names: unknown[] = [...entries.map(([name]) => name), ...unset];
     if (op === 'delete' && names.length > 0) {
       throw new TypeError(`${path} is a delete, which takes neither set nor unset`);

@@ -1,4 +1,3 @@
-import { ZSTDDecoder } from 'zstddec';
 import { MalformedDataError } from '../errors.js';
 import { BLOCK_FORMAT_VERSION, readChanges } from './block.js';
 import { ByteReader } from './bytes.js';
@@ -6,6 +5,7 @@ import { REMOVE_REASONS, RESYNC_REASONS } from './events.js';
 import type { ChangeEvent, Notice, Page, PageEvent, StateEvent } from './events.js';
 import { MAX_CHANGES_PER_BLOCK, MAX_FRAME_BYTES } from './limits.js';
 import { EncodedOperations } from './operations.js';
+import { decompressFrames, initializeZstd } from './zstd.js';
 
 export const PAGES_MEDIA_TYPE = 'application/vnd.epochsync.pages.v2';
 
@@ -15,8 +15,6 @@ const HEADER_BYTES = 13;
 // The order of the elements of both arrays is part of the binary format.
 const FRAME_TYPES = ['notices', 'state', 'changes', 'page_end'] as const;
 const NOTICE_TAGS = ['remove_team', 'remove_patient', 'remove_record', 'resync'] as const;
-
-const zstd = new ZSTDDecoder();
 
 interface FrameHeader {
   readonly type: (typeof FRAME_TYPES)[number];
@@ -32,7 +30,7 @@ interface FrameHeader {
 export async function* readPages(
   chunks: AsyncIterable<Uint8Array> | Iterable<Uint8Array>,
 ): AsyncGenerator<Page> {
-  await zstd.init();
+  await initializeZstd();
   let events: PageEvent[] = [];
   let byteCount = 0;
   let header: FrameHeader | undefined;
@@ -189,12 +187,5 @@ function readSection(reader: ByteReader): ByteReader {
   if (frame.length === 0) {
     return new ByteReader(reader.bytes, reader.skip(rawLength), reader.position);
   }
-  // For a length of 0 the decoder would trust the length in the frame.
-  const raw = rawLength === 0 ? new Uint8Array() : zstd.decode(frame, rawLength);
-  if (raw.length !== rawLength) {
-    throw new MalformedDataError(
-      `zstd frame of ${frame.length} bytes does not decompress to ${rawLength} bytes`,
-    );
-  }
-  return new ByteReader(raw);
+  return new ByteReader(decompressFrames(frame, rawLength));
 }

@@ -1,3 +1,4 @@
+import { runAsPromise } from '../promises.js';
 import { awaitResource } from './browser-resources.js';
 import type { Marker } from './store.js';
 
@@ -70,12 +71,40 @@ onmessage = ({ data, ports: [port] }) => {
 };
 `;
 
+/** The markers of one open store. */
+export interface BrowserMarkers {
+  createMarker(name: string): Marker;
+  close(): Promise<void>;
+}
+
+/** WebKitGTK has no origin private file system. */
+export function openMarkers(): BrowserMarkers {
+  const storage = navigator.storage as Partial<StorageManager> | undefined;
+  return storage?.getDirectory
+    ? new MarkerWorker()
+    : { createMarker: createStorageMarker, close: () => Promise.resolve() };
+}
+
+/** Returns a marker that is set while `localStorage` has `name`. Another item reserves its quota. */
+function createStorageMarker(name: string): Marker {
+  const reserveName = `reserve:${name}`;
+  const hasItem = (key: string): boolean => localStorage.getItem(key) !== null;
+  return {
+    read: () => runAsPromise(() => hasItem(name) || (hasItem(reserveName) ? false : undefined)),
+    write: (isSet) =>
+      runAsPromise(() => {
+        localStorage.removeItem(isSet ? reserveName : name);
+        localStorage.setItem(isSet ? name : reserveName, '');
+      }),
+  };
+}
+
 /**
  * Markers in the origin private file system, each of which is set while its file is empty. Only a
  * worker can truncate a file in place and sync it. The files stay open, because opening one fails
  * on a full disk.
  */
-export class MarkerWorker {
+class MarkerWorker implements BrowserMarkers {
   private readonly url = URL.createObjectURL(
     new Blob([WORKER_SOURCE], { type: 'text/javascript' }),
   );
@@ -88,7 +117,7 @@ export class MarkerWorker {
   /** Returns the marker in the file `name`. */
   createMarker(name: string): Marker {
     const fileName = encodeURIComponent(name);
-    // Release 0.2.0 kept the marker in localStorage, which a worker lacks.
+    // Release 0.2.0 or an older browser kept the marker in localStorage, which a worker lacks.
     const storage = globalThis.localStorage as Storage | undefined;
     return {
       read: async () => {

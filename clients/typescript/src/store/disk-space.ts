@@ -1,8 +1,6 @@
-import { randomBytes } from 'node:crypto';
-import { rmSync, statfsSync, statSync, writeFileSync } from 'node:fs';
-import { resolve } from 'node:path';
-import { OWNER_ONLY_MODE } from './store-files.js';
+import type { SiblingFiles } from './sqlite-driver.js';
 
+const RESERVE_SUFFIX = 'reserve';
 const RESERVE_BYTES = 512 << 10;
 
 /**
@@ -10,32 +8,28 @@ const RESERVE_BYTES = 512 << 10;
  * for a removal on a full disk.
  */
 export class DiskSpace {
-  private readonly databasePath: string;
-  private readonly reservePath: string;
   private hasReserve: boolean;
 
-  constructor(databasePath: string) {
-    this.databasePath = resolve(databasePath);
-    this.reservePath = `${this.databasePath}-reserve`;
-    this.hasReserve = statSync(this.reservePath, { throwIfNoEntry: false })?.size === RESERVE_BYTES;
+  constructor(private readonly files: SiblingFiles) {
+    this.hasReserve = files.getLength(RESERVE_SUFFIX) === RESERVE_BYTES;
   }
 
   getFreeBytes(): number {
-    const { bavail, bsize } = statfsSync(this.databasePath);
-    return bavail * bsize;
+    return this.files.getFreeBytes();
   }
 
   /** Creates the reserve if it is missing and takes at most half of the free space. */
   restoreReserve(): void {
     if (!this.hasReserve && this.getFreeBytes() >= 2 * RESERVE_BYTES) {
       // Random bytes take up space on a compressing file system too.
-      writeFileSync(this.reservePath, randomBytes(RESERVE_BYTES), { mode: OWNER_ONLY_MODE });
+      const words = new Uint32Array(RESERVE_BYTES / 4).map(() => Math.random() * 2 ** 32);
+      this.files.writeFile(RESERVE_SUFFIX, new Uint8Array(words.buffer));
       this.hasReserve = true;
     }
   }
 
   releaseReserve(): void {
-    rmSync(this.reservePath, { force: true });
+    this.files.deleteFile(RESERVE_SUFFIX);
     this.hasReserve = false;
   }
 }

@@ -1,3 +1,4 @@
+import { abortWithReason } from '../abort.js';
 import { StoreError } from '../errors.js';
 import { awaitWithTimeout, runAsPromise } from '../promises.js';
 import type { Store, WriteBatch } from './store.js';
@@ -63,7 +64,7 @@ export class GuardedStore implements Store {
         `${method} of the store did not complete within ${timeoutMillis} ms`,
       );
       this.lastTimeout = { error, timeMillis: performance.now() };
-      controller.abort(error);
+      abortWithReason(controller, error);
       return error;
     });
   }

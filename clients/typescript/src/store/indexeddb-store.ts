@@ -1,5 +1,6 @@
 import { StoreError } from '../errors.js';
-import { MarkerWorker } from './browser-marker.js';
+import { openMarkers } from './browser-marker.js';
+import type { BrowserMarkers } from './browser-marker.js';
 import { awaitResource, hasWebLocks, tryAcquireLock } from './browser-resources.js';
 import type { ReleaseLock } from './browser-resources.js';
 import { TABLES } from './store.js';
@@ -21,9 +22,9 @@ export async function openIndexedDbStore(name: string): Promise<Store> {
   if (!releaseLock) {
     throw new Error(`store ${name} is already open in this or another tab`);
   }
-  let markers: MarkerWorker | undefined;
+  let markers: BrowserMarkers | undefined;
   try {
-    markers = new MarkerWorker();
+    markers = openMarkers();
     return new IndexedDbStore(markers, await openDatabase(name), releaseLock);
   } catch (error) {
     await markers?.close();
@@ -39,7 +40,7 @@ class IndexedDbStore implements Store {
   private isClosed = false;
 
   constructor(
-    private readonly markers: MarkerWorker,
+    private readonly markers: BrowserMarkers,
     private database: IDBDatabase,
     private readonly releaseLock: ReleaseLock,
   ) {

@@ -1,9 +1,18 @@
-import { chmodSync, closeSync, fsyncSync, ftruncateSync, openSync, statSync } from 'node:fs';
+import {
+  chmodSync,
+  closeSync,
+  fsyncSync,
+  ftruncateSync,
+  openSync,
+  rmSync,
+  statfsSync,
+  statSync,
+  writeFileSync,
+} from 'node:fs';
 import { dirname, resolve } from 'node:path';
-import { runAsPromise } from '../promises.js';
-import type { Marker } from './store.js';
+import type { SiblingFiles } from './sqlite-driver.js';
 
-export const OWNER_ONLY_MODE = 0o600;
+const OWNER_ONLY_MODE = 0o600;
 
 /**
  * Creates the database file if it is missing, and makes it and its log private to their owner.
@@ -22,27 +31,29 @@ export function restrictFileModes(databasePath: string): void {
   }
 }
 
-/**
- * Returns a marker that is the length of the file `PATH-SUFFIX`: 0 if it is set, and otherwise 1.
- * The file is sparse, so neither length needs a block.
- */
-export function createFileMarker(databasePath: string, suffix: string): Marker {
-  const path = `${resolve(databasePath)}-${suffix}`;
-  const writeLength = (isSet: boolean): void => {
-    const flags = statSync(path, { throwIfNoEntry: false }) ? 'r+' : 'w';
-    syncFile(path, flags, (descriptor) => ftruncateSync(descriptor, isSet ? 0 : 1));
-    if (flags === 'w' && process.platform !== 'win32') {
-      syncFile(dirname(path), 'r');
-    }
-  };
+export function createSiblingFiles(databasePath: string): SiblingFiles {
+  const absolutePath = resolve(databasePath);
+  const getPath = (suffix: string): string => `${absolutePath}-${suffix}`;
   return {
-    read: () =>
-      runAsPromise(() => {
-        const stats = statSync(path, { throwIfNoEntry: false });
-        return stats && stats.size === 0;
-      }),
-    write: (isSet) => runAsPromise(() => writeLength(isSet)),
+    getFreeBytes: () => {
+      const { bavail, bsize } = statfsSync(absolutePath);
+      return bavail * bsize;
+    },
+    getLength: (suffix) => statSync(getPath(suffix), { throwIfNoEntry: false })?.size,
+    setLength: (suffix, length) => setFileLength(getPath(suffix), length),
+    writeFile: (suffix, content) =>
+      writeFileSync(getPath(suffix), content, { mode: OWNER_ONLY_MODE }),
+    deleteFile: (suffix) => rmSync(getPath(suffix), { force: true }),
   };
+}
+
+/** The file is sparse, so no length needs a block. */
+function setFileLength(path: string, length: number): void {
+  const flags = statSync(path, { throwIfNoEntry: false }) ? 'r+' : 'w';
+  syncFile(path, flags, (descriptor) => ftruncateSync(descriptor, length));
+  if (flags === 'w' && process.platform !== 'win32') {
+    syncFile(dirname(path), 'r');
+  }
 }
 
 function syncFile(path: string, flags: string, modify?: (descriptor: number) => void): void {

@@ -1,9 +1,9 @@
-import { deflateSync, inflateSync } from 'node:zlib';
-import Database from 'better-sqlite3';
+import { unzlibSync, zlibSync } from 'fflate';
 import { runAsPromise } from '../promises.js';
+import { decodeUtf8, encodeUtf8 } from '../protocol/utf8.js';
 import { DiskSpace } from './disk-space.js';
+import type { SiblingFiles, SqliteDriver } from './sqlite-driver.js';
 import { SqliteTables } from './sqlite-tables.js';
-import { createFileMarker, restrictFileModes } from './store-files.js';
 import { WriteBatch } from './store.js';
 import type { Marker, Store } from './store.js';
 
@@ -17,28 +17,25 @@ const MIN_REWRITE_STEP_BYTES = 16 << 10;
 /** Twice the largest transaction of pages. */
 const LOW_SPACE_BYTES = 64 << 20;
 
-/** Opens the SQLite file at `path`, and creates it if it is missing. Only its owner can read it. */
-export function openSqliteStore(path: string): Promise<Store> {
-  return runAsPromise(() => {
-    if (typeof path !== 'string' || path === '' || path !== path.trim()) {
-      throw new TypeError('path must be a non-empty string without surrounding whitespace');
+/**
+ * Creates the store `name`, which owns `driver`.
+ *
+ * @param files undefined for a database in memory
+ */
+export function createSqliteStore(
+  name: string,
+  driver: SqliteDriver,
+  files: SiblingFiles | undefined,
+): Store {
+  try {
+    return new SqliteStore(driver, files);
+  } catch (error) {
+    driver.close();
+    if (driver.getErrorCode(error) === 'BUSY') {
+      throw new Error(`store ${name} is already open in this or another process`, { cause: error });
     }
-    if (path !== ':memory:') {
-      restrictFileModes(path);
-    }
-    const database = new Database(path, { timeout: 0 });
-    try {
-      return new SqliteStore(database);
-    } catch (error) {
-      database.close();
-      if (error instanceof Database.SqliteError && error.code === 'SQLITE_BUSY') {
-        throw new Error(`store ${path} is already open in this or another process`, {
-          cause: error,
-        });
-      }
-      throw error;
-    }
-  });
+    throw error;
+  }
 }
 
 class SqliteStore implements Store {
@@ -50,19 +47,24 @@ class SqliteStore implements Store {
   /** Whether the files are known to have no remnant of an erased row. */
   private isErased = false;
 
-  constructor(private readonly database: Database.Database) {
-    if (!database.memory) {
-      this.disk = new DiskSpace(database.name);
-      this.removalMarker = createFileMarker(database.name, 'removals');
-      this.identityMarker = createFileMarker(database.name, 'identity');
+  constructor(
+    private readonly driver: SqliteDriver,
+    files: SiblingFiles | undefined,
+  ) {
+    if (files) {
+      this.disk = new DiskSpace(files);
+      this.removalMarker = createFileMarker(files, 'removals');
+      this.identityMarker = createFileMarker(files, 'identity');
     }
-    // temp_store keeps statement journals out of the temporary directory.
-    database.exec(`
+    // temp_store keeps statement journals out of the temporary directory. On Apple's systems, only
+    // fullfsync flushes the disk's cache.
+    driver.executeScript(`
       PRAGMA locking_mode = EXCLUSIVE;
       PRAGMA journal_mode = WAL;
       PRAGMA synchronous = FULL;
+      PRAGMA fullfsync = ON;
       PRAGMA temp_store = MEMORY;`);
-    this.tables = new SqliteTables(database);
+    this.tables = new SqliteTables(driver);
   }
 
   readMetadata(): Promise<Map<string, string>> {
@@ -93,7 +95,7 @@ class SqliteStore implements Store {
 
   close(): Promise<void> {
     return runAsPromise(() => {
-      this.database.close();
+      this.driver.close();
     });
   }
 
@@ -117,7 +119,10 @@ class SqliteStore implements Store {
     batch.segments.forEach((value, key) =>
       value ? reducedBatch.segments.set(key, value) : deletedKeys.push(key),
     );
-    reducedBatch.segments.set(PENDING_DELETES_KEY, deflateSync(JSON.stringify(deletedKeys)));
+    reducedBatch.segments.set(
+      PENDING_DELETES_KEY,
+      zlibSync(encodeUtf8(JSON.stringify(deletedKeys))),
+    );
     this.writeWithoutZeroing(reducedBatch);
   }
 
@@ -125,7 +130,7 @@ class SqliteStore implements Store {
   private finishPendingDeletes(): void {
     const [row] = this.tables.readSegments([PENDING_DELETES_KEY]);
     const keys = row
-      ? [...(JSON.parse(inflateSync(row).toString()) as string[]), PENDING_DELETES_KEY]
+      ? [...(JSON.parse(decodeUtf8(unzlibSync(row))) as string[]), PENDING_DELETES_KEY]
       : [];
     for (let start = 0, keyCount = MAX_DELETES_PER_STEP; start < keys.length;) {
       const step = createErasure(keys.slice(start, start + keyCount));
@@ -151,12 +156,13 @@ class SqliteStore implements Store {
       this.truncateLog();
     }
     try {
-      this.database.pragma(`secure_delete = ${zeroesPages ? 'ON' : 'OFF'}`);
-      this.database.transaction(write)();
+      this.driver.executeScript(`PRAGMA secure_delete = ${zeroesPages ? 'ON' : 'OFF'}`);
+      this.driver.runTransaction(write);
       return true;
     } catch (error) {
       // An exceeded quota is an I/O error.
-      if (!(error instanceof Database.SqliteError && /^SQLITE_(FULL|IOERR)/.test(error.code))) {
+      const code = this.driver.getErrorCode(error);
+      if (code !== 'FULL' && code !== 'IOERR') {
         throw error;
       }
       this.truncateLog();
@@ -165,14 +171,14 @@ class SqliteStore implements Store {
   }
 
   private writeWithoutZeroing(batch: WriteBatch): void {
-    this.database.pragma('secure_delete = FAST');
-    this.database.transaction(() => this.tables.writeBatch(batch))();
+    this.driver.executeScript('PRAGMA secure_delete = FAST');
+    this.driver.runTransaction(() => this.tables.writeBatch(batch));
   }
 
   /** Frees the log's space, unless the database file has no space for the log's pages. */
   private truncateLog(): void {
     try {
-      this.database.pragma('wal_checkpoint(TRUNCATE)');
+      this.driver.executeScript('PRAGMA wal_checkpoint(TRUNCATE)');
     } catch {
       // The log still holds every commit.
     }
@@ -208,13 +214,25 @@ class SqliteStore implements Store {
         stepBytes >>= 1;
       }
     }
-    this.database.pragma('wal_checkpoint(TRUNCATE)');
+    this.driver.executeScript('PRAGMA wal_checkpoint(TRUNCATE)');
     this.isErased = true;
   }
 
   private getFreeBytes(): number {
     return this.disk?.getFreeBytes() ?? Infinity;
   }
+}
+
+/** Returns a marker that is the length of a file: 0 if it is set, and otherwise 1. */
+function createFileMarker(files: SiblingFiles, suffix: string): Marker {
+  return {
+    read: () =>
+      runAsPromise(() => {
+        const length = files.getLength(suffix);
+        return length === undefined ? undefined : length === 0;
+      }),
+    write: (isSet) => runAsPromise(() => files.setLength(suffix, isSet ? 0 : 1)),
+  };
 }
 
 function createErasure(segmentKeys: readonly string[]): WriteBatch {

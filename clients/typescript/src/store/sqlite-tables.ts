@@ -1,4 +1,4 @@
-import type Database from 'better-sqlite3';
+import type { SqliteDriver, SqliteStatement, SqlValue } from './sqlite-driver.js';
 import { TABLES } from './store.js';
 import type { WriteBatch } from './store.js';
 
@@ -11,6 +11,7 @@ const CREATE_TABLES = `
   CREATE TABLE IF NOT EXISTS segments (key TEXT PRIMARY KEY, value BLOB NOT NULL);`;
 /** What a row costs beyond its value, in the table and its index. */
 const ROW_OVERHEAD_BYTES = 64;
+const MAX_ROWS_PER_STEP = 4096;
 
 /**
  * The rows of a SQLite store, and the rewrite that erases the remnants of deleted ones. Each method
@@ -22,25 +23,25 @@ const ROW_OVERHEAD_BYTES = 64;
  * the disk space and the memory of only one step. Between steps, a row is in one of the two tables.
  */
 export class SqliteTables {
-  private readonly statements = new Map<string, Database.Statement>();
+  private readonly statements = new Map<string, SqliteStatement>();
 
-  constructor(private readonly database: Database.Database) {
-    database.exec(CREATE_TABLES);
+  constructor(private readonly driver: SqliteDriver) {
+    driver.executeScript(CREATE_TABLES);
   }
 
   readMetadata(): Map<string, string> {
     return new Map(
       this.listNames('metadata').flatMap(
-        (name) => this.prepare(`SELECT key, value FROM ${name}`).raw().all() as [string, string][],
+        (name) => this.prepare(`SELECT key, value FROM ${name}`)() as [string, string][],
       ),
     );
   }
 
   readSegments(keys: readonly string[]): (Uint8Array | undefined)[] {
-    const [select, selectOld] = this.listNames('segments').map((name) =>
-      this.prepare(`SELECT value FROM ${name} WHERE key = ?`).pluck(),
+    const [select, selectOld] = this.listNames('segments').map((name) => this.prepareSelect(name));
+    return keys.map(
+      (key) => (select?.(key)[0] ?? selectOld?.(key)[0])?.[0] as Uint8Array | undefined,
     );
-    return keys.map((key) => (select?.get(key) ?? selectOld?.get(key)) as Uint8Array | undefined);
   }
 
   writeBatch(batch: WriteBatch): void {
@@ -48,16 +49,16 @@ export class SqliteTables {
       const put = this.preparePut(table);
       const [remove, removeOld] = this.listNames(table).map((name) => this.prepareRemove(name));
       for (const [key, value] of batch[table]) {
-        removeOld?.run(key);
+        removeOld?.(key);
         if (value === null) {
-          remove?.run(key);
+          remove?.(key);
         } else {
-          put.run(key, value);
+          put(key, value);
         }
       }
     }
     if (batch.erasesData) {
-      this.database.pragma(`user_version = ${REWRITE_DUE}`);
+      this.driver.executeScript(`PRAGMA user_version = ${REWRITE_DUE}`);
     }
   }
 
@@ -73,7 +74,7 @@ export class SqliteTables {
     } else if (this.hasTable('filler')) {
       this.zeroFreePages(maxBytes);
     } else {
-      this.database.exec(`
+      this.driver.executeScript(`
         ${TABLES.map((name) => `ALTER TABLE ${name} RENAME TO old_${name};`).join('')}
         ${CREATE_TABLES}
         CREATE TABLE filler (value BLOB);
@@ -83,39 +84,44 @@ export class SqliteTables {
   }
 
   private moveRows(table: Table, maxBytes: number): void {
-    const rows: [string, string | Uint8Array][] = [];
+    const selectKeys = this.prepare(
+      `SELECT key, length(value) FROM old_${table} LIMIT ${MAX_ROWS_PER_STEP}`,
+    );
+    const [select, remove] = [
+      this.prepareSelect(`old_${table}`),
+      this.prepareRemove(`old_${table}`),
+    ];
+    const candidates = selectKeys() as [string, number][];
+    const rows: SqlValue[][] = [];
     let byteCount = 0;
-    for (const row of this.prepare(`SELECT key, value FROM old_${table}`).raw().iterate()) {
-      const [key, value] = row as (typeof rows)[number];
-      byteCount += value.length + ROW_OVERHEAD_BYTES;
+    for (const [key, length] of candidates) {
+      byteCount += length + ROW_OVERHEAD_BYTES;
       if (rows.length > 0 && byteCount > maxBytes) {
         break;
       }
-      rows.push([key, value]);
+      rows.push([key, ...select(key).flat()]);
+      remove(key);
     }
     // The inserts reuse the pages that the deletes free, so the file does not grow.
-    const [remove, put] = [this.prepareRemove(`old_${table}`), this.preparePut(table)];
-    rows.forEach(([key]) => remove.run(key));
-    rows.forEach((row) => put.run(...row));
-    if (byteCount <= maxBytes) {
-      this.database.exec(`DROP TABLE old_${table}`);
+    const put = this.preparePut(table);
+    rows.forEach((row) => put(...row));
+    if (byteCount <= maxBytes && candidates.length < MAX_ROWS_PER_STEP) {
+      this.driver.executeScript(`DROP TABLE old_${table}`);
     }
   }
 
   /** `filler` grows for as long as it has row 0, and then shrinks. */
   private zeroFreePages(maxBytes: number): void {
-    const [firstRowId] = this.prepare('SELECT min(rowid) FROM filler').pluck().all() as [
-      number | null,
-    ];
+    const firstRowId = this.prepare('SELECT min(rowid) FROM filler')()[0]?.[0] ?? null;
     const freePageCount = this.readPragma('freelist_count');
     if (firstRowId === null) {
-      this.database.exec('DROP TABLE filler');
+      this.driver.executeScript('DROP TABLE filler');
     } else if (firstRowId === 0 && freePageCount > 0) {
       // An overflow page has a header of 4 bytes.
       const freeBytes = freePageCount * (this.readPragma('page_size') - 4);
-      this.prepare('INSERT INTO filler VALUES (zeroblob(?))').run(Math.min(maxBytes, freeBytes));
+      this.prepare('INSERT INTO filler VALUES (zeroblob(?))')(Math.min(maxBytes, freeBytes));
     } else {
-      this.prepare('DELETE FROM filler WHERE rowid = ?').run(firstRowId);
+      this.prepare('DELETE FROM filler WHERE rowid = ?')(firstRowId);
     }
   }
 
@@ -125,24 +131,28 @@ export class SqliteTables {
   }
 
   private hasTable(name: string): boolean {
-    return this.prepare('SELECT 1 FROM sqlite_schema WHERE name = ?').get(name) !== undefined;
+    return this.prepare('SELECT 1 FROM sqlite_schema WHERE name = ?')(name).length > 0;
   }
 
-  private preparePut(name: string): Database.Statement {
+  private prepareSelect(name: string): SqliteStatement {
+    return this.prepare(`SELECT value FROM ${name} WHERE key = ?`);
+  }
+
+  private preparePut(name: string): SqliteStatement {
     return this.prepare(`INSERT OR REPLACE INTO ${name} (key, value) VALUES (?, ?)`);
   }
 
-  private prepareRemove(name: string): Database.Statement {
+  private prepareRemove(name: string): SqliteStatement {
     return this.prepare(`DELETE FROM ${name} WHERE key = ?`);
   }
 
-  private prepare(sql: string): Database.Statement {
-    const statement = this.statements.get(sql) ?? this.database.prepare(sql);
+  private prepare(sql: string): SqliteStatement {
+    const statement = this.statements.get(sql) ?? this.driver.prepareStatement(sql);
     this.statements.set(sql, statement);
     return statement;
   }
 
   private readPragma(name: string): number {
-    return this.database.pragma(name, { simple: true }) as number;
+    return this.prepare(`PRAGMA ${name}`)()[0]?.[0] as number;
   }
 }

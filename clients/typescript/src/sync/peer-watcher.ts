@@ -1,6 +1,7 @@
 import type { ClientConfig } from '../config.js';
 import { awaitWithTimeout, runAsPromise } from '../promises.js';
 import { parseObject } from '../protocol/json-text.js';
+import { createRequestOptions } from './fetch-support.js';
 import type { Topology } from './topology.js';
 
 const SHORT_REQUEST_SILENCE_MILLIS = 5_000;
@@ -72,7 +73,7 @@ export class PeerWatcher {
     const controller = new AbortController();
     const url = `${peerUrl}/health/peer?url=${encodeURIComponent(baseUrl)}`;
     const text = runAsPromise(() =>
-      this.config.fetch(url, { signal: controller.signal, cache: 'no-store', redirect: 'error' }),
+      this.config.fetch(url, createRequestOptions(controller.signal)),
     ).then((response) => response.text());
     try {
       const createError = (): Error => new Error(`${url} sent nothing for ${TIMEOUT_MILLIS} ms`);

@@ -76,7 +76,7 @@ export class PullScheduler {
         ? this.sendPull(attempt, { team, shouldStop: () => false })
         : undefined;
     }
-    if (this.streamCount === MAX_STREAM_COUNT) {
+    if (this.streamCount === MAX_STREAM_COUNT || !this.context.hasStreamingFetch) {
       return undefined;
     }
     this.streamCount++;

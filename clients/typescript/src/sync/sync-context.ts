@@ -1,6 +1,7 @@
 import type { ClientConfig } from '../config.js';
 import type { Listeners } from '../listeners.js';
 import type { LocalDatabase } from '../local/local-database.js';
+import { hasBodyStream } from './fetch-support.js';
 import { PullState } from './puller.js';
 import { PushState } from './pusher.js';
 import { createStatusSizeLimit } from './status-check.js';
@@ -14,6 +15,8 @@ export class SyncContext {
   readonly statusSize = createStatusSizeLimit();
   /** Whether the latest request was answered by an open cluster. */
   isConnected = false;
+  /** Whether `fetch` streams. Each response corrects it, because an application can replace `fetch`. */
+  hasStreamingFetch = hasBodyStream(Response.prototype);
   private readonly teamStates = new Map<string | undefined, { pull: PullState; push: PushState }>();
 
   constructor(

@@ -1,3 +1,4 @@
+import { abortWithReason, throwIfAborted } from '../abort.js';
 import { ApiError, isTransient, QuotaError } from '../errors.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
 import { Route } from './route.js';
@@ -58,7 +59,7 @@ export class TaskRunner {
   /** Waits until no task runs. Throws the reason of `stop`, or the first failed task's error. */
   async awaitSuccess(): Promise<void> {
     await this.awaitTasks();
-    this.controller.signal.throwIfAborted();
+    throwIfAborted(this.controller.signal);
     if (this.failedTasks.size > 0) {
       throw this.failedTasks.values().next().value;
     }
@@ -66,7 +67,7 @@ export class TaskRunner {
 
   /** Aborts all requests and delays, and resolves when every task has ended. */
   async stop(reason?: unknown): Promise<void> {
-    this.controller.abort(reason);
+    abortWithReason(this.controller, reason);
     this.sleepers.forEach((_, wake) => wake());
     await this.awaitTasks();
   }
@@ -137,7 +138,8 @@ export class TaskRunner {
 
   private async awaitTasks(): Promise<void> {
     while (this.tasks.size > 0) {
-      await Promise.all(this.tasks.values());
+      // In older releases of Hermes, Promise.all takes an iterator for an empty array.
+      await Promise.all([...this.tasks.values()]);
     }
   }
 }

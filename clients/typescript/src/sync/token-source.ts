@@ -1,3 +1,4 @@
+import { throwIfAborted } from '../abort.js';
 import type { ClientConfig } from '../config.js';
 import { OwnerUnknownError, TokenError } from '../errors.js';
 import type { Listeners } from '../listeners.js';
@@ -40,7 +41,7 @@ export class TokenSource {
       return identity && state.device.isTokenNew(identity);
     });
     if (identity && isTokenNew) {
-      signal.throwIfAborted();
+      throwIfAborted(signal);
       await this.database.transactOrDefer(({ device }) => device.recordToken(identity));
     }
     await this.database.read(({ device }) => device.checkOwner(identity));

@@ -1,3 +1,4 @@
+import { abortWithReason, getAbortReason, throwIfAborted } from '../abort.js';
 import { isSecureUrl } from '../config.js';
 import { ApiError, MalformedDataError, NetworkError, TokenError } from '../errors.js';
 import type { Answer } from '../local/write-tracker.js';
@@ -10,6 +11,8 @@ import type { AwaitingWrite, MutationResult, WriteStatus } from '../protocol/mut
 import { PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
 import { decodeResults, PushEncoder, PUSH_MEDIA_TYPE, RESULT_STATUSES } from '../protocol/push.js';
 import { decodeUtf8 } from '../protocol/utf8.js';
+import { createBodyReader, createRequestOptions, hasBodyStream } from './fetch-support.js';
+import type { BodyReader } from './fetch-support.js';
 import { batchPages } from './page-batches.js';
 import { getSilenceMillis, PeerWatcher } from './peer-watcher.js';
 import type { RequestBatch } from './size-limit.js';
@@ -60,7 +63,7 @@ export class Transport {
   ) {
     this.peerWatcher = new PeerWatcher(context.config, context.topology, signal);
     signal.addEventListener('abort', () => {
-      this.controllers.forEach((controller) => controller.abort(signal.reason));
+      this.controllers.forEach((controller) => abortWithReason(controller, getAbortReason(signal)));
     });
   }
 
@@ -139,7 +142,11 @@ export class Transport {
         baseUrl,
         path,
         mediaType: PAGES_MEDIA_TYPE,
-        body: JSON.stringify(request),
+        body: JSON.stringify(
+          this.context.hasStreamingFetch
+            ? request
+            : { ...request, follow: false, isSinglePage: true },
+        ),
         token,
         follow: request.follow,
       },
@@ -151,7 +158,7 @@ export class Transport {
         MAX_PAGES_PER_BATCH * request.maxBytes,
       )) {
         // One chunk can hold many pages, none of which is applied after an abort.
-        this.signal.throwIfAborted();
+        throwIfAborted(this.signal);
         yield pages;
       }
     } finally {
@@ -214,21 +221,25 @@ export class Transport {
     const { config, topology } = this.context;
     const { signal } = controller;
     const url = `${baseUrl}/v1/${path}`;
-    let reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
+    let reader: BodyReader | undefined;
     const awaitNetwork = async <T>(start: () => Promise<T>, extraMillis = 0): Promise<T> => {
-      signal.throwIfAborted();
+      throwIfAborted(signal);
       const timeoutMillis = config.requestTimeoutMillis + extraMillis;
       const isResponseTruncated = reader !== undefined;
+      // A fetch that does not stream hides whether the response had begun.
+      const errorOptions = {
+        isResponseTruncated: isResponseTruncated || !this.context.hasStreamingFetch,
+      };
       const result = runAsPromise(start).catch((cause: unknown) => {
         // A healthy node resets a response whose unsent bytes hold revoked data.
         if (!isResponseTruncated && !signal.aborted) {
           topology.recordNoAnswer(baseUrl);
         }
-        throw new NetworkError(`request to ${url} failed`, { cause, isResponseTruncated });
+        throw new NetworkError(`request to ${url} failed`, { cause, ...errorOptions });
       });
       const abandonNode = (message: string) => (): Error => {
         topology.recordNoAnswer(baseUrl);
-        return new NetworkError(message, { isResponseTruncated });
+        return new NetworkError(message, errorOptions);
       };
       const timedResult = awaitWithTimeout(
         result,
@@ -252,7 +263,7 @@ export class Transport {
         yield chunk.value;
       }
     }
-    this.signal.throwIfAborted();
+    throwIfAborted(this.signal);
     this.controllers.add(controller);
     try {
       const headers = {
@@ -270,13 +281,12 @@ export class Transport {
             method: body ? 'POST' : 'GET',
             headers,
             body: body ?? null,
-            signal,
-            cache: 'no-store',
-            redirect: 'error',
+            ...createRequestOptions(signal),
           }),
         uploadMillis,
       );
-      reader = response.body?.getReader();
+      this.context.hasStreamingFetch = hasBodyStream(response);
+      reader = createBodyReader(response);
       await this.context.recordResponse(response.headers.get(HISTORY_HEADER));
       if (!response.ok) {
         throw parseProblem(url, response, await readText(readChunks()));

@@ -12,25 +12,41 @@ import { createTemporaryDirectory } from './files.js';
 const PROGRAM_NAMES = ['chromium', 'chromium-browser', 'google-chrome'];
 const ACTION_TIMEOUT_MILLIS = 60_000;
 
+/** Returns the environment variable `variable`, or else the path of one of `names` on PATH. */
+export function findProgram(names, variable) {
+  const directories = process.env.PATH.split(delimiter);
+  const path =
+    process.env[variable] ??
+    names.flatMap((name) => directories.map((directory) => join(directory, name))).find(existsSync);
+  if (!path) {
+    throw new Error(`none of ${names.join(', ')} is on PATH; install one or set ${variable}`);
+  }
+  return path;
+}
+
 /** Starts headless Chromium. Its profile is on disk, because IndexedDB is otherwise kept in memory. */
 export async function launchBrowser(profileDirectory, options = {}) {
-  const executablePath =
-    process.env.CHROMIUM_PATH ??
-    PROGRAM_NAMES.flatMap((name) =>
-      process.env.PATH.split(delimiter).map((directory) => join(directory, name)),
-    ).find(existsSync);
-  if (!executablePath) {
-    throw new Error(
-      `none of ${PROGRAM_NAMES.join(', ')} is on PATH; install one or set CHROMIUM_PATH`,
-    );
-  }
   const browser = await chromium.launchPersistentContext(profileDirectory, {
-    executablePath,
+    executablePath: findProgram(PROGRAM_NAMES, 'CHROMIUM_PATH'),
     args: ['--disable-gpu', '--disable-quic'],
     ...options,
   });
   browser.setDefaultTimeout(ACTION_TIMEOUT_MILLIS);
   return browser;
+}
+
+/** Returns the response bodies, by path, of a page that runs the module at `moduleUrl`. */
+export async function bundleModule(moduleUrl) {
+  const { outputFiles } = await build({
+    entryPoints: [fileURLToPath(moduleUrl)],
+    bundle: true,
+    globalName: 'bundle',
+    write: false,
+  });
+  return {
+    '/': '<!doctype html><script src="/bundle.js"></script>',
+    '/bundle.js': outputFiles[0].text,
+  };
 }
 
 /**
@@ -39,17 +55,7 @@ export async function launchBrowser(profileDirectory, options = {}) {
  * @param files further response bodies by path
  */
 export async function serveModule(moduleUrl, files = {}) {
-  const { outputFiles } = await build({
-    entryPoints: [fileURLToPath(moduleUrl)],
-    bundle: true,
-    globalName: 'bundle',
-    write: false,
-  });
-  const bodies = {
-    ...files,
-    '/': '<!doctype html><script src="/bundle.js"></script>',
-    '/bundle.js': outputFiles[0].text,
-  };
+  const bodies = { ...files, ...(await bundleModule(moduleUrl)) };
   const server = createServer(({ url }, response) =>
     response.writeHead(url in bodies ? 200 : 404, { Connection: 'close' }).end(bodies[url]),
   );

@@ -48,10 +48,11 @@ export async function startCommand(commandArguments) {
 
 /** A three-node `epochsync dev` cluster in a temporary directory. */
 export class TestCluster {
-  static async start(jvmOptions = []) {
+  static async start(jvmOptions = [], corsOrigins = []) {
     const cluster = Object.assign(new TestCluster(), {
       directory: createTemporaryDirectory(),
       jvmOptions,
+      corsOrigins,
     });
     await cluster.#startNodes();
     return cluster;
@@ -69,6 +70,7 @@ export class TestCluster {
       'dev',
       '--partitions=4',
       ...['-Xmx1g', ...this.jvmOptions].map((option) => `--jvm-option=${option}`),
+      ...this.corsOrigins.map((origin) => `--cors-origin=${origin}`),
       `--data-dir=${this.directory}`,
       '--base-port=0',
     ]);

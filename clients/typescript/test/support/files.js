@@ -5,6 +5,9 @@ import { fileURLToPath } from 'node:url';
 
 export const ROOT_DIRECTORY = fileURLToPath(new URL('../../../../', import.meta.url));
 export const FIXTURE_DIRECTORY = join(ROOT_DIRECTORY, 'clients/fixtures');
+export const FIXTURE_NAMES = readdirSync(FIXTURE_DIRECTORY).filter((name) =>
+  name.endsWith('.json'),
+);
 
 const parentDirectory = mkdtempSync(join(tmpdir(), 'epochsync-test-'));
 process.on('exit', () => rmSync(parentDirectory, { recursive: true, force: true, maxRetries: 5 }));

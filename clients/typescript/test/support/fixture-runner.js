@@ -1,4 +1,4 @@
-// Runs in Node.js and in Chromium, so it returns what it observed instead of asserting.
+// Runs on every platform, so it returns what it observed instead of asserting.
 import { Listeners } from '../../dist/listeners.js';
 import { LocalDatabase } from '../../dist/local/local-database.js';
 import { getKeyMillis } from '../../dist/protocol/keys.js';

@@ -1,4 +1,4 @@
-// Runs in Node.js and in Chromium, so it returns what it observed instead of asserting.
+// Runs on every platform, so it returns what it observed instead of asserting.
 import { SyncClient } from '../../dist/index.js';
 import { formatRecords } from './fixture-runner.js';
 import { convertPushes } from './push-json.js';

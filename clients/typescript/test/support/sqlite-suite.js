@@ -1,19 +1,18 @@
-// The files of the SQLite store: their modes, and erasure with little disk space.
 import assert from 'node:assert/strict';
-import { existsSync, readdirSync, readFileSync, statSync, writeFileSync } from 'node:fs';
+import { copyFileSync, existsSync, readdirSync, readFileSync, statSync } from 'node:fs';
 import { dirname, join } from 'node:path';
 import { it } from 'node:test';
-import { openSqliteStore } from '@epochsync/client/sqlite';
-import Database from 'better-sqlite3';
-import { DiskSpace } from '../dist/store/disk-space.js';
-import { WriteBatch } from '../dist/store/store.js';
-import { createTemporaryDirectory } from './support/files.js';
+import { DiskSpace } from '../../dist/store/disk-space.js';
+import { WriteBatch } from '../../dist/store/store.js';
+import { createTemporaryDirectory } from './files.js';
+import { assertContent, getReleasedFile, RELEASES } from './released-content.js';
+import { inspectStore } from './released-store.js';
 
-function createPath() {
+export function createPath() {
   return join(createTemporaryDirectory(), 'store.db');
 }
 
-function listFiles(path) {
+export function listFiles(path) {
   return readdirSync(dirname(path)).map((name) => join(dirname(path), name));
 }
 
@@ -21,19 +20,29 @@ function hasText(path, text) {
   return listFiles(path).some((file) => readFileSync(file).includes(text));
 }
 
-function createBatch(keys, value) {
+export function createBatch(keys, value) {
   const batch = new WriteBatch();
   keys.forEach((key) => batch.segments.set(key, value));
   batch.erasesData = value === null;
   return batch;
 }
 
+/** Returns the error that `driver` throws for SQLITE_FULL. */
+function createFullDiskError(driver) {
+  try {
+    driver.executeScript('PRAGMA temp.max_page_count = 1; CREATE TEMP TABLE overflow (value)');
+  } catch (error) {
+    return error;
+  }
+}
+
 /** Makes the method `name` of the store's tables fail while `isDiskFull(argument)`. */
-function injectFullDisk({ tables }, name, isDiskFull) {
+function injectFullDisk({ tables, driver }, name, isDiskFull) {
+  const error = createFullDiskError(driver);
   const method = tables[name].bind(tables);
   tables[name] = (argument) => {
     if (isDiskFull(argument)) {
-      throw new Database.SqliteError('disk full', 'SQLITE_FULL');
+      throw error;
     }
     method(argument);
   };
@@ -61,112 +70,143 @@ function eraseRow(store, key) {
   return store.commit(batch);
 }
 
-it('lets only the owner read the files of a new or an existing store', async () => {
-  const paths = [createPath(), createPath()];
-  writeFileSync(paths[1], '', { mode: 0o644 });
-  for (const path of paths) {
-    const store = await openSqliteStore(path);
-    await store.removalMarker.write(false);
-    await store.commit(createBatch(['key'], Buffer.of(1)));
-
-    const modes = listFiles(path).map((file) => statSync(file).mode & 0o777);
-
-    assert.deepEqual(modes, [0o600, 0o600, 0o600, 0o600]);
-    await store.close();
-  }
-});
-
-it('erases every remnant in steps that are far smaller than the store', async (context) => {
-  const path = createPath();
-  const store = await openSqliteStore(path);
-  context.after(() => store.close());
-  const keys = await fillStore(store, 150);
-  const initialBytes = statSync(path).size + statSync(`${path}-wal`).size;
-  context.mock.method(DiskSpace.prototype, 'getFreeBytes', () => 400_000);
-  let maxLogBytes = 0;
-  store.truncateLog();
-  const truncateLog = store.truncateLog.bind(store);
-  store.truncateLog = () => {
-    maxLogBytes = Math.max(maxLogBytes, statSync(`${path}-wal`).size);
-    truncateLog();
-  };
-
-  for (const key of keys.splice(0, 10)) {
-    assert.ok(hasText(path, `<${key}>`));
-    await eraseRow(store, key);
-    assert.deepEqual([store.isErasureComplete(), hasText(path, `<${key}>`)], [true, false]);
+/** Defines the tests that the store must pass on each SQLite driver. */
+export function defineSqliteTests(openStore) {
+  for (const release of RELEASES) {
+    it(`opens a store of release ${release}`, async () => {
+      const path = createPath();
+      copyFileSync(getReleasedFile(release, 'sqlite.db'), path);
+      assertContent(release, await inspectStore(await openStore(path)));
+    });
   }
 
-  assert.ok(initialBytes > 1_500_000 && maxLogBytes > 0 && maxLogBytes < 400_000, `${maxLogBytes}`);
-  const [metadata, segments] = [await store.readMetadata(), await store.readSegments(keys)];
-  assert.deepEqual(new Set(metadata.keys()), new Set(keys));
-  assert.deepEqual(
-    segments.map(String),
-    keys.map((key) => metadata.get(key)),
-  );
-});
-
-it('stays usable during an interrupted rewrite, and finishes it after a restart', async (context) => {
-  context.mock.method(DiskSpace.prototype, 'getFreeBytes', () => 0);
-  for (let stepCount = 0, isInterrupted = true; isInterrupted; stepCount += 3) {
+  it('refuses a second client, and keeps its markers across a restart', async () => {
     const path = createPath();
-    let store = await openSqliteStore(path);
-    const [firstKey, secondKey, replacedKey, ...keys] = await fillStore(store, 30);
-    const expected = [Buffer.of(1), ...(await store.readSegments(keys))];
-    let remainingStepCount = stepCount;
-    injectFullDisk(store, 'runRewriteStep', () => remainingStepCount-- <= 0);
-
-    await eraseRow(store, firstKey);
-    isInterrupted = remainingStepCount < 0;
-    assert.equal(store.isErasureComplete(), !isInterrupted);
-    await eraseRow(store, secondKey);
-    await store.commit(createBatch([replacedKey], Buffer.of(1)));
-
-    assert.deepEqual(await store.readSegments([replacedKey, ...keys]), expected);
-    assert.equal((await store.readMetadata()).size, 28);
+    let store = await openStore(path);
+    await assert.rejects(openStore(path), /is already open/);
+    assert.equal(await store.removalMarker.read(), undefined);
+    await store.identityMarker.write(false);
+    await store.removalMarker.write(false);
+    await store.removalMarker.write(true);
     await store.close();
-    store = await openSqliteStore(path);
-    assert.equal(store.isErasureComplete(), false);
-    await store.commit(new WriteBatch());
+
+    store = await openStore(path);
+
+    await assert.rejects(openStore(path), /is already open/);
+    assert.deepEqual(
+      [await store.removalMarker.read(), await store.identityMarker.read()],
+      [true, false],
+    );
+    await store.close();
+  });
+
+  it('keeps more small rows than one rewrite step moves', async (context) => {
+    const store = await openStore(createPath());
+    context.after(() => store.close());
+    const keys = Array.from({ length: 10_000 }, (_, index) => String(index));
+    await store.commit(createBatch(keys, Buffer.of(1)));
+
+    await eraseRow(store, keys[0]);
+
     assert.equal(store.isErasureComplete(), true);
-    assert.ok(!hasText(path, `<${firstKey}>`) && !hasText(path, `<${secondKey}>`));
-    assert.deepEqual(await store.readSegments([replacedKey, ...keys]), expected);
+    assert.equal((await store.readSegments(keys)).filter(Boolean).length, keys.length - 1);
+  });
+
+  it('erases every remnant in steps that are far smaller than the store', async (context) => {
+    const path = createPath();
+    const store = await openStore(path);
+    context.after(() => store.close());
+    const keys = await fillStore(store, 150);
+    const initialBytes = statSync(path).size + statSync(`${path}-wal`).size;
+    context.mock.method(DiskSpace.prototype, 'getFreeBytes', () => 400_000);
+    let maxLogBytes = 0;
+    store.truncateLog();
+    const truncateLog = store.truncateLog.bind(store);
+    store.truncateLog = () => {
+      maxLogBytes = Math.max(maxLogBytes, statSync(`${path}-wal`).size);
+      truncateLog();
+    };
+
+    for (const key of keys.splice(0, 10)) {
+      assert.ok(hasText(path, `<${key}>`));
+      await eraseRow(store, key);
+      assert.deepEqual([store.isErasureComplete(), hasText(path, `<${key}>`)], [true, false]);
+    }
+
+    assert.ok(
+      initialBytes > 1_500_000 && maxLogBytes > 0 && maxLogBytes < 400_000,
+      `${maxLogBytes}`,
+    );
+    const [metadata, segments] = [await store.readMetadata(), await store.readSegments(keys)];
+    assert.deepEqual(new Set(metadata.keys()), new Set(keys));
+    assert.deepEqual(
+      segments.map(String),
+      keys.map((key) => metadata.get(key)),
+    );
+  });
+
+  it('stays usable during an interrupted rewrite, and finishes it after a restart', async (context) => {
+    context.mock.method(DiskSpace.prototype, 'getFreeBytes', () => 0);
+    for (let stepCount = 0, isInterrupted = true; isInterrupted; stepCount += 3) {
+      const path = createPath();
+      let store = await openStore(path);
+      const [firstKey, secondKey, replacedKey, ...keys] = await fillStore(store, 30);
+      const expected = [Buffer.of(1), ...(await store.readSegments(keys))];
+      let remainingStepCount = stepCount;
+      injectFullDisk(store, 'runRewriteStep', () => remainingStepCount-- <= 0);
+
+      await eraseRow(store, firstKey);
+      isInterrupted = remainingStepCount < 0;
+      assert.equal(store.isErasureComplete(), !isInterrupted);
+      await eraseRow(store, secondKey);
+      await store.commit(createBatch([replacedKey], Buffer.of(1)));
+
+      assert.deepEqual(await store.readSegments([replacedKey, ...keys]), expected);
+      assert.equal((await store.readMetadata()).size, 28);
+      await store.close();
+      store = await openStore(path);
+      assert.equal(store.isErasureComplete(), false);
+      await store.commit(new WriteBatch());
+      assert.equal(store.isErasureComplete(), true);
+      assert.ok(!hasText(path, `<${firstKey}>`) && !hasText(path, `<${secondKey}>`));
+      assert.deepEqual(await store.readSegments([replacedKey, ...keys]), expected);
+      await store.close();
+    }
+  });
+
+  it('gives up the reserve file only for an erasure', async (context) => {
+    const path = createPath();
+    const store = await openStore(path);
+    context.after(() => store.close());
+    await store.commit(createBatch(['key'], Buffer.of(1)));
+    injectFullDisk(store, 'writeBatch', () => existsSync(`${path}-reserve`));
+
+    await assert.rejects(store.commit(createBatch(['other'], Buffer.of(2))), /disk is full/);
+    await store.commit(createBatch(['key'], null));
+
+    assert.deepEqual(await store.readSegments(['key', 'other']), [undefined, undefined]);
+  });
+
+  it('deletes more segments than fit in one transaction, across a restart', async () => {
+    const path = createPath();
+    let store = await openStore(path);
+    const keys = Array.from({ length: 20 }, (_, index) => `${index}/0`);
+    await store.commit(createBatch(keys, Buffer.of(1)));
+    let remainingCommitCount = 3;
+    injectFullDisk(
+      store,
+      'writeBatch',
+      ({ segments }) => segments.size > 4 || remainingCommitCount-- <= 0,
+    );
+    const countSegments = async () => (await store.readSegments(keys)).filter(Boolean).length;
+
+    await store.commit(createBatch(keys, null));
+    assert.equal(await countSegments(), 12);
     await store.close();
-  }
-});
+    store = await openStore(path);
+    await store.commit(new WriteBatch());
 
-it('gives up the reserve file only for an erasure', async (context) => {
-  const path = createPath();
-  const store = await openSqliteStore(path);
-  context.after(() => store.close());
-  await store.commit(createBatch(['key'], Buffer.of(1)));
-  injectFullDisk(store, 'writeBatch', () => existsSync(`${path}-reserve`));
-
-  await assert.rejects(store.commit(createBatch(['other'], Buffer.of(2))), /disk full/);
-  await store.commit(createBatch(['key'], null));
-
-  assert.deepEqual(await store.readSegments(['key', 'other']), [undefined, undefined]);
-});
-
-it('deletes more segments than fit in one transaction, across a restart', async () => {
-  const path = createPath();
-  let store = await openSqliteStore(path);
-  const keys = Array.from({ length: 20 }, (_, index) => `${index}/0`);
-  await store.commit(createBatch(keys, Buffer.of(1)));
-  let remainingCommitCount = 3;
-  injectFullDisk(
-    store,
-    'writeBatch',
-    ({ segments }) => segments.size > 4 || remainingCommitCount-- <= 0,
-  );
-  const countSegments = async () => (await store.readSegments(keys)).filter(Boolean).length;
-
-  await store.commit(createBatch(keys, null));
-  assert.equal(await countSegments(), 12);
-  await store.close();
-  store = await openSqliteStore(path);
-  await store.commit(new WriteBatch());
-
-  assert.equal(await countSegments(), 0);
-  await store.close();
-});
+    assert.equal(await countSegments(), 0);
+    await store.close();
+  });
+}

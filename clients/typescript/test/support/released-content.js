@@ -2,18 +2,17 @@
 // public calls, from the pages of the fixture write-to-purged-data and scripted push results.
 // indexeddb.json is Chromium's content.
 import assert from 'node:assert/strict';
-import { copyFileSync, readFileSync } from 'node:fs';
-import { join } from 'node:path';
-import { it } from 'node:test';
-import { openSqliteStore } from '@epochsync/client/sqlite';
-import { openBundlePage } from './support/browser.js';
-import { createTemporaryDirectory } from './support/files.js';
-import { inspectStore } from './support/released-store.js';
 
 // Release 0.2.0 had already erased the text of the lost patient's held write.
 const LOST_TEXT_BY_RELEASE = { '0.1.0': '"lost text"', '0.2.0': 'erased' };
 
-function assertContent(release, { patients, writes, cursor, mutations, histories, newKey }) {
+export const RELEASES = Object.keys(LOST_TEXT_BY_RELEASE);
+
+export function getReleasedFile(release, name) {
+  return new URL(`../stores-${release}/${name}`, import.meta.url);
+}
+
+export function assertContent(release, { patients, writes, cursor, mutations, histories, newKey }) {
   assert.deepEqual(patients, {
     p1: { chart: { pulse: '60', dose: '1.00' }, acknowledged: { note: '"acknowledged text"' } },
     p3: { admission: { note: '"admission text"' } },
@@ -61,28 +60,4 @@ function assertContent(release, { patients, writes, cursor, mutations, histories
   assert.equal(mutations[0].onConflict, 'hold');
   assert.deepEqual(histories[mutations[0].history], { team: 'north', cursor: 'n3' });
   assert.deepEqual([mutations[0].after, mutations[1].baseVersion], [undefined, 0]);
-}
-
-for (const release of Object.keys(LOST_TEXT_BY_RELEASE)) {
-  const directoryUrl = new URL(`stores-${release}/`, import.meta.url);
-
-  it(`opens a SQLite store of release ${release}`, async () => {
-    const path = join(createTemporaryDirectory(), 'store.db');
-    copyFileSync(new URL('sqlite.db', directoryUrl), path);
-    assertContent(release, await inspectStore(await openSqliteStore(path)));
-  });
-
-  it(`opens an IndexedDB store of release ${release}`, async (context) => {
-    const { page, close } = await openBundlePage();
-    context.after(close);
-    const dump = JSON.parse(readFileSync(new URL('indexeddb.json', directoryUrl), 'utf8'));
-    assertContent(
-      release,
-      await page.evaluate(async (dump) => {
-        const { restoreIndexedDb, inspectStore, openIndexedDbStore } = globalThis.bundle;
-        await restoreIndexedDb('released', dump);
-        return inspectStore(await openIndexedDbStore('released'));
-      }, dump),
-    );
-  });
 }

@@ -1,0 +1,112 @@
+import assert from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
+import { writeFileSync } from 'node:fs';
+import { basename, dirname, join } from 'node:path';
+import { after, before, describe, it } from 'node:test';
+import { fileURLToPath, pathToFileURL } from 'node:url';
+import { transformAsync } from '@babel/core';
+import { openExpoSqliteStore } from '@epochsync/client/expo-sqlite';
+import preset from '@react-native/babel-preset';
+import { build } from 'esbuild';
+import { CallServer } from '../typescript/test/support/call-server.js';
+import { TestCluster } from '../typescript/test/support/cluster.js';
+import { createTemporaryDirectory } from '../typescript/test/support/files.js';
+import { createApplication } from '../typescript/test/support/platform-application.js';
+import { definePlatformTests } from '../typescript/test/support/platform-suite.js';
+import { defineSqliteTests } from '../typescript/test/support/sqlite-suite.js';
+import { loadExpoModules } from './expo-modules.js';
+import { NATIVE_MODULES } from './expo-native.js';
+import { startHermes } from './hermes-process.js';
+
+const DIRECTORY = fileURLToPath(new URL('.', import.meta.url));
+const BINARY_DIRECTORY = process.platform === 'darwin' ? 'osx-bin' : 'linux64-bin';
+
+async function bundleSource(contents) {
+  const stdin = { contents, resolveDir: DIRECTORY };
+  return (await build({ stdin, bundle: true, globalName: 'bundle', write: false })).outputFiles[0]
+    .text;
+}
+
+const modules = await loadExpoModules();
+let cluster;
+
+before(async () => {
+  cluster = await TestCluster.start();
+});
+
+after(() => cluster?.stop());
+
+it('compiles to Hermes bytecode', async () => {
+  const path = join(createTemporaryDirectory(), 'client.js');
+  const source = await bundleSource(
+    "export * from '@epochsync/client'; export * from '@epochsync/client/expo-sqlite';",
+  );
+  writeFileSync(path, await transformSource(source, 'hermes-stable'));
+  const program = join(
+    DIRECTORY,
+    'node_modules/hermes-compiler/hermesc',
+    BINARY_DIRECTORY,
+    'hermesc',
+  );
+  assert.doesNotThrow(() =>
+    execFileSync(program, ['-w', '-emit-binary', `-out=${path}.hbc`, path]),
+  );
+});
+
+/** Applies the transformations of React Native's bundler. */
+async function transformSource(source, profile) {
+  const options = { enableBabelRuntime: false, dev: false, unstable_transformProfile: profile };
+  const { code } = await transformAsync(source, {
+    filename: 'bundle.js',
+    compact: false,
+    presets: [[preset, options]],
+  });
+  return code;
+}
+
+describe('Hermes, without WebAssembly or a streaming fetch', () => {
+  let server, hermes;
+
+  before(async () => {
+    const source = await transformSource(
+      await bundleSource("import './hermes-application.js';"),
+      'default',
+    );
+    server = await CallServer.start();
+    hermes = startHermes(
+      join(DIRECTORY, 'node_modules/hermes-engine-cli', BINARY_DIRECTORY, 'hermes'),
+      `${source}; startApplication('${server.origin}');`,
+    );
+    server.watchProcess(hermes);
+  });
+
+  after(() => {
+    hermes?.kill();
+    server?.close();
+  });
+
+  definePlatformTests(
+    () => cluster,
+    (...parameters) => server.call(...parameters),
+  );
+});
+
+describe('expo-sqlite', () => {
+  const openStore = (path) => {
+    NATIVE_MODULES.FileSystem.documentDirectory = `${pathToFileURL(dirname(path))}/`;
+    return openExpoSqliteStore(basename(path), modules);
+  };
+  const directory = createTemporaryDirectory();
+  const application = createApplication((name) => openStore(join(directory, name)));
+
+  it('names the invalid argument', async () => {
+    await assert.rejects(openExpoSqliteStore('../tablet.db', modules), /name must be a file name/);
+    await assert.rejects(openExpoSqliteStore('tablet.db'), /modules must be/);
+  });
+
+  defineSqliteTests(openStore);
+  definePlatformTests(
+    () => cluster,
+    async (name, ...parameters) => application[name](...parameters),
+  );
+});

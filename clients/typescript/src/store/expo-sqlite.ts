@@ -1,0 +1,101 @@
+import { runAsPromise } from '../promises.js';
+import type { SiblingFiles, SqliteDriver, SqliteErrorCode, SqlValue } from './sqlite-driver.js';
+import { createSqliteStore } from './sqlite-store.js';
+import type { Store } from './store.js';
+
+const ERROR_CODES: Record<number, SqliteErrorCode> = { 5: 'BUSY', 10: 'IOERR', 13: 'FULL' };
+
+/** What the store uses of the packages expo-sqlite and expo-file-system. */
+export interface ExpoModules {
+  readonly SQLite: {
+    openDatabaseSync(
+      name: string,
+      options: { useNewConnection: true },
+      directory: string,
+    ): ExpoDatabase;
+  };
+  readonly FileSystem: {
+    readonly File: new (directory: string, name: string) => ExpoFile;
+    readonly Paths: {
+      readonly document: { readonly uri: string };
+      readonly availableDiskSpace: number;
+    };
+  };
+}
+
+interface ExpoDatabase {
+  execSync(sql: string): void;
+  prepareSync(sql: string): {
+    executeForRawResultSync(...parameters: SqlValue[]): { getAllSync(): unknown[] };
+  };
+  withTransactionSync(action: () => void): void;
+  closeSync(): void;
+}
+
+interface ExpoFile {
+  readonly exists: boolean;
+  readonly size: number;
+  writeSync(content: string | Uint8Array): void;
+  delete(): void;
+}
+
+/** Opens the database `name` in the application's document directory, and creates it if it is missing. */
+export function openExpoSqliteStore(name: string, modules: ExpoModules): Promise<Store> {
+  return runAsPromise(() => {
+    // The two packages escape other characters differently.
+    if (typeof name !== 'string' || !/^\w[\w.-]*$/.test(name)) {
+      throw new TypeError('name must be a file name of ASCII letters, digits, "_", "." and "-"');
+    }
+    if (!hasRequiredModules(modules)) {
+      throw new TypeError(
+        'modules must be {SQLite, FileSystem}: expo-sqlite and expo-file-system of Expo SDK 58 or later',
+      );
+    }
+    const { SQLite, FileSystem } = modules;
+    const directory = FileSystem.Paths.document.uri;
+    // A shared connection would let a second client use the store.
+    const database = SQLite.openDatabaseSync(name, { useNewConnection: true }, directory);
+    return createSqliteStore(name, createDriver(database), createSiblingFiles(name, FileSystem));
+  });
+}
+
+function hasRequiredModules({ SQLite, FileSystem }: Partial<ExpoModules> = {}): boolean {
+  return Boolean(
+    SQLite && FileSystem?.File && 'writeSync' in (FileSystem.File.prototype as object),
+  );
+}
+
+function createDriver(database: ExpoDatabase): SqliteDriver {
+  return {
+    executeScript: (sql) => database.execSync(sql),
+    prepareStatement: (sql) => {
+      const statement = database.prepareSync(sql);
+      return (...parameters) =>
+        statement.executeForRawResultSync(...parameters).getAllSync() as SqlValue[][];
+    },
+    runTransaction: (action) => database.withTransactionSync(action),
+    getErrorCode: (error) => {
+      const code = Number(/Error code (\d+)/.exec(String(error))?.[1]) & 0xff;
+      return ERROR_CODES[code];
+    },
+    close: () => database.closeSync(),
+  };
+}
+
+function createSiblingFiles(
+  name: string,
+  { File, Paths }: ExpoModules['FileSystem'],
+): SiblingFiles {
+  const getFile = (suffix: string): ExpoFile => new File(Paths.document.uri, `${name}-${suffix}`);
+  const findFile = (suffix: string): ExpoFile | undefined => {
+    const file = getFile(suffix);
+    return file.exists ? file : undefined;
+  };
+  return {
+    getFreeBytes: () => Paths.availableDiskSpace,
+    getLength: (suffix) => findFile(suffix)?.size,
+    setLength: (suffix, length) => getFile(suffix).writeSync('0'.repeat(length)),
+    writeFile: (suffix, content) => getFile(suffix).writeSync(content),
+    deleteFile: (suffix) => findFile(suffix)?.delete(),
+  };
+}
