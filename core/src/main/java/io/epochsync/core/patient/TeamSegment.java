@@ -91,9 +91,12 @@ public final class TeamSegment {
     return chargedBytes;
   }
 
-  /** Makes the next checkpoint release at least about half of the segment's memory. */
+  /**
+   * Makes the next checkpoint flush the segment, and seal a large tail. A short tail can retain a
+   * large slab of flushed records, so it is sealed too if there is nothing to flush.
+   */
   void releaseMemory() {
-    if (countTailBytes() + getTail().getIndexBytes() > chargedBytes / 4) {
+    if (!hasUnflushedRecords() || countTailBytes() + getTail().getIndexBytes() > chargedBytes / 4) {
       getTail().sealTail();
     }
     requestFlush();

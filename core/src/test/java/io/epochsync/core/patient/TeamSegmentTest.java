@@ -96,6 +96,26 @@ final class TeamSegmentTest {
     assertThat(readRecordIds("p1")).containsExactly("a", "b", "c");
   }
 
+  @Test
+  void secondReleaseFreesTheSlabThatAShortTailRetains() {
+    TeamSegments segments = replica.getPartition().getSegments();
+    for (int index = 0; index < 100; index++) {
+      // The update of a missing record is held, so it is not in the tail.
+      cluster.writeRecords(
+          NORTH, "p1", Operation.update("none", TestCluster.createField("text", "x".repeat(300))));
+    }
+    writeRecords("p1", "a");
+    segments.releaseMemory(Long.MAX_VALUE);
+    replica.writeCheckpointWithoutFlush();
+    assertThat(segments.getMemoryBytes()).isGreaterThan(4096);
+
+    segments.releaseMemory(Long.MAX_VALUE);
+    replica.writeCheckpointWithoutFlush();
+
+    assertThat(segments.getMemoryBytes()).isZero();
+    assertThat(reader.pullAll()).filteredOn(Event.Change.class::isInstance).hasSize(1);
+  }
+
   private void writeRecords(String patient, String... records) {
     for (String record : records) {
       cluster.writeRecords(
