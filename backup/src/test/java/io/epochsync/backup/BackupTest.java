@@ -13,6 +13,7 @@ import io.epochsync.backup.archive.Tasks;
 import io.epochsync.backup.restore.Restorer;
 import io.epochsync.backup.writer.BackupRunner;
 import io.epochsync.core.command.Command;
+import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.testing.Conditions;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.core.testing.TestCluster;
@@ -120,6 +121,14 @@ final class BackupTest {
 
     assertThat(archive.listIds()).hasSize(2).contains(ids.getFirst()).doesNotContain(ids.getLast());
     assertThat(source.report.backups()).hasSize(2);
+  }
+
+  @Test
+  void reportsNoExpiryBeforeTheNextSnapshot() throws Exception {
+    runOnce(Duration.ofHours(1));
+
+    BackupCatalog.Backup backup = source.report.backups().getFirst();
+    assertThat(backup.expiresMillis() - backup.startedMillis()).isEqualTo(DAY.toMillis());
   }
 
   @Test

@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * deletes those that have expired, and tells the cluster about both. One thread runs it.
  */
 public final class BackupRunner {
-  private static final long STEP_MILLIS = 250;
-  private static final long REPORT_MILLIS = 1_000;
+  private static final long STEP_MILLIS = 100;
 
   private final Archive archive;
   private final ExportSource source;
@@ -42,7 +41,7 @@ public final class BackupRunner {
 
   private final Map<String, Future<?>> deletions = new HashMap<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
-  private long reportMillis;
+  private BackupCatalog.@Nullable Report lastReport;
 
   /**
    * When backups start and expire.
@@ -131,9 +130,7 @@ public final class BackupRunner {
             && System.currentTimeMillis() - newest.startedMillis() >= policy.interval.toMillis())) {
       startBackup();
     }
-    if (System.currentTimeMillis() - reportMillis >= REPORT_MILLIS) {
-      reportBackups();
-    }
+    reportBackups();
     return true;
   }
 
@@ -236,18 +233,21 @@ public final class BackupRunner {
   }
 
   private void reportBackups() throws IOException {
-    reportMillis = System.currentTimeMillis();
     String newestComplete = findNewestComplete();
-    source.reportBackups(
+    BackupCatalog.Report report =
         new BackupCatalog.Report(
             archive.store().getLocation(),
             newestComplete == null
                 ? backups.firstEntry().getValue().startedMillis()
                 : requireNonNull(backups.get(newestComplete)).getArchivedMillis(),
             Stream.concat(
-                    backups.values().stream().map(BackupRunner::describeBackup),
+                    backups.values().stream().map(this::describeBackup),
                     unusableBackups.values().stream())
-                .toList()));
+                .toList());
+    if (!report.equals(lastReport)) {
+      source.reportBackups(report);
+      lastReport = report;
+    }
   }
 
   private @Nullable String findNewestComplete() {
@@ -262,7 +262,12 @@ public final class BackupRunner {
     return new BackupCatalog.Backup(startedMillis, startedMillis + policy.retention.toMillis());
   }
 
-  private static BackupCatalog.Backup describeBackup(BackupState state) {
-    return new BackupCatalog.Backup(state.startedMillis(), state.expiresMillis());
+  /** A backup that no complete one has replaced stays at least until the next snapshot. */
+  private BackupCatalog.Backup describeBackup(BackupState state) {
+    boolean isReplaced =
+        backups.tailMap(state.id(), false).values().stream().anyMatch(BackupState::isComplete);
+    long replacementMillis = isReplaced ? 0 : state.startedMillis() + policy.interval.toMillis();
+    return new BackupCatalog.Backup(
+        state.startedMillis(), Math.max(state.expiresMillis(), replacementMillis));
   }
 }

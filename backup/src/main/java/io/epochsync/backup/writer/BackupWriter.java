@@ -126,11 +126,15 @@ final class BackupWriter {
         readStream(stream);
       }
     }
-    while (runningReadCount > 0 && !isExpired && System.nanoTime() < endNanos) {
+    while (runningReadCount > 0 && System.nanoTime() < endNanos) {
       Future<Completion> read = pollCompletion(endNanos);
       if (read != null) {
         runningReadCount--;
         Tasks.awaitResult(read).handleResult();
+      }
+      // After a restore from copies of disks, other streams' pages can be from the new history.
+      if (isExpired) {
+        return;
       }
       if (records.size() >= SEGMENT_BYTES) {
         writeSegment();
