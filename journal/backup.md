@@ -1,0 +1,43 @@
+# Export, backup and restore
+
+A restored copy of disks brought back a purged patient, and billing could not read a visit that ended just before a discharge.
+
+## Design
+
+| Decision | Reason |
+| --- | --- |
+| Each partition has an export log beside its feeds. | A feed has no keys or held writes, and hides a patient that has left. The cost is a second copy of each event, so recording starts with the first export. |
+| A patient's events have a sequence number besides the version. | Held and discarded writes take no version, so versions cannot show that one is missing. |
+| A backup is a client of the export. | Billing and backups share one purge filter and fence, and the result does not depend on the number of partitions. |
+| A restore first groups all records by patient in an encrypted temporary file. | Every file is checked, and every purge is known, before anything is written. |
+
+## Measurements
+
+`bin/bench-backup` at scale 0.125 with TLS, on a virtual machine with 32 AMD EPYC cores. Each of three nodes had 2 cores and a heap of 1,900 MiB.
+The generator and the backup shared 4 cores, and the target was a directory on the nodes' disk. Three clusters ran their storms at the same time, each just after a
+restart, which made the storms about twice as long as that of one warm cluster.
+
+| Figure, at `6d774aa` | Runs |
+| --- | --- |
+| Snapshot of an idle cluster on all cores, with heaps of 6,000 MiB | 33 s |
+| Snapshot from 5 s before a storm; the live load ended after 25 s | 84 s, 70 s |
+| Restore of 4.2 GB, alone on the machine | 85 s |
+| Lag metric, median | 1.0 s, 1.2 s |
+| Lag metric, maximum | 7.8 s, 6.2 s |
+
+The restore checks files for at least its first 30 s, on about two cores, while the nodes are idle. Afterwards the nodes' cores are the limit.
+
+The storms' p99 of these runs is unusable. The three directories were copied with hard links, so all generators wrote one report file.
+
+## Faults found in review
+
+- With `--retention` below `--interval`, a purge's `backupsExpireAt` preceded the deletion of the newest backup, which stays until it is replaced.
+  `BackupTest.reportsNoExpiryBeforeTheNextSnapshot` covers it.
+- The round in which a cursor expired was still archived. After a restore from copies of disks, its other pages can be from the new history.
+  That round is now dropped. A stream that answers a round earlier than the expired one can still add such a page.
+- The backup reported its position once a second, which the lag metric counted as lag. It now reports each advance.
+
+## Not done
+
+The simulation checks what a restore from a backup would write, and replays real clients only after a restore from copies of disks.
+Only `RecoveryDrillIT` joins a logical restore with real clients.
