@@ -274,7 +274,6 @@ it('tells a teammate that a write awaits review, without its text', async () => 
 
   await north.getByText('Awaiting review, and not in this chart: 1 write of nurse-2.').waitFor();
   assert.equal(await north.getByText('Glucose 410').count(), 0);
-  await saveScreenshot(page, 'conflict.png');
   await assertAccessible(page);
 });
 
