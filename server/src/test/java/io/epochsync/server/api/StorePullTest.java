@@ -3,9 +3,13 @@ package io.epochsync.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.core.cursor.Cursor;
+import io.epochsync.core.cursor.CursorCodec;
+import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.core.testing.Conditions;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -59,6 +63,27 @@ class StorePullTest {
   }
 
   @Test
+  void cursorOfAnEarlierReleaseNeedsATokenOnceItsUserHasARevokedDevice() throws Exception {
+    TestPatient patient = new TestPatient(node);
+    patient.importChart();
+    String cursor = removeIssuer(patient, pullAsNurse(patient, "{}").get("cursor").asText());
+    patient.purge("'scope':'records','records':['chart']");
+    JsonNode page = TestNode.parseJson(pullWithoutToken(patient, "nurse", "phone", cursor));
+    assertThat(page.findValuesAsText("record")).containsExactly("chart");
+
+    node.callAsAdmin("DELETE /v1/admin/users/" + patient.id + "-nurse/devices/tablet", "");
+    patient.purge("'scope':'records','records':['visit']");
+
+    for (String text : List.of(cursor, page.get("cursor").asText())) {
+      assertThat(pullWithoutToken(patient, "nurse", "phone", text).statusCode()).isEqualTo(401);
+      assertThat(
+              TestNode.parseJson(pullWithoutToken(patient, "nurse", text))
+                  .findValuesAsText("reason"))
+          .containsExactly("device_revoked");
+    }
+  }
+
+  @Test
   void listingShowsEachStoreWithItsClient() throws Exception {
     TestPatient patient = new TestPatient(node);
     pullAsNurse(patient, "{\"store\":\"a\"}");
@@ -71,6 +96,28 @@ class StorePullTest {
     JsonNode rest = node.callAsAdmin(listing + "?after=" + next, "");
     assertThat(rest.findValuesAsText("store")).containsExactly("b");
     assertThat(rest.findValuesAsText("client")).containsExactly("java/9.9");
+  }
+
+  /** Returns {@code text} without the members that release 0.2.0 lacked. */
+  private String removeIssuer(TestPatient patient, String text) throws Exception {
+    ClusterManifest manifest = node.readManifest();
+    Cursor cursor = CursorCodec.decodeUnverified(text);
+    return new CursorCodec(manifest.dataId(), manifest::cursorKeys)
+        .encode(
+            new Cursor(
+                cursor.timeline(),
+                cursor.membershipEpoch(),
+                cursor.accessEpoch(),
+                cursor.gainEpoch(),
+                cursor.offset(),
+                cursor.horizon(),
+                null,
+                null,
+                null,
+                null,
+                null),
+            patient.id,
+            patient.id + "-nurse");
   }
 
   private JsonNode pullAsNurse(TestPatient patient, String body) throws Exception {

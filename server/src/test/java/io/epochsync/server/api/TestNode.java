@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.core.testing.Conditions;
 import io.epochsync.protocol.Frame;
 import io.epochsync.server.Node;
@@ -143,6 +144,13 @@ final class TestNode implements AutoCloseable {
     ApiDescription.findEndpoint(request.method(), request.uri().getRawPath())
         .ifPresent(endpoint -> endpoint.validateResponse(response));
     return response;
+  }
+
+  ClusterManifest readManifest() throws Exception {
+    HttpRequest request =
+        buildRequest("GET /v1/admin/cluster/manifest", "", createAdminToken("admin")).build();
+    return ClusterManifest.CODEC.decode(
+        client.send(request, HttpResponse.BodyHandlers.ofByteArray()).body());
   }
 
   InputStream openStream(String team, String body, String token) throws Exception {
