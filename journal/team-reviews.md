@@ -58,4 +58,3 @@ been changed by a colleague in at least 95 of them. It holds 36 writes for real 
 
 - A team's listing asks every partition, because shared and discharged patients have their homes elsewhere.
 - A count is not a snapshot, so a moving patient can be counted twice or not at all.
-- A reassignment that keeps the home stops the running reads of the lost team's reviewers, but does not wait for that.

@@ -192,7 +192,13 @@ final class AccessRules {
       return Progress.await(outcome, 1, null, List.of());
     }
     sender.sendMessage(old.home().partition(), reassign);
-    return Progress.await(outcome, teams.size() + lost.size(), lost.isEmpty() ? null : home, lost);
+    // The reviewers of a lost team read from the home, also if that stays.
+    List<TeamRef> fenced =
+        lost.isEmpty() || featureLevel.getAsInt() < FeatureLevel.DEPENDENT_WRITES
+            ? lost
+            : Lists.union(lost, List.of(old.home()));
+    return Progress.await(
+        outcome, teams.size() + lost.size(), lost.isEmpty() ? null : home, fenced);
   }
 
   private Progress purgePatient(

@@ -146,6 +146,19 @@ final class AccessChangeTest {
   }
 
   @Test
+  void reassignmentFencesARemainingHomeForTheLostTeamsReviewers() {
+    cluster.assignPatient("p1", NORTH, SOUTH);
+    cluster.startOperation(PATIENT, new AccessOperation.AssignPatient(List.of(NORTH), null));
+    for (int step = 0; step < 160; step++) {
+      cluster.deliverFragment(step / 4 % 4, step % 4);
+    }
+    int partition = cluster.getDirectoryPartition("p1");
+    assertThat(cluster.getLeader(partition).getPartition().getDirectory().listPendingFences())
+        .flatExtracting(Directory.PendingFence::partitions)
+        .containsExactlyInAnyOrder(NORTH.partition(), SOUTH.partition());
+  }
+
+  @Test
   void moveBetweenSingleTeamsTakesSixCommits() {
     cluster.assignPatient("p1", NORTH);
     List<Integer> partitions = new ArrayList<>();
