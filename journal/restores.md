@@ -24,7 +24,10 @@ cursor therefore has the last index of each earlier term that it names.
 A cluster whose memory is resumed continues its terms, with other entries at the same indexes. Any identity that is drawn before the snapshot is equal in
 both histories, so a cursor must name something that changes with every entry, and the server must keep that for as long as cursors live. At 4 bytes and 100
 entries a second, that is 35 MB a day for each replica of each partition, and a cold read for every returning tablet's pulls and pushes. These are estimates; it was not
-built. A digest at every 4,096th entry would only shorten the window. The procedure forbids resuming memory instead.
+built. A digest at every 4,096th entry would only shorten the window.
+
+At first the procedure only forbade resuming memory, and a declaration did not repair it. A declaration can now say that memory was resumed. Each partition then forgets its
+terms, which invalidates cursors, reviews and export cursors by the one check that they share. Doing that for every declaration would hold a day's notes of all tablets.
 
 ## Replay
 

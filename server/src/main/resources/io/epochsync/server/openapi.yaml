@@ -927,7 +927,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, required: [name], properties: {name: {type: string}}, examples: [{name: restore-1}]}
+            schema: {type: object, additionalProperties: false, required: [name], properties: {name: {type: string}, isMemoryResumed: {type: boolean, default: false}}, examples: [{name: restore-1}]}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}

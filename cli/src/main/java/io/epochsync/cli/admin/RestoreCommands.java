@@ -3,6 +3,7 @@ package io.epochsync.cli.admin;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code admin restore} commands. */
@@ -12,11 +13,20 @@ final class RestoreCommands extends AdminSubcommand {
       name = "declare",
       description = "Declare a restore from copies of disks, which closes the cluster to tablets.")
   void declareRestore(
-      @Parameters(paramLabel = "NAME", description = "A new name for this restore.") String name)
+      @Parameters(paramLabel = "NAME", description = "A new name for this restore.") String name,
+      @Option(
+              names = "--resumed-memory",
+              description =
+                  "The nodes were resumed from memory snapshots, so no earlier cursor is trusted.")
+          boolean isMemoryResumed)
       throws IOException {
     getOutput()
         .printResult(
-            getClient().send("POST", "/cluster/restores", Map.of("name", name)),
+            getClient()
+                .send(
+                    "POST",
+                    "/cluster/restores",
+                    Map.of("name", name, "isMemoryResumed", isMemoryResumed)),
             "The cluster is closed to tablets. Repeat the lost access changes and purges, then run 'admin restore open'.");
   }
 

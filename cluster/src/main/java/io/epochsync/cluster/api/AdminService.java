@@ -92,6 +92,12 @@ public interface AdminService {
 
   CompletableFuture<Boolean> readLateNotes(String team);
 
+  /**
+   * Makes all cursors and reviews from before the last declared restore count as lost. Does nothing
+   * once the cluster is open.
+   */
+  CompletableFuture<Void> resetTimelines(AdminCall call);
+
   CompletableFuture<AccessResult> setMembership(
       AdminCall call, String team, String user, boolean isMember, @Nullable Long sourceVersion);
 

@@ -25,6 +25,9 @@ public sealed interface Command {
   /** A leader's first command, with a random ID for the timeline. */
   record StartTerm(long timelineId) implements Command {}
 
+  /** Makes every earlier timeline position count as lost, once for each {@code restoreId}. */
+  record ResetTimeline(long restoreId) implements Command {}
+
   /** Applies mutations at {@code team}. Its result is {@link CommandResult.Written}. */
   record Push(String team, Author author, Authority authority, List<Mutation> mutations)
       implements Command {}

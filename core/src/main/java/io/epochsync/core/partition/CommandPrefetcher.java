@@ -83,6 +83,7 @@ record CommandPrefetcher(
       case Command.RecordPulls record -> record.syncs().forEach(this::prefetchDevice);
       case Command.Push _,
           Command.StartTerm _,
+          Command.ResetTimeline _,
           Command.Trim _,
           Command.RecordCall _,
           Command.AdvancePurges _,

@@ -483,6 +483,9 @@ public final class Partition {
               lastCommandIndex,
               teams.values(),
               changes);
+      case Command.ResetTimeline reset ->
+          timeline.resetTerms(
+              new Timeline.Position(reset.restoreId(), appliedIndex), teams.values(), changes);
       case Command.Trim trim ->
           trim.positions()
               .forEach(position -> getOutbox(position.destination()).trim(position.sequence()));

@@ -110,6 +110,22 @@ public final class Timeline {
     updateAncestors();
   }
 
+  /**
+   * Replaces all terms with one that starts at {@code position}, unless the first has its ID. A
+   * leader that is resumed from a memory snapshot continues its term with other entries at the same
+   * indexes, so no earlier position identifies a history.
+   */
+  void resetTerms(Position position, Collection<Team> teams, ChangeTracker changes) {
+    Map.Entry<Long, Term> first = termsByFirstIndex.firstEntry();
+    if (first == null || first.getValue().timelineId != position.timelineId) {
+      for (long index : termsByFirstIndex.keySet()) {
+        changes.getNextCheckpoint().deleteRow(Table.TIMELINE.createKey(index));
+      }
+      termsByFirstIndex.clear();
+      startTerm(position, 0, teams, changes);
+    }
+  }
+
   void load(Store store) {
     Table.TIMELINE.loadRows(store, CODEC, term -> termsByFirstIndex.put(term.index, term));
     updateAncestors();

@@ -30,7 +30,7 @@ public final class ApiRoutes {
             new ExportRoutes(services.export()).getRoutes(),
             new BackupRoutes(services).getRoutes(),
             new ReportRoutes(services).getRoutes(),
-            new ClusterRoutes(services.cluster()).getRoutes(),
+            new ClusterRoutes(services.cluster(), services.admin()).getRoutes(),
             List.of(SessionRoute.createRoute(services.nodeUrls())),
             FileRoutes.createRoutes(),
             new PublicRoutes(services.readiness(), services.cluster(), registry).getRoutes())

@@ -3,6 +3,7 @@ package io.epochsync.server.api;
 import static io.epochsync.cluster.ClusterNodeConfig.MAX_NODE_ID;
 
 import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -11,6 +12,7 @@ import io.epochsync.server.http.Request;
 import io.epochsync.server.http.Response;
 import io.epochsync.server.http.Route;
 import io.epochsync.server.json.Documents;
+import io.epochsync.server.json.Parameters;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -18,13 +20,15 @@ import java.util.function.Supplier;
 /** The calls of operators. */
 final class ClusterRoutes {
   private final Supplier<ClusterService> service;
+  private final Supplier<AdminService> adminService;
 
   private interface NodeCall {
     CompletableFuture<Boolean> changeNode(ClusterService cluster, AdminCall call, int node);
   }
 
-  ClusterRoutes(Supplier<ClusterService> service) {
+  ClusterRoutes(Supplier<ClusterService> service, Supplier<AdminService> adminService) {
     this.service = service;
+    this.adminService = adminService;
   }
 
   List<Route> getRoutes() {
@@ -113,10 +117,17 @@ final class ClusterRoutes {
   }
 
   private CompletableFuture<Response> declareRestore(Request request) {
-    String name = request.parseBody("name").getIdentifier("name");
+    Parameters body = request.parseBody("name", "isMemoryResumed");
+    boolean isMemoryResumed = body.getFlag("isMemoryResumed");
+    AdminCall call = request.getCall();
     return service
         .get()
-        .declareRestore(request.getCall(), name)
+        .declareRestore(call, body.getIdentifier("name"))
+        .thenCompose(
+            isChanged ->
+                isMemoryResumed
+                    ? adminService.get().resetTimelines(call).thenApply(_ -> isChanged)
+                    : CompletableFuture.completedFuture(isChanged))
         .thenApply(
             isChanged ->
                 Response.createDocument(Documents.describeChange(isChanged, "already_declared")));

@@ -178,6 +178,38 @@ class RestoreApiTest {
     assertThat(patient.readNotes()).containsExactly("edited");
   }
 
+  /** As after a resumed memory snapshot, the cursor and the review name a known term and index. */
+  @Test
+  void resumedMemoryInvalidatesEarlierCursorsAndReviewsOnce() throws Exception {
+    patient.push(
+        "nurse",
+        "k",
+        "'baseVersion':0,",
+        "{'op':'update','record':'chart','set':{'note':'edited'}}");
+    JsonNode history = patient.callAsAdmin("GET", "/held/k", "").get("history");
+    String pull = "POST /v1/teams/" + patient.id + "/pull";
+    String cursor = TestNode.parseJson(sendAsNurse(pull, "", Map.of())).get("cursor").asText();
+    String declaration = "{'name':'drill','isMemoryResumed':true}";
+
+    node.callAsAdmin("POST /v1/admin/cluster/restores", declaration);
+    JsonNode newHistory = patient.callAsAdmin("GET", "/held/k", "").get("history");
+    node.callAsAdmin("POST /v1/admin/cluster/restores", declaration);
+    node.restartNode(_ -> {}, Map.of());
+    node.callAsAdmin("POST /v1/admin/cluster/open", "");
+
+    assertThat(sendAsNurse(pull, "{'cursor':'" + cursor + "'}", Map.of()).body())
+        .contains("history_changed");
+    assertThat(
+            pushWithHistory(
+                cursor, patient.formatMutation("a", "'history':0,'baseVersion':1,", VISIT)))
+        .contains("base_lost");
+    String release = "{'onConflict':'overwrite','version':1,'history':%s}";
+    assertThat(patient.sendAsAdmin("POST", "/held/k/release", release.formatted(history)).body())
+        .contains("a restore has lost the history of the review");
+    patient.callAsAdmin("POST", "/held/k/release", release.formatted(newHistory));
+    assertThat(patient.readNotes()).containsExactly("edited");
+  }
+
   private void restoreDisk(Map<String, Object> clusterSettings) throws Exception {
     node.restartNode(
         data -> {

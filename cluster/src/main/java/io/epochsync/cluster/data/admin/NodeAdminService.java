@@ -102,6 +102,16 @@ public final class NodeAdminService implements AdminService {
   }
 
   @Override
+  public CompletableFuture<Void> resetTimelines(AdminCall call) {
+    return runOnLoop(
+        () ->
+            view.getHistory().isClosed()
+                ? adminRouter.executeInAllPartitions(
+                    call, new Command.ResetTimeline(view.getHistory().getId()))
+                : CompletableFuture.allOf());
+  }
+
+  @Override
   public CompletableFuture<Boolean> readLateNotes(String team) {
     return runOnLoop(() -> view.requireTeam(team).thenCompose(this::readLateNoteSetting));
   }

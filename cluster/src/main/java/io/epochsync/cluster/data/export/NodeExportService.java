@@ -12,7 +12,6 @@ import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.recovery.ExportCursor;
@@ -22,7 +21,6 @@ import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Starts, stops and serves the export, and passes reports and restored items to their partitions.
@@ -133,9 +131,6 @@ public final class NodeExportService implements ExportService {
     if (view.isAwaitingRestore()) {
       throw OriginRecord.createUnfinishedError();
     }
-    return Futures.callAll(
-            IntStream.range(0, view.getPartitionCount()).boxed().toList(),
-            partition -> adminRouter.executeCommand(call, partition, command))
-        .thenAccept(_ -> {});
+    return adminRouter.executeInAllPartitions(call, command);
   }
 }

@@ -7,12 +7,14 @@ import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Sends the steps of administrators' calls to partition leaders. Each attempt first checks that the
@@ -52,6 +54,13 @@ public final class AdminRouter {
         partition,
         PartitionLeader.EXECUTE_BEFORE,
         deadline -> new PartitionLeader.ExpiringCommand(command, deadline));
+  }
+
+  public CompletableFuture<Void> executeInAllPartitions(AdminCall call, Command command) {
+    return Futures.callAll(
+            IntStream.range(0, router.getPartitionCount()).boxed().toList(),
+            partition -> executeCommand(call, partition, command))
+        .thenAccept(_ -> {});
   }
 
   /** As {@link PartitionRouter#callLeader}, with a new request for each attempt's deadline. */

@@ -65,6 +65,10 @@ public final class PartitionRouter {
     Arrays.fill(leaderHints, RaftGroup.NO_LEADER);
   }
 
+  int getPartitionCount() {
+    return leaderHints.length;
+  }
+
   /** Serves {@code call} for other nodes. */
   public <Q, R> void register(PartitionCall<Q, R> call) {
     rpc.registerHandler(

@@ -126,6 +126,10 @@ final class HistoryCheck {
       restoreIds.put(history, isIssued ? restore.id() : UNKNOWN_RESTORE);
       return true;
     }
+    if (restore != null) {
+      // A follower may not have applied that restore's ResetTimeline yet.
+      return false;
+    }
     // A replica that lacks the position can be merely behind.
     TeamRef team = view.findCachedTeam(history.team());
     PartitionReplica replica = team == null ? null : replicas.get(team.partition());
