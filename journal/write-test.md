@@ -48,6 +48,7 @@ The proxy changed each pushed mutation of the new clients, for the seeds 1 to 12
 
 ## Where the oracle was wrong
 
+- It expected `wipe` to keep a write that a restore had lost, although no response had shown the tablet that restore (1 of 180 seeds).
 - It called it a violation to fill a field that was empty, but not empty on the screen. No value is replaced if nobody ever wrote
   the field, or if the author has seen the write that emptied it. The latter happens when a reviewer releases an author's
   earlier delete after that author's later write.

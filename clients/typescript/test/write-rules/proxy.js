@@ -15,6 +15,7 @@ const FORWARDED_HEADERS = /^(accept|authorization|content-type|epochsync-.*)$/;
  * to each push. A blocked call gets 401 once the others are idle, which ends a sync without a timeout.
  */
 export class Proxy {
+  hasShownRestore = false;
   #server = createServer((request, response) => this.#handleRequest(request, response));
   #faults = { blockedCalls: ALL_CALLS };
   #blockedResponses = [];
@@ -111,6 +112,7 @@ export class Proxy {
   }
 
   #selectHeaders(headers) {
+    this.hasShownRestore ||= (headers.get('epochsync-history') ?? '0') !== '0';
     return Object.fromEntries(
       [...headers].filter(
         ([name]) =>

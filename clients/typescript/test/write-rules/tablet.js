@@ -122,7 +122,11 @@ export class Tablet {
     for (const { write } of force ? listedWrites : []) {
       write.mayBeLost ||= !write.outcome;
     }
-    this.#listOwnWrites().forEach((write) => (write.hasLeftTablet = true));
+    for (const write of this.#listOwnWrites()) {
+      // Until a response shows the restore, a tablet cannot know that it has the only copy.
+      write.mayBeLost ||= write.awaitsReplay && !write.outcome && !this.proxy.hasShownRestore;
+      write.hasLeftTablet = true;
+    }
     this.#checkFiles(this.ward.listAllValues(), 'wiped');
     Object.assign(this, { owner: newOwner, ownerToken: undefined, forms: [] });
     await this.signInOwner('none');
