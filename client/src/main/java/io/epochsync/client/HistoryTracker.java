@@ -89,6 +89,11 @@ final class HistoryTracker {
     return true;
   }
 
+  /** Ends a time without requests, in which the cluster may have been restored. */
+  void requireProbe() {
+    isConnected = false;
+  }
+
   /** Takes the answer to a probe, which lacks the history if a proxy removes its header. */
   void recordProbe() {
     isConnected = true;

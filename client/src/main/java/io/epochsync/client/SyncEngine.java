@@ -106,6 +106,7 @@ final class SyncEngine implements RequestLoop.Observer {
   }
 
   void setFollowing(boolean isFollowing) {
+    writeQueue.history.requireProbe();
     if (isFollowing && !context.isFollowing) {
       requiredDirectoryGeneration = ++context.generation;
     }
@@ -114,6 +115,7 @@ final class SyncEngine implements RequestLoop.Observer {
   }
 
   CompletableFuture<Void> startSync(long timeoutMillis) {
+    writeQueue.history.requireProbe();
     requiredDirectoryGeneration = ++context.generation;
     Sync sync = new Sync(writeQueue.getLastSequence(), context.generation);
     statusChecker.requestRound();

@@ -3,6 +3,7 @@ package io.epochsync.client;
 import static io.epochsync.client.Pages.createPage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** The requests of a client around a restore. The fixtures have the rules of the replay itself. */
@@ -25,6 +26,20 @@ final class ReplayTest extends ScriptedClientTest {
     assertThat(transport.getOpen(PUSH).request.history()).isEqualTo("a1");
     assertThat(transport.getOpen(PUSH).getBody()).containsSubsequence(firstKey, secondKey);
     assertThat(problems).isEmpty();
+  }
+
+  @Test
+  void writeOfAnIdleClientIsNotSentUntilAProbeIsAnswered() {
+    transport.history = "0";
+    startFollowing();
+    client.stopFollowing();
+    String key = writePulse(70);
+    var unused = client.sync(Duration.ofMinutes(1));
+
+    transport.history = "a1";
+    transport.getOpen(PUSH).respond(409, "{'code':'history_changed'}");
+
+    assertThat(transport.getOpen(PUSH).getBody()).contains(key).doesNotContain("needsReview");
   }
 
   @Test
