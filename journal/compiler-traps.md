@@ -48,6 +48,8 @@ Three nodes with heaps of 384 MiB applied a push of 8.0 MB with 2 million names 
 
 The rate of queued writes depends on which checkpoints fall into the four measured rounds. They took from 2.4 to 12.5 CPU-seconds in runs of nearly
 equal builds, and all other threads 12 to 17. Runs of 24 rounds average that out, and [docs/peers.md](../docs/peers.md) has both.
+Its two simultaneous runs still had the rejected read of a segment. Single rounds of the long runs took from 2.7 to 25.5 s, against 4.8 to 8.3 s for 0.2.0;
+the most expensive ones were not profiled.
 
 In a profile of five rounds, before these changes, the state threads had 44% of the samples and checkpoints 24%. Every replica encodes and compresses the
 same journal rows (11%), feed blocks (7%) and folds (4%). Doing that once, or compressing a team's rows together, is the largest gain left, and was not
