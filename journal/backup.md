@@ -29,6 +29,25 @@ The restore checks files for at least its first 30 s, on about two cores, while 
 
 The storms' p99 of these runs is unusable. The three directories were copied with hard links, so all generators wrote one report file.
 
+Two later rounds had separate reports. Each row is one run without violations, and the rows of a round ran at the same time.
+The generators lagged by 0.6 to 0.8 s at p99, and the two baselines differ by 20%, so the cost is not precise.
+
+| Round | Backup | Catch-up p99, s | Live write p99, ms | Server CPU, s | Lag p50, p90, maximum, s | Snapshot, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | None, export stopped | 12.8 | 537 | 106 | | |
+| 1 | Archiving | 15.5 | 1,878 | 118 | 0.2, 1.7, 6.4 | |
+| 1 | Archiving, variant | 15.1 | 872 | 116 | 0.6, 1.0, 2.5 | |
+| 2 | None, export stopped | 10.7 | 201 | 99 | | |
+| 2 | Snapshot | 13.0 | 236 | 123 | | 82 |
+| 2 | Snapshot, variant | 12.7 | 261 | 119 | | 82 |
+
+The variant changes only `ExportRead`: pages of changes get the priority `READ` instead of `BULK_READ`, and a page of a snapshot waits up to 5 s
+while `BulkLoad.hasWaitingCatchUps`. It met the lag requirement here, but hardly lowers the cost to the storm. At scale 0.03, with the whole cluster, the generator and a build
+on 4 cores, its lag reached 11 s. It is not in the code, and has had no fault test.
+
+The cause of the remaining cost is unknown. Candidates are the encoding of each event on all replicas, its decoding and encoding for each page,
+and 128 requests a second that each acquire a lease.
+
 ## Faults found in review
 
 - With `--retention` below `--interval`, a purge's `backupsExpireAt` preceded the deletion of the newest backup, which stays until it is replaced.
