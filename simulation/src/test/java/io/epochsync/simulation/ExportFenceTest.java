@@ -29,7 +29,9 @@ final class ExportFenceTest {
     scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "visit"));
     scenario.awaitResult(scenario.administrator.assignPatient("p1", List.of("south")));
     var loop = scenario.otherNode.getMachine().getLoop();
-    loop.setJobsSuspended(EventLoop.Priority.BULK_READ, !isBuilt);
+    // A storm leaves no worker for bulk reads, and a backup must still get the changes.
+    loop.setJobsSuspended(EventLoop.Priority.BULK_READ, true);
+    loop.setJobsSuspended(EventLoop.Priority.READ, !isBuilt);
     CompletableFuture<ExportPage> page = new CompletableFuture<>();
     SimulatedSocket socket = startRead(cursor, page);
     socket.setSpeed(SimulatedSocket.Speed.STALLED);
@@ -39,7 +41,7 @@ final class ExportFenceTest {
     scenario.awaitResult(
         scenario.administrator.purgePatient(purgedPatient, Stream.ofNullable(record).toList()));
     socket.setSpeed(SimulatedSocket.Speed.FAST);
-    loop.setJobsSuspended(EventLoop.Priority.BULK_READ, false);
+    loop.setJobsSuspended(EventLoop.Priority.READ, false);
 
     assertThat(
             scenario.awaitResult(page).records().stream()

@@ -433,6 +433,7 @@ final class ShardDataPlane implements DataPlane {
         router,
         directories,
         pageMemory,
+        bulkLoad,
         this::getOwnerExports,
         encoder,
         channel);

@@ -7,6 +7,7 @@ import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.cluster.data.BulkLoad;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
@@ -45,6 +46,11 @@ public final class ExportRead implements GatedTransmission.Sender {
   /** A waiting reader polls, so that a write notifies nobody. */
   private static final long POLL_MILLIS = 100;
 
+  /**
+   * The longest that a page of a snapshot yields to catch-ups, so that an overload cannot stop it.
+   */
+  private static final long MAX_YIELD_MILLIS = 5_000;
+
   private final Shard shard;
   private final EventLoop loop;
   private final ClusterView view;
@@ -52,12 +58,15 @@ public final class ExportRead implements GatedTransmission.Sender {
   private final PartitionRouter router;
   private final Directories directories;
   private final PageMemory pageMemory;
+  private final BulkLoad bulkLoad;
   private final IntFunction<ExportRead.Factory> ownerExports;
   private final ExportService.PageEncoder encoder;
   private final ResponseChannel channel;
 
   /** Runs the request from its start. */
   private Runnable attempt = () -> {};
+
+  private EventLoop.Priority priority = EventLoop.Priority.READ;
 
   /** An encoded page, and the patients whose purge must stop it. */
   private record Result(GatedResponse response, Set<String> patients) {}
@@ -79,6 +88,7 @@ public final class ExportRead implements GatedTransmission.Sender {
       PartitionRouter router,
       Directories directories,
       PageMemory pageMemory,
+      BulkLoad bulkLoad,
       IntFunction<ExportRead.Factory> ownerExports,
       ExportService.PageEncoder encoder,
       ResponseChannel channel) {
@@ -89,13 +99,16 @@ public final class ExportRead implements GatedTransmission.Sender {
     this.router = router;
     this.directories = directories;
     this.pageMemory = pageMemory;
+    this.bulkLoad = bulkLoad;
     this.ownerExports = ownerExports;
     this.encoder = encoder;
     this.channel = channel;
   }
 
   void startPage(ExportCursor cursor, int maxBytes, long waitMillis) {
-    long deadlineMillis = loop.getMonotonicMillis() + waitMillis;
+    priority = cursor.isInSnapshot() ? EventLoop.Priority.BULK_READ : EventLoop.Priority.READ;
+    long deadlineMillis =
+        loop.getMonotonicMillis() + (cursor.isInSnapshot() ? MAX_YIELD_MILLIS : waitMillis);
     start(() -> readPage(cursor, maxBytes, deadlineMillis));
   }
 
@@ -138,9 +151,9 @@ public final class ExportRead implements GatedTransmission.Sender {
     }
     PartitionReplica replica = router.getReadableReplica(cursor.stream());
     ExportLog log = replica.getState().getExportLog();
-    if (!cursor.isInSnapshot()
-        && cursor.offset() == log.getHead()
-        && loop.getMonotonicMillis() < deadlineMillis) {
+    boolean mustWait =
+        cursor.isInSnapshot() ? bulkLoad.hasWaitingCatchUps() : cursor.offset() == log.getHead();
+    if (mustWait && loop.getMonotonicMillis() < deadlineMillis) {
       CompletableFuture<Boolean> delay = new CompletableFuture<>();
       loop.schedule(POLL_MILLIS, () -> delay.complete(false));
       return delay;
@@ -217,7 +230,7 @@ public final class ExportRead implements GatedTransmission.Sender {
                 replica
                     .store
                     .runJob(
-                        EventLoop.Priority.BULK_READ,
+                        priority,
                         store ->
                             encodePage(planned.plan.reader().apply(store).withReplicas(replicas)))
                     .thenCompose(replica::keepUntilGateOpens)
