@@ -43,7 +43,7 @@ The generators lagged by 0.6 to 0.8 s at p99, and the two baselines differ by 20
 
 The variant changes only `ExportRead`: pages of changes get the priority `READ` instead of `BULK_READ`, and a page of a snapshot waits up to 5 s
 while `BulkLoad.hasWaitingCatchUps`. It met the lag requirement here, but hardly lowers the cost to the storm. At scale 0.03, with the whole cluster, the generator and a build
-on 4 cores, its lag reached 11 s. It is not in the code, and has had no fault test.
+on 4 cores, its lag reached 11 s. The variant is now the only design.
 
 The cause of the remaining cost is unknown. Candidates are the encoding of each event on all replicas, its decoding and encoding for each page,
 and 128 requests a second that each acquire a lease.
