@@ -334,6 +334,8 @@ final class PullSession implements GatedTransmission.Sender {
 
   private void enqueueBuild(Team team, PagePlan plan, PageBuilder builder) {
     if (finishMove()) {
+      // A keepalive can end the session while it waits for its reservation.
+      releaseMemory();
       return;
     }
     isQueued = true;
