@@ -155,7 +155,10 @@ public final class CacheWarmer {
 
   private void runTask() {
     isTaskScheduled = false;
-    if (bulkLoad.isUnderBulkLoad() || host.getLogStatus().isReplaying()) {
+    // The builds of a resync have no priority over these.
+    if (bulkLoad.isUnderBulkLoad()
+        || bulkLoad.resyncPages().getRunningWeight() > 0
+        || host.getLogStatus().isReplaying()) {
       return;
     }
     for (int count = 0; count < MAX_TEAMS_PER_TASK; count++) {
