@@ -50,15 +50,17 @@ export class ShownWrites {
   }
 
   /** A queued write is shown only together with everything that it was built on. */
-  private isShown({ result, after, operations, retainedAtMillis }: QueuedMutation): boolean {
-    const { copyVersion } = this;
+  private isShown(mutation: QueuedMutation): boolean {
+    const { result, retainedAtMillis } = mutation;
     if (result) {
-      return result.status === 'applied' && (result.version ?? 0) > (copyVersion ?? 0);
+      return result.status === 'applied' && (result.version ?? 0) > (this.copyVersion ?? 0);
     }
-    if (retainedAtMillis !== undefined) {
-      // A copy has included it before, and can have later values of its fields.
-      return false;
-    }
+    // A copy has included a retained write before, and can have later values of its fields.
+    return retainedAtMillis === undefined && this.hasShownDependencies(mutation);
+  }
+
+  hasShownDependencies({ after, operations }: QueuedMutation): boolean {
+    const { copyVersion } = this;
     if (!after) {
       // The server makes a write without `after` depend on the held writes to its records.
       return !operations.some(({ record }) => this.blockedRecords.has(record));

@@ -2,6 +2,7 @@ import { JsonText } from '../protocol/json-text.js';
 import type { Mutation, MutationResult } from '../protocol/mutation.js';
 import type { Operation } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
+import { ShownWrites } from './shown-writes.js';
 
 const KEY_PREFIX = 'mutation/';
 
@@ -95,9 +96,23 @@ export class UploadQueue {
     return this.mutationsByPatient.has(patient);
   }
 
-  /** Returns whether a mutation that was not refused creates the undelivered `patient` in `team`. */
+  /**
+   * Returns whether a mutation creates the undelivered `patient` in `team`, and neither it nor one
+   * of its dependencies was refused.
+   */
   isCreating(patient: string, team: string): boolean {
-    return this.creationKeys.has(`${patient}/${team}`);
+    if (!this.creationKeys.has(`${patient}/${team}`)) {
+      return false;
+    }
+    const shown = new ShownWrites(undefined, []);
+    for (const mutation of this.mutationsByPatient.get(patient)?.values() ?? []) {
+      const isBlocked = !mutation.result && !shown.hasShownDependencies(mutation);
+      shown.add(mutation);
+      if (!isBlocked && mutation.team === team && createsUndeliveredPatient(mutation)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   listAll(): QueuedMutation[] {
@@ -242,8 +257,8 @@ export class UploadQueue {
   }
 
   private updateIndexes(mutation: QueuedMutation, update: typeof addKey): void {
-    const { key, patient, team = '', createPatient, isCreationObsolete, after = [] } = mutation;
-    if (createPatient && !isCreationObsolete && !isRefused(mutation)) {
+    const { key, patient, team = '', after = [] } = mutation;
+    if (createsUndeliveredPatient(mutation)) {
       update(this.creationKeys, `${patient}/${team}`, key);
     }
     after
@@ -290,4 +305,8 @@ function parseMutation(json: string): QueuedMutation {
     set: new Map(operation.set.map(([name, text]) => [name, JsonText.wrapValidated(text)])),
   }));
   return { ...stored, baseVersion, operations, holdOnConflict: !overwrites };
+}
+
+function createsUndeliveredPatient(mutation: QueuedMutation): boolean {
+  return mutation.createPatient && !mutation.isCreationObsolete && !isRefused(mutation);
 }

@@ -76,22 +76,22 @@ final class Overlay {
     revision = store.getWrites().getRevision(patient);
     MutationResult result = write.result();
     queuedWriteCount += result == null ? 1 : 0;
+    boolean isBlocked = result == null && !hasShownDependencies(write);
     String admissionTeam = write.getAdmissionTeam();
-    if (admissionTeam != null) {
+    if (admissionTeam != null && !isBlocked) {
       admissionTeams.add(admissionTeam);
     }
-    if (result == null ? isQueuedWriteShown(write) : result.version() > version) {
+    // A copy has included a retained write before, and can have later values of its fields.
+    if (result == null
+        ? !isBlocked && write.replay().retainedAtMillis() == 0
+        : result.version() > version) {
       showWrite(write);
     } else if (result == null || write.hasStatus(MutationResult.Status.HELD)) {
       recordsWithHiddenWrites.addAll(write.listRecords());
     }
   }
 
-  private boolean isQueuedWriteShown(LocalWrite write) {
-    // A copy has included such a write before, and can have later values of its fields.
-    if (write.replay().retainedAtMillis() != 0) {
-      return false;
-    }
+  private boolean hasShownDependencies(LocalWrite write) {
     List<Dependency> after = write.mutation().after();
     if (after == null) {
       // The server makes a write of an earlier release depend on the held writes to its records.

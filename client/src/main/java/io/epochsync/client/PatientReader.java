@@ -62,7 +62,7 @@ final class PatientReader {
     Set<String> patients = new TreeSet<>(context.store.listPatients(team));
     for (LocalWrite write : context.store.getWrites().listWrites()) {
       String patient = write.mutation().patient();
-      if (team.equals(write.getAdmissionTeam()) && context.store.getCopies(patient).isEmpty()) {
+      if (team.equals(write.getAdmissionTeam()) && listTeams(patient).contains(team)) {
         patients.add(patient);
       }
     }
