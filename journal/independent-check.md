@@ -13,3 +13,37 @@ all files for the markers of erased purges.
 | A crash left a released admission in no team | Review | The release's log entry starts the assignment. | Assigning first would admit the patient of a refused release. |
 
 After the fixes, 84 faults on `6b96b04` and 40 on `0bffc95` gave no violation.
+
+## Shards, native caches, moves and the export
+
+| Promise that no history covered | Check |
+| --- | --- |
+| The export has every acknowledged write, hold and access change, and nothing purged | `complete_export`, `no_leaks`, `exact_changes`, `exact_states` |
+| After a sync, each client library shows exactly the current, visible data | `current_clients`, `exact_states` |
+| A write replaces only what its author saw | `only_seen_values` |
+
+Histories still leave out restores, suspensions, legal holds, team reviewers, and libraries that follow or restart.
+
+Five processes with two shards each ran in network namespaces on three cores, with TLS and assertions, under random kills,
+pauses and partitions. A kill keeps unsynced writes, so these runs say nothing about power losses. They preceded the last two fixes below.
+
+| Load | Faults | Result |
+| --- | --- | --- |
+| Four histories, 384 MiB heaps; three had the new checks | 69 | Only the export's bug below |
+| A storm of 600 tablets, 768 MiB heaps | 15 | No violation in 34.8 million changes |
+| That storm on data and cursors of 0.2.0, after six kills of all nodes around their upgrade | 7 | No violation in 39.7 million changes |
+
+A history reaches no path of a storm. One storm counted 1,491 delayed bulk tasks, 469 moved readers, 65 postponed checkpoints and 2,398
+postponements of entries. That run, the first on migrated data, had 2.9 million false violations: the generator of 0.2.0 draws another
+backlog from the same seed. The repeat used that release's `Plan`.
+
+Three of about 5,000 simulation seeds failed on `7f3591d1`.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| The export listed a purged patient's last teams as current | `complete_export` | They are former teams. |
+| Bulk writes stayed paused for good. Short feed tails retained whole slabs above the checkpoint budget, and were too short to be sealed. | Seeds 11919 and 13624 | A release seals the tail if it has nothing to flush. |
+| A queued admission that depended on a rejected write showed a purged patient, without records | Seed 13067 | Both clients hide the patient with that write. |
+
+Seeds 1500 to 2399 then passed. A reading of the shared log writer, the shards' erasure, single-team moves, native payloads and
+the compactor found no race.
