@@ -19,7 +19,7 @@ All are single runs at full size with zero violations, 6 GiB heaps, and servers 
 | 2 | The sweep postponed, as in all later rows. Egress windows of 1 to 16 MiB on different nodes. | 901 | 15.6; 33.6; 72.0 | 17.8; 19.9 | 637; 2,091 |
 | 3 | The changes below, with 1 MiB | 902 | 15.1; 26.2; 72.0 | 11.3; 13.8 | 558; 1,427 |
 | 4 | 2 MiB, and no warming during resyncs | 902 | 14.4; 25.8; 69.0 | 14.0; 14.7 | 824; 1,487 |
-| 5 | As 4 with 1 MiB. One server sent a tenth of the others' bytes, and lost 0.4 cores to the hypervisor. | 902 | 15.5; 44.3; 138.2 | 26.5; 18.5 | 3,379; 4,600 |
+| 5 | As 4 with 1 MiB. One server sent a tenth of the others' bytes, for an unknown reason. | 902 | 15.5; 44.3; 138.2 | 26.5; 18.5 | 3,379; 4,600 |
 
 Row 3 has these changes, which were measured only together and with another seed:
 
