@@ -15,14 +15,16 @@ const USER_PATTERN = /^[A-Za-z0-9_-][A-Za-z0-9._:@|+'#=-]{0,127}$/;
 
 /** Throws a `TypeError` unless `value` is a valid ID of a user. */
 export function checkUser(value: unknown): void {
-  if (typeof value !== 'string' || !USER_PATTERN.test(value)) {
-    throw new TypeError(`user must be a string that matches ${USER_PATTERN.source}`);
-  }
+  checkPattern('user', value, USER_PATTERN);
 }
 
 /** Throws a `TypeError` that names `parameter` unless `value` is a valid ID or key. */
 export function checkIdentifier(parameter: string, value: unknown): void {
-  if (typeof value !== 'string' || !IDENTIFIER_PATTERN.test(value)) {
-    throw new TypeError(`${parameter} must be a string that matches ${IDENTIFIER_PATTERN.source}`);
+  checkPattern(parameter, value, IDENTIFIER_PATTERN);
+}
+
+function checkPattern(parameter: string, value: unknown, pattern: RegExp): void {
+  if (typeof value !== 'string' || !pattern.test(value)) {
+    throw new TypeError(`${parameter} must be a string that matches ${pattern.source}`);
   }
 }

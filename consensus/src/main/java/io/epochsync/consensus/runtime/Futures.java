@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Composition of futures that complete on the event loop. */
 public final class Futures {
@@ -36,6 +37,14 @@ public final class Futures {
   public static <T> void forwardResult(
       EventLoop loop, CompletableFuture<T> source, CompletableFuture<T> target) {
     onComplete(loop, source, target::complete, target::completeExceptionally);
+  }
+
+  /** Returns a future that {@code loop} completes with {@code value} after {@code delayMillis}. */
+  public static <T> CompletableFuture<T> completeAfter(
+      EventLoop loop, long delayMillis, @Nullable T value) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    loop.schedule(delayMillis, () -> future.complete(value));
+    return future;
   }
 
   /** Starts {@code call} for each of {@code inputs}, and returns the results in order. */

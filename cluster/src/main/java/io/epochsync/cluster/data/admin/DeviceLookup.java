@@ -2,7 +2,6 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
@@ -21,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the stores of a user or a device in the registries of teams. Owned by the event loop. */
@@ -46,7 +44,6 @@ public final class DeviceLookup {
       DeviceConfirmations.FLUSH_DELAY_MILLIS + 250;
 
   private final EventLoop loop;
-  private final ClusterView view;
   private final PartitionRouter router;
   private final Directories directories;
 
@@ -59,9 +56,8 @@ public final class DeviceLookup {
   /** {@code team} is null after the partition's last team. */
   record ScanResult(@Nullable String team, List<DeviceSync> stores, boolean isRevoked) {}
 
-  DeviceLookup(EventLoop loop, ClusterView view, PartitionRouter router, Directories directories) {
+  DeviceLookup(EventLoop loop, PartitionRouter router, Directories directories) {
     this.loop = loop;
-    this.view = view;
     this.router = router;
     this.directories = directories;
   }
@@ -76,7 +72,7 @@ public final class DeviceLookup {
   CompletableFuture<ReportService.DeviceReport> readDevice(String device) {
     List<DeviceSync> stores = new ArrayList<>();
     return Futures.callAll(
-            IntStream.range(0, view.getPartitionCount()).boxed().toList(),
+            router.listPartitions(),
             partition -> scanPartition(partition, new Scan(device, ""), stores))
         .thenApply(
             revocations ->
@@ -95,9 +91,8 @@ public final class DeviceLookup {
               if (hasPulled) {
                 return completedFuture(true);
               }
-              CompletableFuture<Void> delay = new CompletableFuture<>();
-              loop.schedule(SECOND_QUERY_DELAY_MILLIS, () -> delay.complete(null));
-              return delay.thenCompose(_ -> hasRecordedPull(user, device));
+              return Futures.completeAfter(loop, SECOND_QUERY_DELAY_MILLIS, null)
+                  .thenCompose(_ -> hasRecordedPull(user, device));
             });
   }
 

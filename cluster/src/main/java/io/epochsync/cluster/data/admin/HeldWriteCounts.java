@@ -2,7 +2,6 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.HeldWriteService.QueueSummary;
 import io.epochsync.cluster.api.HeldWriteService.TeamQueue;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the held writes of each team, without reading a patient. Owned by the event loop. */
@@ -26,7 +24,6 @@ public final class HeldWriteCounts {
       PartitionCall.createQuery(
           RpcTypes.COUNT_HELD_WRITES, Query.class, Answer.class, HeldWriteCounts::countInPartition);
 
-  private final ClusterView view;
   private final PartitionRouter router;
   private final Map<String, TeamQueue> queuesByTeam = new TreeMap<>();
 
@@ -41,8 +38,7 @@ public final class HeldWriteCounts {
 
   record Answer(QueueSummary summary, @Nullable String nextPatient) {}
 
-  HeldWriteCounts(ClusterView view, PartitionRouter router) {
-    this.view = view;
+  HeldWriteCounts(PartitionRouter router) {
     this.router = router;
   }
 
@@ -52,7 +48,7 @@ public final class HeldWriteCounts {
         reviewerTeams == null
             ? List.of(new Query(null, null, ""))
             : reviewerTeams.stream().map(team -> new Query(team, reviewerTeams, "")).toList();
-    List<Integer> partitions = IntStream.range(0, view.getPartitionCount()).boxed().toList();
+    List<Integer> partitions = router.listPartitions();
     return Futures.callAll(
             queries,
             query -> Futures.callAll(partitions, partition -> addPartition(partition, query)))

@@ -106,7 +106,7 @@ public final class HeldWrites implements HeldWriteService {
         loop,
         () ->
             requireOpenCluster(reviewerTeams != null)
-                .thenCompose(_ -> new HeldWriteCounts(view, router).countWrites(reviewerTeams)));
+                .thenCompose(_ -> new HeldWriteCounts(router).countWrites(reviewerTeams)));
   }
 
   @Override

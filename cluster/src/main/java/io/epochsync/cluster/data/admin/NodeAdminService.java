@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the calls of administrators onto the event loop, and turns them into access operations. */
@@ -68,7 +67,7 @@ public final class NodeAdminService implements AdminService {
     this.importedPatients = importedPatients;
     this.patientReads = patientReads;
     purges = new Purges(view, hashes, router, directories, devices);
-    deviceLookup = new DeviceLookup(loop, view, router, directories);
+    deviceLookup = new DeviceLookup(loop, router, directories);
     keys = new CallKeys(loop, hashes, adminRouter, directories);
   }
 
@@ -277,7 +276,7 @@ public final class NodeAdminService implements AdminService {
 
   private CompletableFuture<Boolean> truncatePartitions(AdminCall call, long beforeMillis) {
     return Futures.callAll(
-            IntStream.range(0, view.getPartitionCount()).boxed().toList(),
+            router.listPartitions(),
             partition ->
                 adminRouter.callLeader(
                     call,

@@ -66,7 +66,7 @@ public final class NodeReportService implements ReportService {
     this.router = router;
     this.directories = directories;
     this.devices = devices;
-    deviceLookup = new DeviceLookup(loop, view, router, directories);
+    deviceLookup = new DeviceLookup(loop, router, directories);
     explainCall =
         PartitionCall.createQuery(
             RpcTypes.EXPLAIN_CURSOR,

@@ -2,6 +2,7 @@ package io.epochsync.cluster.data.erasure;
 
 import io.epochsync.cluster.data.BulkLoad;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -56,9 +57,7 @@ final class SweepThrottle {
               long pauseMillis =
                   (loop.getMonotonicMillis() - startMillis)
                       * (bulkLoad.isUnderBulkLoad() ? OVERLOAD_PAUSE_FACTOR : pauseFactor);
-              CompletableFuture<Void> pause = new CompletableFuture<>();
-              loop.schedule(Math.min(pauseMillis, MAX_PAUSE_MILLIS), () -> pause.complete(null));
-              return pause;
+              return Futures.completeAfter(loop, Math.min(pauseMillis, MAX_PAUSE_MILLIS), null);
             });
   }
 }

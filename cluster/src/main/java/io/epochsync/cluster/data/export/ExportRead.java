@@ -14,6 +14,7 @@ import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.core.cursor.PageScope;
 import io.epochsync.core.export.ExportLog;
@@ -154,9 +155,7 @@ public final class ExportRead implements GatedTransmission.Sender {
     boolean mustWait =
         cursor.isInSnapshot() ? bulkLoad.hasWaitingCatchUps() : cursor.offset() == log.getHead();
     if (mustWait && loop.getMonotonicMillis() < deadlineMillis) {
-      CompletableFuture<Boolean> delay = new CompletableFuture<>();
-      loop.schedule(POLL_MILLIS, () -> delay.complete(false));
-      return delay;
+      return Futures.completeAfter(loop, POLL_MILLIS, false);
     }
     long heartbeatMillis = loop.getWallMillis();
     return sendPage(

@@ -159,9 +159,7 @@ public final class LeaseGrantor {
     if (delayMillis <= 0) {
       return completedFuture(PartitionCall.EMPTY);
     }
-    CompletableFuture<PartitionCall.Empty> future = new CompletableFuture<>();
-    loop.schedule(delayMillis, () -> future.complete(PartitionCall.EMPTY));
-    return future;
+    return Futures.completeAfter(loop, delayMillis, PartitionCall.EMPTY);
   }
 
   private long getAppliedIndex() {

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Sends the steps of administrators' calls to partition leaders. Each attempt first checks that the
@@ -58,8 +57,7 @@ public final class AdminRouter {
 
   public CompletableFuture<Void> executeInAllPartitions(AdminCall call, Command command) {
     return Futures.callAll(
-            IntStream.range(0, router.getPartitionCount()).boxed().toList(),
-            partition -> executeCommand(call, partition, command))
+            router.listPartitions(), partition -> executeCommand(call, partition, command))
         .thenAccept(_ -> {});
   }
 

@@ -65,8 +65,8 @@ public final class PartitionRouter {
     Arrays.fill(leaderHints, RaftGroup.NO_LEADER);
   }
 
-  int getPartitionCount() {
-    return leaderHints.length;
+  public List<Integer> listPartitions() {
+    return IntStream.range(0, leaderHints.length).boxed().toList();
   }
 
   /** Serves {@code call} for other nodes. */
@@ -122,9 +122,7 @@ public final class PartitionRouter {
 
   /** Sends {@code request} to the leader of every partition. */
   public <Q, R> CompletableFuture<List<R>> callAllLeaders(PartitionCall<Q, R> call, Q request) {
-    return Futures.callAll(
-        IntStream.range(0, leaderHints.length).boxed().toList(),
-        partition -> callLeader(partition, call, request));
+    return Futures.callAll(listPartitions(), partition -> callLeader(partition, call, request));
   }
 
   /** Returns the nodes that hold {@code partition}, starting with its most likely leader. */
