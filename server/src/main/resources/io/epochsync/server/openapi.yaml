@@ -1176,6 +1176,7 @@ components:
         follow: {type: boolean}
         store: {$ref: "#/components/schemas/Id"}
         isErasurePending: {type: boolean}
+        isSinglePage: {type: boolean}
         user: {$ref: "#/components/schemas/IdentityId"}
         device: {$ref: "#/components/schemas/IdentityId"}
       examples:
