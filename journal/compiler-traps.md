@@ -44,11 +44,23 @@ names get `retry`, so a push keeps at most 26 MB of them. Refusing the request w
 
 Three nodes with heaps of 384 MiB applied a push of 8.0 MB with 2 million names in ten requests, two mutations each.
 
+## Writes, against release 0.2.0
+
+These runs of `f006b1a1` have only the write loads of [docs/peers.md](../docs/peers.md), and the generator has 2 cores. None found a violation.
+
+| Writes per server CPU-second | `f006b1a1` | 0.2.0 |
+| --- | --- | --- |
+| Queued; simultaneous runs on a machine without other jobs | 33,900, 35,600 | 22,700, 29,000 |
+| Queued, over 24 rounds instead of 4; alternated on a busy machine | 24,100 with a profiler, 26,900, 27,900 | 25,500, 23,800, 23,300 |
+| Single; the simultaneous runs | 7,540, 7,560 | 7,480, 7,700 |
+| Single; the alternated runs | 6,630 with a profiler, 7,880, 7,560 | 8,210, 6,150, 6,820 |
+
+The figure for 4 rounds depends on which checkpoints fall into them: one more pair on the busy machine gave 21,000 against 25,900.
 ## Left
 
 The rate of queued writes depends on which checkpoints fall into the four measured rounds. They took from 2.4 to 12.5 CPU-seconds in runs of nearly
-equal builds, and all other threads 12 to 17. Runs of 24 rounds average that out, and [docs/peers.md](../docs/peers.md) has both.
-Its two simultaneous runs still had the rejected read of a segment. Single rounds of the long runs took from 2.7 to 25.5 s, against 4.8 to 8.3 s for 0.2.0;
+equal builds, and all other threads 12 to 17. Runs of 24 rounds average that out.
+The two simultaneous runs still had the rejected read of a segment. Single rounds of the long runs took from 2.7 to 25.5 s, against 4.8 to 8.3 s for 0.2.0;
 the most expensive ones were not profiled.
 
 In a profile of five rounds, before these changes, the state threads had 44% of the samples and checkpoints 24%. Every replica encodes and compresses the

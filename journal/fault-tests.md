@@ -256,3 +256,18 @@ other nodes with 1 GiB heaps, with these faults in place of its own. Every parti
 | --- | --- | --- | --- | --- | --- |
 | Before cursors named their device | 18; 8 | 12 | 6 | 0 violations, 45,239 applied writes | 0 violations in 9.8 million changes |
 | `20a7eff` | 12; 5 | 16 | 6 | 0 violations, 50,098 applied writes | 0 violations in 9.6 million changes |
+
+## With shards and the export
+
+Two groups of five machines, with 5 and 3 replicas, each ran a history and a storm of 3,000 tablets. A fault hit one group.
+
+| Build | Faults; power losses | Histories | Storms, of about 226 million changes each |
+| --- | --- | --- | --- |
+| Shortly before `c0d119ea`, with an egress window of 2 MiB | 79; 23 | 0 and 0 violations | 0 violations, and **4 timeouts** |
+| `49d7a4ce` | 41; 13 | 0 and 0 | 0 and 0 |
+
+In the first run, the storms counted 3,164 moved readers, 21,528 delayed bulk writes and 2,181 postponed checkpoints.
+
+The timeouts were four pulls of the verify phase, during which all five nodes lost power. For 400 s, the retries got a connection reset from every
+node that they tried, while the servers were idle. A power loss closes no connection, so the guess is that each retry took another dead one from the
+generator's pool. That is neither verified nor fixed. The second run's faults ended before its verify phase, so it does not test this.

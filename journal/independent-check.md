@@ -37,13 +37,14 @@ A history reaches no path of a storm. One storm counted 1,491 delayed bulk tasks
 postponements of entries. That run, the first on migrated data, had 2.9 million false violations: the generator of 0.2.0 draws another
 backlog from the same seed. The repeat used that release's `Plan`.
 
-Three of about 5,000 simulation seeds failed on `7f3591d1`.
+Three of about 5,000 simulation seeds failed on `7f3591d1`, and one of 2,000 on `61b32fee`.
 
 | Bug | Found by | Fix |
 | --- | --- | --- |
 | The export listed a purged patient's last teams as current | `complete_export` | They are former teams. |
 | Bulk writes stayed paused for good. Short feed tails retained whole slabs above the checkpoint budget, and were too short to be sealed. | Seeds 11919 and 13624 | A release seals the tail if it has nothing to flush. |
 | A queued admission that depended on a rejected write showed a purged patient, without records | Seed 13067 | Both clients hide the patient with that write. |
+| A pull that ended while it waited for page memory kept its reservation | Seed 1814 | The session releases it. |
 
 Seeds 1500 to 2399 then passed. A reading of the shared log writer, the shards' erasure, single-team moves, native payloads and
 the compactor found no race.

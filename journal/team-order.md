@@ -34,5 +34,6 @@ handshakes and live writes, so 1 MiB stays.
 
 ## Left
 
-A slow server keeps its leaders, so its pushes set the p99 in row 5. Resyncs still set the maximum. Their states are built mostly after the other catch-ups, at about 15 cores. In a restarted process, the compiler
+The slow server of row 5 was saturated before the storm too. It started slowly, and its young collections took 58 ms against 19 ms on another, so the machine is the
+probable cause. The run was not repeated. A slow server keeps its leaders, so its pushes set the p99 in row 5. Resyncs still set the maximum. Their states are built mostly after the other catch-ups, at about 15 cores. In a restarted process, the compiler
 takes 3 to 5 cores during the first 15 s.
