@@ -269,5 +269,16 @@ Two groups of five machines, with 5 and 3 replicas, each ran a history and a sto
 In the first run, the storms counted 3,164 moved readers, 21,528 delayed bulk writes and 2,181 postponed checkpoints.
 
 The timeouts were four pulls of the verify phase, during which all five nodes lost power. For 400 s, the retries got a connection reset from every
-node that they tried, while the servers were idle. A power loss closes no connection, so the guess is that each retry took another dead one from the
-generator's pool. That is neither verified nor fixed. The second run's faults ended before its verify phase, so it does not test this.
+node that they tried, while the servers were idle. A power loss closes no connection, so each retry took another half-open one from the generator's pool.
+That pool has up to 345 for each of five nodes, and the backoff allows about 55 attempts in 400 s. `ConnectionPoolTest` reproduces it. A request
+without a response now closes its node's idle connections. The second run's faults ended before its verify phase, so it does not test this.
+
+The other clients were tried against a mock that resets each old connection at its next request:
+
+| Client | Concurrent requests before | Failed attempts | Bound |
+| --- | --- | --- | --- |
+| Java client (OkHttp) | 64 | 0 | It keeps 5 idle connections, and repeats a request that fails on one. |
+| TypeScript client (`fetch` of Node.js 20) | 6, its maximum | 1 | Its 6 requests |
+| The CLI's HTTP client (JDK), with one caller afterwards | 64 | 24, in 30 s | The JDK closes a connection that is idle for 30 s, which is half of a call's default timeout. |
+
+The peer transport has no pool: a link has one or two connections, and a reset or 3 s without an acknowledgement closes each.

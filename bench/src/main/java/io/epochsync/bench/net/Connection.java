@@ -61,6 +61,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     return channel.isActive();
   }
 
+  /** Closes at the first handler, which skips the TLS shutdown and its wait for the peer. */
+  void close() {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
+    }
+  }
+
   /** Sends {@code request} and blocks until the exchange has ended, in success or failure. */
   Response exchange(Request request, NodeWatch watch) {
     Exchange started = new Exchange(request, watch);
@@ -175,11 +183,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void fail(String detail) {
     Exchange failed = exchange;
     exchange = null;
-    // Closing at the first handler skips the TLS shutdown, which waits for the peer.
-    ChannelHandlerContext first = channel.pipeline().firstContext();
-    if (first != null) {
-      first.close();
-    }
+    close();
     if (failed != null) {
       failed.result.complete(Response.createFailure(detail, clock.getMicros()));
     }

@@ -1,6 +1,7 @@
 package io.epochsync.bench.net;
 
 import io.epochsync.client.routing.PeerWatcher;
+import io.epochsync.client.wire.Problem;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.net.URI;
@@ -165,8 +166,24 @@ public final class ConnectionPool implements AutoCloseable {
       Node node, Connection connection, Request request, NodeWatch watch) {
     clock.sleepMicros(link.getRoundTripMicros() / 2);
     Response response = connection.exchange(request, watch);
-    node.idleConnections.add(connection);
+    if (response.problem() != null && response.problem().status() == Problem.NO_RESPONSE) {
+      closeIdleConnections(node);
+    } else {
+      node.idleConnections.add(connection);
+    }
     clock.sleepMicros(link.getRoundTripMicros() / 2);
     return response;
+  }
+
+  /**
+   * A power loss leaves all connections to a node half-open. Each would otherwise fail one more
+   * attempt, after a backoff.
+   */
+  private static void closeIdleConnections(Node node) {
+    for (Connection connection = node.idleConnections.poll();
+        connection != null;
+        connection = node.idleConnections.poll()) {
+      connection.close();
+    }
   }
 }

@@ -19,10 +19,14 @@ import org.junit.jupiter.api.Test;
 class ConnectionPoolTest {
   private final RunClock clock = new RunClock();
   private final Set<InetSocketAddress> clientAddresses = ConcurrentHashMap.newKeySet();
+  private final Set<InetSocketAddress> lostAddresses = ConcurrentHashMap.newKeySet();
   private HttpServer server;
   private Connector connector;
 
-  /** Starts a server that answers {@code /N} with N bytes. */
+  /**
+   * Starts a server that answers {@code /N} with N bytes. It closes a connection from one of {@link
+   * #lostAddresses} at its next request, as a machine does after a power loss.
+   */
   @BeforeEach
   void startServer() throws IOException {
     server =
@@ -32,6 +36,9 @@ class ConnectionPoolTest {
             "/",
             exchange -> {
               try (exchange) {
+                if (lostAddresses.contains(exchange.getRemoteAddress())) {
+                  return;
+                }
                 clientAddresses.add(exchange.getRemoteAddress());
                 exchange.sendResponseHeaders(200, 0);
                 exchange
@@ -41,6 +48,14 @@ class ConnectionPoolTest {
                             Integer.parseInt(exchange.getRequestURI().getPath().substring(1))));
               }
             });
+    server.createContext(
+        "/health/live",
+        exchange -> {
+          try (exchange) {
+            clientAddresses.add(exchange.getRemoteAddress());
+            exchange.sendResponseHeaders(200, -1);
+          }
+        });
     server.start();
     connector = new Connector("test", 1, null, clock);
   }
@@ -58,6 +73,16 @@ class ConnectionPoolTest {
         IntStream.range(1, 20).boxed().toList(),
         size -> assertThat(downloadBytes(pool, size).body()).isEqualTo(createBody(size)));
     assertThat(clientAddresses).hasSizeBetween(1, 2);
+  }
+
+  @Test
+  void retryAfterPowerLossUsesNewConnection() {
+    ConnectionPool pool = new ConnectionPool(connector, Link.createUnconstrained(), 20);
+    pool.openConnections(getBaseUrl(), 20);
+    assertThat(clientAddresses).hasSize(20);
+    lostAddresses.addAll(clientAddresses);
+    assertThat(downloadBytes(pool, 10).problem().status()).isEqualTo(Problem.NO_RESPONSE);
+    assertThat(downloadBytes(pool, 10).body()).isEqualTo(createBody(10));
   }
 
   @Test
@@ -82,9 +107,11 @@ class ConnectionPoolTest {
   }
 
   private Response downloadBytes(ConnectionPool pool, int byteCount) {
-    return pool.exchange(
-        "http://127.0.0.1:" + server.getAddress().getPort(),
-        Request.createGet("/" + byteCount, ""));
+    return pool.exchange(getBaseUrl(), Request.createGet("/" + byteCount, ""));
+  }
+
+  private String getBaseUrl() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
   private static byte[] createBody(int byteCount) {
