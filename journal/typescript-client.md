@@ -147,6 +147,17 @@ cache entry again, while a file of the origin private file system stayed empty. 
 worker, because only a synchronous access handle truncates in place and syncs. Chromium cannot open the file on a disk that is full
 at the start, but it could not open IndexedDB there either.
 
+Two platforms have no call that syncs a truncation.
+
+| Platform | Option | Result |
+| --- | --- | --- |
+| Expo | Truncate with expo-file-system | A copy of the block device of a full ext4 file system had the old length. |
+| | Overwrite a page of a second database | SQLite syncs it, but a copy-on-write file system needs space for it. Not built. |
+| | Roll back an open transaction in `journal_mode = TRUNCATE` | Closing the connection at the application's exit would set the marker too. Not built. |
+| | The same in `PERSIST`, with a `journal_size_limit` of 0 only for that rollback | Chosen. The copy of the block device had the marker set, and one taken just before had it clear. |
+| WebKitGTK | Set a flag in `localStorage` | It is neither synced nor writable on a full disk. |
+| | Commit a session ID at the start, and record a clean end in `localStorage` | Chosen: losing that item hides the data. A page cannot tell a crash from a power loss, so a crash hides it too. |
+
 ## Forms and dependencies
 
 A view's `version` holds, for each record, the last own write of each field and of its deletion, and the writes on which

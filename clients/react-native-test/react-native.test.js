@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
-import { writeFileSync } from 'node:fs';
+import { readFileSync, writeFileSync } from 'node:fs';
 import { basename, dirname, join } from 'node:path';
 import { after, before, describe, it } from 'node:test';
 import { fileURLToPath, pathToFileURL } from 'node:url';
@@ -13,7 +13,11 @@ import { TestCluster } from '../typescript/test/support/cluster.js';
 import { createTemporaryDirectory } from '../typescript/test/support/files.js';
 import { createApplication } from '../typescript/test/support/platform-application.js';
 import { definePlatformTests } from '../typescript/test/support/platform-suite.js';
-import { defineSqliteTests } from '../typescript/test/support/sqlite-suite.js';
+import {
+  createPath,
+  defineSqliteTests,
+  listFiles,
+} from '../typescript/test/support/sqlite-suite.js';
 import { loadExpoModules } from './expo-modules.js';
 import { NATIVE_MODULES } from './expo-native.js';
 import { startHermes } from './hermes-process.js';
@@ -102,6 +106,57 @@ describe('expo-sqlite', () => {
   it('names the invalid argument', async () => {
     await assert.rejects(openExpoSqliteStore('../tablet.db', modules), /name must be a file name/);
     await assert.rejects(openExpoSqliteStore('tablet.db'), /modules must be/);
+  });
+
+  it('keeps a marker set after a power loss that reverts all writes of expo-file-system', async (context) => {
+    const path = createPath();
+    let store = await openStore(path);
+    await store.removalMarker.write(false);
+    for (const method of ['writeSync', 'delete']) {
+      context.mock.method(NATIVE_MODULES.FileSystem.FileSystemFile.prototype, method, () => {});
+    }
+    const readFiles = () => listFiles(path).map((file) => [basename(file), readFileSync(file)]);
+    const expectedFiles = new Map(readFiles()).set('store.db-removals-journal', Buffer.of());
+
+    await store.removalMarker.write(true);
+
+    // A truncation is the only change that needs no free space on every file system.
+    assert.deepEqual(new Map(readFiles()), expectedFiles);
+    await store.close();
+    store = await openStore(path);
+    assert.equal(await store.removalMarker.read(), true);
+    await store.close();
+  });
+
+  it('does not open while a clear marker could not be set, and keeps a set one set', async (context) => {
+    const path = createPath();
+    let store = await openStore(path);
+    await store.removalMarker.write(true);
+    await store.close();
+    const { prototype } = NATIVE_MODULES.ExpoSQLite.NativeDatabase;
+    const { execSync } = prototype;
+    const failJournalWrites = () =>
+      context.mock.method(prototype, 'execSync', function (sql) {
+        const [before, after] = sql.split(/(?<=user_version = 2)/);
+        execSync.call(this, before);
+        assert.equal(after, undefined, 'Error code 13: database or disk is full');
+      }).mock;
+
+    let fault = failJournalWrites();
+    await assert.rejects(openStore(path), /disk is full/);
+    fault.restore();
+    store = await openStore(path);
+    fault = failJournalWrites();
+    await assert.rejects(store.removalMarker.write(false), /disk is full/);
+    fault.restore();
+    await store.close();
+
+    store = await openStore(path);
+    assert.deepEqual(
+      [await store.removalMarker.read(), await store.identityMarker.read()],
+      [true, false],
+    );
+    await store.close();
   });
 
   defineSqliteTests(openStore);

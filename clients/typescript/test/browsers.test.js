@@ -107,6 +107,16 @@ for (const [name, server] of serversByBrowser) {
       assert.deepEqual(values, [undefined, false, true, false]);
     });
 
+    it('keeps a marker set after a power loss that reverts localStorage', async () => {
+      assert.equal(await server.call('setMarkerBeforePowerLoss'), true);
+    });
+
+    it('keeps each value of a marker when its page is unloaded', async () => {
+      for (const isSet of [false, true, false]) {
+        assert.equal(await server.call('writeMarkerBeforeUnload', isSet), isSet);
+      }
+    });
+
     for (const release of RELEASES) {
       it(`opens a store of release ${release}`, async () => {
         const dump = JSON.parse(readFileSync(getReleasedFile(release, 'indexeddb.json'), 'utf8'));

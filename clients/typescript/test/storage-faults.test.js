@@ -219,6 +219,17 @@ describe('IndexedDB in Chromium', () => {
     assert.deepEqual(calls, ['truncate', 'flush']);
   });
 
+  it('asks the browser not to evict the store', async () => {
+    const requestCount = await page.evaluate(async () => {
+      let count = 0;
+      navigator.storage.persist = () => Promise.reject(new Error(`request ${++count} failed`));
+      await (await globalThis.bundle.openIndexedDbStore('persistent')).close();
+      delete navigator.storage.persist;
+      return count;
+    });
+    assert.equal(requestCount, 1);
+  });
+
   it('reopens a closed connection', async () => {
     const records = await page.evaluate(() =>
       globalThis.writeAcrossFault('closed', (store) => store.database.close()),

@@ -1,4 +1,3 @@
-import { runAsPromise } from '../promises.js';
 import { awaitResource } from './browser-resources.js';
 import type { Marker } from './store.js';
 
@@ -74,29 +73,9 @@ onmessage = ({ data, ports: [port] }) => {
 /** The markers of one open store. */
 export interface BrowserMarkers {
   createMarker(name: string): Marker;
+  /** Adds the rows that the markers need to a transaction on the table `segments`. */
+  writeRows?(segments: IDBObjectStore): void;
   close(): Promise<void>;
-}
-
-/** WebKitGTK has no origin private file system. */
-export function openMarkers(): BrowserMarkers {
-  const storage = navigator.storage as Partial<StorageManager> | undefined;
-  return storage?.getDirectory
-    ? new MarkerWorker()
-    : { createMarker: createStorageMarker, close: () => Promise.resolve() };
-}
-
-/** Returns a marker that is set while `localStorage` has `name`. Another item reserves its quota. */
-function createStorageMarker(name: string): Marker {
-  const reserveName = `reserve:${name}`;
-  const hasItem = (key: string): boolean => localStorage.getItem(key) !== null;
-  return {
-    read: () => runAsPromise(() => hasItem(name) || (hasItem(reserveName) ? false : undefined)),
-    write: (isSet) =>
-      runAsPromise(() => {
-        localStorage.removeItem(isSet ? reserveName : name);
-        localStorage.setItem(isSet ? name : reserveName, '');
-      }),
-  };
 }
 
 /**
@@ -104,7 +83,7 @@ function createStorageMarker(name: string): Marker {
  * worker can truncate a file in place and sync it. The files stay open, because opening one fails
  * on a full disk.
  */
-class MarkerWorker implements BrowserMarkers {
+export class MarkerWorker implements BrowserMarkers {
   private readonly url = URL.createObjectURL(
     new Blob([WORKER_SOURCE], { type: 'text/javascript' }),
   );

@@ -1,4 +1,5 @@
 import { runAsPromise } from '../promises.js';
+import { JournalMarker } from './journal-marker.js';
 import type { SiblingFiles, SqliteDriver, SqliteErrorCode, SqlValue } from './sqlite-driver.js';
 import { createSqliteStore } from './sqlite-store.js';
 import type { Store } from './store.js';
@@ -35,7 +36,7 @@ interface ExpoDatabase {
 interface ExpoFile {
   readonly exists: boolean;
   readonly size: number;
-  writeSync(content: string | Uint8Array): void;
+  writeSync(content: Uint8Array): void;
   delete(): void;
 }
 
@@ -51,11 +52,7 @@ export function openExpoSqliteStore(name: string, modules: ExpoModules): Promise
         'modules must be {SQLite, FileSystem}: expo-sqlite and expo-file-system of Expo SDK 58 or later',
       );
     }
-    const { SQLite, FileSystem } = modules;
-    const directory = FileSystem.Paths.document.uri;
-    // A shared connection would let a second client use the store.
-    const database = SQLite.openDatabaseSync(name, { useNewConnection: true }, directory);
-    return createSqliteStore(name, createDriver(database), createSiblingFiles(name, FileSystem));
+    return createSqliteStore(name, openDriver(name, modules), createSiblingFiles(name, modules));
   });
 }
 
@@ -65,7 +62,10 @@ function hasRequiredModules({ SQLite, FileSystem }: Partial<ExpoModules> = {}): 
   );
 }
 
-function createDriver(database: ExpoDatabase): SqliteDriver {
+function openDriver(name: string, { SQLite, FileSystem }: ExpoModules): SqliteDriver {
+  const directory = FileSystem.Paths.document.uri;
+  // A shared connection would let a second client use the store.
+  const database = SQLite.openDatabaseSync(name, { useNewConnection: true }, directory);
   return {
     executeScript: (sql) => database.execSync(sql),
     prepareStatement: (sql) => {
@@ -82,10 +82,8 @@ function createDriver(database: ExpoDatabase): SqliteDriver {
   };
 }
 
-function createSiblingFiles(
-  name: string,
-  { File, Paths }: ExpoModules['FileSystem'],
-): SiblingFiles {
+function createSiblingFiles(name: string, modules: ExpoModules): SiblingFiles {
+  const { File, Paths } = modules.FileSystem;
   const getFile = (suffix: string): ExpoFile => new File(Paths.document.uri, `${name}-${suffix}`);
   const findFile = (suffix: string): ExpoFile | undefined => {
     const file = getFile(suffix);
@@ -94,7 +92,12 @@ function createSiblingFiles(
   return {
     getFreeBytes: () => Paths.availableDiskSpace,
     getLength: (suffix) => findFile(suffix)?.size,
-    setLength: (suffix, length) => getFile(suffix).writeSync('0'.repeat(length)),
+    // expo-file-system cannot sync a file.
+    openMarker: (suffix) =>
+      new JournalMarker(
+        () => openDriver(`${name}-${suffix}`, modules),
+        (ending) => findFile(suffix + ending)?.size,
+      ),
     writeFile: (suffix, content) => getFile(suffix).writeSync(content),
     deleteFile: (suffix) => findFile(suffix)?.delete(),
   };

@@ -1,8 +1,9 @@
 import { StoreError } from '../errors.js';
-import { openMarkers } from './browser-marker.js';
+import { MarkerWorker } from './browser-marker.js';
 import type { BrowserMarkers } from './browser-marker.js';
 import { awaitResource, hasWebLocks, tryAcquireLock } from './browser-resources.js';
 import type { ReleaseLock } from './browser-resources.js';
+import { SESSION_KEY, SessionMarkers } from './session-marker.js';
 import { TABLES } from './store.js';
 import type { Marker, Store, WriteBatch } from './store.js';
 
@@ -22,15 +23,31 @@ export async function openIndexedDbStore(name: string): Promise<Store> {
   if (!releaseLock) {
     throw new Error(`store ${name} is already open in this or another tab`);
   }
-  let markers: BrowserMarkers | undefined;
+  const storage = navigator.storage as Partial<StorageManager> | undefined;
+  // Otherwise the browser may evict queued writes. It is not awaited, because Firefox asks the user.
+  storage?.persist?.().catch(() => undefined);
+  let database: IDBDatabase | undefined;
   try {
-    markers = openMarkers();
-    return new IndexedDbStore(markers, await openDatabase(name), releaseLock);
+    database = await openDatabase(name);
+    // WebKitGTK has no origin private file system.
+    const markers = storage?.getDirectory ? new MarkerWorker() : await startSession(database);
+    return new IndexedDbStore(markers, database, releaseLock);
   } catch (error) {
-    await markers?.close();
+    database?.close();
     await releaseLock();
     throw error;
   }
+}
+
+/** Fails on a full disk, where no later session could learn of this one's removals. */
+async function startSession(database: IDBDatabase): Promise<BrowserMarkers> {
+  const transaction = database.transaction('segments', 'readwrite', { durability: 'strict' });
+  const table = transaction.objectStore('segments');
+  const previousSession = table.get(SESSION_KEY);
+  const session = crypto.randomUUID();
+  table.put(session, SESSION_KEY);
+  await awaitResource(awaitCompletion(transaction), `store ${database.name}`, () => undefined);
+  return new SessionMarkers(session, previousSession.result as string | undefined);
 }
 
 class IndexedDbStore implements Store {
@@ -98,6 +115,7 @@ class IndexedDbStore implements Store {
           }
         }
       }
+      this.markers.writeRows?.(transaction.objectStore('segments'));
     } catch (error) {
       // Otherwise the requests that were already made would commit by themselves.
       transaction.abort();

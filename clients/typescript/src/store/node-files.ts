@@ -34,13 +34,22 @@ export function restrictFileModes(databasePath: string): void {
 export function createSiblingFiles(databasePath: string): SiblingFiles {
   const absolutePath = resolve(databasePath);
   const getPath = (suffix: string): string => `${absolutePath}-${suffix}`;
+  const getLength = (suffix: string): number | undefined =>
+    statSync(getPath(suffix), { throwIfNoEntry: false })?.size;
   return {
     getFreeBytes: () => {
       const { bavail, bsize } = statfsSync(absolutePath);
       return bavail * bsize;
     },
-    getLength: (suffix) => statSync(getPath(suffix), { throwIfNoEntry: false })?.size,
-    setLength: (suffix, length) => setFileLength(getPath(suffix), length),
+    getLength,
+    // The marker is the length of a file: 0 if it is set, and otherwise 1.
+    openMarker: (suffix) => ({
+      read: () => {
+        const length = getLength(suffix);
+        return length === undefined ? undefined : length === 0;
+      },
+      write: (isSet) => setFileLength(getPath(suffix), isSet ? 0 : 1),
+    }),
     writeFile: (suffix, content) =>
       writeFileSync(getPath(suffix), content, { mode: OWNER_ONLY_MODE }),
     deleteFile: (suffix) => rmSync(getPath(suffix), { force: true }),

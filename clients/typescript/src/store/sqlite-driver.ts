@@ -22,9 +22,16 @@ export interface SiblingFiles {
   getFreeBytes(): number;
   /** Returns undefined if the file is missing. */
   getLength(suffix: string): number | undefined;
-  /** Creates the file if it is missing. A length of 0 must need no free space otherwise. */
-  setLength(suffix: string, length: 0 | 1): void;
+  /** The caller must hold the database's lock. */
+  openMarker(suffix: string): MarkerFile;
   writeFile(suffix: string, content: Uint8Array): void;
   /** Does nothing if the file is missing. */
   deleteFile(suffix: string): void;
+}
+
+/** A synchronous `Marker`. Setting it survives a power loss, and needs no free space. */
+export interface MarkerFile {
+  read(): boolean | undefined;
+  write(isSet: boolean): void;
+  close?(): void;
 }

@@ -2,7 +2,7 @@ import { unzlibSync, zlibSync } from 'fflate';
 import { runAsPromise } from '../promises.js';
 import { decodeUtf8, encodeUtf8 } from '../protocol/utf8.js';
 import { DiskSpace } from './disk-space.js';
-import type { SiblingFiles, SqliteDriver } from './sqlite-driver.js';
+import type { MarkerFile, SiblingFiles, SqliteDriver } from './sqlite-driver.js';
 import { SqliteTables } from './sqlite-tables.js';
 import { WriteBatch } from './store.js';
 import type { Marker, Store } from './store.js';
@@ -43,6 +43,7 @@ class SqliteStore implements Store {
   readonly identityMarker: Marker | undefined;
   private readonly tables: SqliteTables;
   private readonly disk: DiskSpace | undefined;
+  private readonly markerFiles: MarkerFile[] = [];
   private nextMaintenanceMillis = 0;
   /** Whether the files are known to have no remnant of an erased row. */
   private isErased = false;
@@ -51,11 +52,6 @@ class SqliteStore implements Store {
     private readonly driver: SqliteDriver,
     files: SiblingFiles | undefined,
   ) {
-    if (files) {
-      this.disk = new DiskSpace(files);
-      this.removalMarker = createFileMarker(files, 'removals');
-      this.identityMarker = createFileMarker(files, 'identity');
-    }
     // temp_store keeps statement journals out of the temporary directory. On Apple's systems, only
     // fullfsync flushes the disk's cache.
     driver.executeScript(`
@@ -65,6 +61,11 @@ class SqliteStore implements Store {
       PRAGMA fullfsync = ON;
       PRAGMA temp_store = MEMORY;`);
     this.tables = new SqliteTables(driver);
+    if (files) {
+      this.disk = new DiskSpace(files);
+      this.removalMarker = this.openMarker(files, 'removals');
+      this.identityMarker = this.openMarker(files, 'identity');
+    }
   }
 
   readMetadata(): Promise<Map<string, string>> {
@@ -95,8 +96,27 @@ class SqliteStore implements Store {
 
   close(): Promise<void> {
     return runAsPromise(() => {
+      this.closeMarkers();
       this.driver.close();
     });
+  }
+
+  private openMarker(files: SiblingFiles, suffix: string): Marker {
+    try {
+      const file = files.openMarker(suffix);
+      this.markerFiles.push(file);
+      return {
+        read: () => runAsPromise(() => file.read()),
+        write: (isSet) => runAsPromise(() => file.write(isSet)),
+      };
+    } catch (error) {
+      this.closeMarkers();
+      throw error;
+    }
+  }
+
+  private closeMarkers(): void {
+    this.markerFiles.splice(0).forEach((file) => file.close?.());
   }
 
   /**
@@ -221,18 +241,6 @@ class SqliteStore implements Store {
   private getFreeBytes(): number {
     return this.disk?.getFreeBytes() ?? Infinity;
   }
-}
-
-/** Returns a marker that is the length of a file: 0 if it is set, and otherwise 1. */
-function createFileMarker(files: SiblingFiles, suffix: string): Marker {
-  return {
-    read: () =>
-      runAsPromise(() => {
-        const length = files.getLength(suffix);
-        return length === undefined ? undefined : length === 0;
-      }),
-    write: (isSet) => runAsPromise(() => files.setLength(suffix, isSet ? 0 : 1)),
-  };
 }
 
 function createErasure(segmentKeys: readonly string[]): WriteBatch {

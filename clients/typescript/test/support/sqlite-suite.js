@@ -1,5 +1,13 @@
 import assert from 'node:assert/strict';
-import { copyFileSync, existsSync, readdirSync, readFileSync, statSync } from 'node:fs';
+import {
+  copyFileSync,
+  cpSync,
+  existsSync,
+  readdirSync,
+  readFileSync,
+  statSync,
+  writeFileSync,
+} from 'node:fs';
 import { dirname, join } from 'node:path';
 import { it } from 'node:test';
 import { DiskSpace } from '../../dist/store/disk-space.js';
@@ -98,6 +106,40 @@ export function defineSqliteTests(openStore) {
       [true, false],
     );
     await store.close();
+  });
+
+  it('keeps each value of a marker across a crash and a restart', async () => {
+    const path = createPath();
+    const readMarker = async (storePath) => {
+      const reopened = await openStore(storePath);
+      return reopened.removalMarker.read().finally(() => reopened.close());
+    };
+    for (const values of [[false], [], [true], [], [false, true], [false, true, false], []]) {
+      const store = await openStore(path);
+      for (const isSet of values) {
+        await store.removalMarker.write(isSet);
+      }
+      const expected = values.at(-1) ?? (await store.removalMarker.read());
+      const crashPath = createPath();
+      cpSync(dirname(path), dirname(crashPath), { recursive: true });
+      await store.close();
+
+      assert.deepEqual([await readMarker(crashPath), await readMarker(path)], [expected, expected]);
+    }
+  });
+
+  it('reads a marker that is stored as the length of a file', async () => {
+    const path = createPath();
+    writeFileSync(`${path}-removals`, '');
+    writeFileSync(`${path}-identity`, '0');
+    for (let openCount = 0; openCount < 2; openCount++) {
+      const store = await openStore(path);
+      assert.deepEqual(
+        [await store.removalMarker.read(), await store.identityMarker.read()],
+        [true, false],
+      );
+      await store.close();
+    }
   });
 
   it('keeps more small rows than one rewrite step moves', async (context) => {
