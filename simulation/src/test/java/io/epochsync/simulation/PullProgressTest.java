@@ -59,6 +59,35 @@ final class PullProgressTest {
   }
 
   @Test
+  void pullThatEndsWhileItWaitsForPageMemoryReleasesItsReservation() {
+    List<DirectReader> readers = createTeams();
+    SimulatedSocket followingSocket =
+        new DirectReader(scenario.cluster, Scenario.NURSE, "north")
+            .startPull(scenario.leader, Limits.DEFAULT_PAGE_BYTES, PageEncoding.BINARY, true)
+            .socket();
+    // After this silence, the first keepalive comes 2 s after the pull has started to wait.
+    scenario.scheduler.runFor(9_000);
+    List<SimulatedSocket> slowSockets = new ArrayList<>();
+    for (DirectReader reader : readers) {
+      slowSockets.add(startPull(reader, PageEncoding.BINARY).socket());
+      slowSockets.getLast().setSpeed(new SimulatedSocket.Speed(1, 500));
+    }
+    scenario.scheduler.runFor(500);
+    scenario.awaitResult(
+        scenario.administrator.importPatient("large", List.of("north"), createRecords(1)));
+    scenario.scheduler.runFor(500);
+    assertThat(followingSocket.getDeliveredBytes()).isLessThan(NOTE_BYTES / 2);
+    assertThat(scenario.leader.getPageMemoryBytes()).isPositive();
+
+    followingSocket.resetConnection();
+    scenario.scheduler.runFor(2_500);
+    slowSockets.forEach(SimulatedSocket::resetConnection);
+    scenario.scheduler.runFor(30_000);
+
+    assertThat(scenario.leader.getPageMemoryBytes()).isZero();
+  }
+
+  @Test
   void repeatedPushesDoNotWakeAWaitingPull() {
     scenario.importPatient("p1", "north");
     new DirectReader(scenario.cluster, Scenario.NURSE, "north")

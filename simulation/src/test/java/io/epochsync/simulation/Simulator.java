@@ -116,6 +116,9 @@ final class Simulator {
     workload.getErasureAuditor().checkLiveValuesAreFound();
     workload.getTeams().forEach(team -> readEveryReplica(team, Limits.DEFAULT_PAGE_BYTES));
     readAcrossTakeover();
+    pollUntil(
+        "every node has released its page memory",
+        () -> cluster.getNodes().stream().allMatch(node -> node.getPageMemoryBytes() == 0));
     scheduler.runFor(1);
   }
 

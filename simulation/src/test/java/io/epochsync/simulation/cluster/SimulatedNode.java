@@ -3,6 +3,7 @@ package io.epochsync.simulation.cluster;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataPlaneConfig;
@@ -39,6 +40,7 @@ public final class SimulatedNode {
   private final SplittableRandom random;
   private InMemoryStoreProvider stores = new InMemoryStoreProvider();
   private ClusterNode process;
+  private DataPlaneConfig dataPlaneConfig;
   private DataPlanes dataPlanes;
   private ReplicaObserver observer;
   private CompletableFuture<Void> processExit;
@@ -76,10 +78,9 @@ public final class SimulatedNode {
     processExit = new CompletableFuture<>();
     observer = new ReplicaObserver(getId(), checkers, event -> leaderListener.accept(event));
     SimulatedEventLoop loop = machine.getLoop();
-    dataPlanes =
-        new DataPlanes(
-            loop::getMonotonicMillis,
-            shape.createDataPlaneConfig().withLimits(QUOTAS, () -> Optional.ofNullable(shortage)));
+    dataPlaneConfig =
+        shape.createDataPlaneConfig().withLimits(QUOTAS, () -> Optional.ofNullable(shortage));
+    dataPlanes = new DataPlanes(loop::getMonotonicMillis, dataPlaneConfig);
     process =
         ClusterNode.start(
             config,
@@ -185,6 +186,11 @@ public final class SimulatedNode {
   /** Returns the service of one shard of the latest process, which must have joined. */
   public SyncService getShardService(int shardIndex) {
     return dataPlanes.getShardService(shardIndex);
+  }
+
+  /** Returns the bytes that responses had reserved when the latest process last sampled them. */
+  public long getPageMemoryBytes() {
+    return dataPlaneConfig.memory().getUsedBytes(MemoryGrant.PAGES);
   }
 
   /** Returns the latest process. */
