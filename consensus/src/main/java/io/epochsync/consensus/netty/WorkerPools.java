@@ -17,6 +17,13 @@ final class WorkerPools {
   private static final int SPARE_MAINTENANCE_THREADS = 3;
 
   private final ThreadPoolExecutor workers;
+
+  /**
+   * Live writes, and all entries of a partition, wait for these jobs. On a saturated machine, a
+   * low-priority thread would take hundreds of milliseconds to finish its page and start them.
+   */
+  private final ExecutorService urgentWorkers;
+
   private final ExecutorService maintenance;
   private final ExecutorService logWriter = createPool("log-write", 1);
   private final ExecutorService logReader = createPool("log-read", 1);
@@ -38,6 +45,7 @@ final class WorkerPools {
   }
 
   WorkerPools(int workerCount, int shardCount) {
+    urgentWorkers = createPool("urgent-worker", workerCount);
     maintenance =
         Executors.newFixedThreadPool(
             SPARE_MAINTENANCE_THREADS + shardCount,
@@ -54,7 +62,8 @@ final class WorkerPools {
 
   void execute(Priority priority, Runnable job) {
     switch (priority) {
-      case URGENT, READ, BULK_READ ->
+      case URGENT -> urgentWorkers.execute(job);
+      case READ, BULK_READ ->
           workers.execute(new RankedJob(priority, nextSequence.getAndIncrement(), job));
       case MAINTENANCE -> maintenance.execute(job);
       case LOG_WRITE -> logWriter.execute(job);
@@ -69,7 +78,7 @@ final class WorkerPools {
 
   /** Waits for running jobs without interrupting them, because that would close their files. */
   void close(Duration timeout) throws InterruptedException {
-    for (ExecutorService pool : List.of(workers, maintenance, logWriter, logReader)) {
+    for (ExecutorService pool : List.of(urgentWorkers, workers, maintenance, logWriter, logReader)) {
       pool.shutdown();
       pool.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }

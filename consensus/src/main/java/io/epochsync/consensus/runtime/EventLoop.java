@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 public interface EventLoop {
   /** The order in which background jobs get a thread. */
   enum Priority {
-    /** Jobs that a write or a removal waits for. */
+    /** Jobs that a live write or a removal waits for. They have their own threads. */
     URGENT,
     /** Jobs that a page of changes waits for. */
     READ,

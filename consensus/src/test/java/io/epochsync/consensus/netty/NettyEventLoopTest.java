@@ -85,13 +85,13 @@ final class NettyEventLoopTest {
   @Test
   void workersTakeJobsByPriority() {
     List<EventLoop.Priority> expected =
-        List.of(EventLoop.Priority.URGENT, EventLoop.Priority.READ, EventLoop.Priority.BULK_READ);
+        List.of(EventLoop.Priority.READ, EventLoop.Priority.BULK_READ);
     List<EventLoop.Priority> actual = new ArrayList<>();
     CompletableFuture<Boolean> done = new CompletableFuture<>();
     loop.execute(
         () -> {
           CompletableFuture<Boolean> submitted = new CompletableFuture<>();
-          loop.runInBackground(EventLoop.Priority.URGENT, submitted::join, _ -> {});
+          loop.runInBackground(EventLoop.Priority.READ, submitted::join, _ -> {});
           expected
               .reversed()
               .forEach(
@@ -101,6 +101,27 @@ final class NettyEventLoopTest {
         });
     done.join();
     assertThat(actual).isEqualTo(expected);
+  }
+
+  @Test
+  void urgentJobRunsWhileAllWorkersAreBusy() {
+    CompletableFuture<Integer> urgentPriority = new CompletableFuture<>();
+    CompletableFuture<Integer> readPriority = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.runInBackground(
+              EventLoop.Priority.READ,
+              () -> {
+ urgentPriority.join();
+ return Thread.currentThread().getPriority();
+},
+              readPriority::complete);
+          loop.runInBackground(
+              EventLoop.Priority.URGENT,
+              () -> Thread.currentThread().getPriority(),
+              urgentPriority::complete);
+        });
+    assertThat(readPriority.join()).isLessThan(urgentPriority.join());
   }
 
   @Test
