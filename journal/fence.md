@@ -34,6 +34,30 @@ The lease is 1.5 s because a revoke must be acknowledged within 4 s of a leader'
 - **A lease must outlast the kernel's queue.** The gate renews while any page is unacknowledged, and resets those
   connections 250 ms before the lease would end.
 
+## The fence overlaps the report
+
+In the full-size storm, revokes took 1.4 s at p99. Each one-way message between two saturated nodes waits in several queues, so the count of
+sequential messages decides.
+
+| Step of a revoke | Messages before | After |
+| --- | --- | --- |
+| Reading the directory leader's clock | 2 | 2 |
+| The call, and the commit of the request | 3 | 3 |
+| The delivery to the team, and its commit | 3 | 3 |
+| The report, and its commit | 3 | 3 |
+| The fence: request, confirmation of leadership, gates, response | 6 | 0; the gates and the notice take 3, beside the report |
+| The commit of the completion, and the response | 3 | 3 |
+| **Total** | 20 | 14 |
+
+`AccessLatencyTest` has three nodes, so some of these are local. It measured 22.3 and 21.9 mean delays for a revoke and a purge before, and 17.3 and 16.8 after.
+A purge of a shared patient has 3 more messages. A move has 19 and gained nothing, because its fence already overlapped the announcement.
+
+| Not built | Reason |
+| --- | --- |
+| Hold the report until its fence has ended | As many messages and one commit fewer, but mirrored writes would wait behind it in the outbox. |
+| Acknowledge before the completion commits | The audit event and the purge's status would appear after the acknowledgement. |
+| Keep a clock sample for longer | It helps only frequent calls, and a step of the leader's clock would extend more deadlines. |
+
 ## A frozen server
 
 A frozen process cannot reset its connections, and its kernel goes on sending. The probe starts three nodes and 480 readers of

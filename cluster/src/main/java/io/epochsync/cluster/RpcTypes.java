@@ -23,6 +23,7 @@ public final class RpcTypes {
   public static final int REQUEST_LEASE = 34;
   public static final int AWAIT_FENCE = 35;
   public static final int AWAIT_GATE = 36;
+  public static final int NOTIFY_FENCE = 44;
   public static final int READ_PATIENTS = 37;
   public static final int READ_USER = 38;
   public static final int LIST_HELD_WRITES = 39;

@@ -32,6 +32,7 @@ import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.erasure.SweepPreparation;
 import io.epochsync.cluster.data.export.ExportRead;
 import io.epochsync.cluster.data.export.NodeExportService;
+import io.epochsync.cluster.data.fence.FenceTracker;
 import io.epochsync.cluster.data.fence.GateRequest;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.fence.PageMemory;
@@ -99,6 +100,7 @@ final class ShardDataPlane implements DataPlane {
           Purges.PREVIEW,
           LeaseGrantor.REQUEST_LEASE,
           LeaseGrantor.AWAIT_FENCE,
+          FenceTracker.NOTIFY,
           Directories.READ_PATIENTS,
           Directories.READ_USER,
           HeldWriteListing.LIST,

@@ -78,7 +78,8 @@ final class WorkerPools {
 
   /** Waits for running jobs without interrupting them, because that would close their files. */
   void close(Duration timeout) throws InterruptedException {
-    for (ExecutorService pool : List.of(urgentWorkers, workers, maintenance, logWriter, logReader)) {
+    for (ExecutorService pool :
+        List.of(urgentWorkers, workers, maintenance, logWriter, logReader)) {
       pool.shutdown();
       pool.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }

@@ -112,9 +112,9 @@ final class NettyEventLoopTest {
           loop.runInBackground(
               EventLoop.Priority.READ,
               () -> {
- urgentPriority.join();
- return Thread.currentThread().getPriority();
-},
+                urgentPriority.join();
+                return Thread.currentThread().getPriority();
+              },
               readPriority::complete);
           loop.runInBackground(
               EventLoop.Priority.URGENT,

@@ -10,6 +10,7 @@ import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
@@ -20,6 +21,7 @@ public final class Inbox extends Persistent {
   private final int source;
   private final ChangeTracker changes;
   private long appliedSequence;
+  private long reportSequence;
   private ByteWriter partialMessage = new ByteWriter(0);
 
   private record Row(int source, long appliedSequence, byte[] partialMessage) {}
@@ -37,6 +39,7 @@ public final class Inbox extends Persistent {
         row -> {
           Inbox inbox = inboxes.apply(row.source);
           inbox.appliedSequence = row.appliedSequence;
+          inbox.reportSequence = row.appliedSequence;
           inbox.partialMessage.writeRaw(row.partialMessage);
         });
   }
@@ -45,10 +48,19 @@ public final class Inbox extends Persistent {
     return appliedSequence;
   }
 
+  /**
+   * Returns an upper bound for the sequence of the last {@link Message.Report}. It is not stored,
+   * so it can differ between replicas.
+   */
+  public long getReportSequence() {
+    return reportSequence;
+  }
+
   /** Returns the messages that {@link #receive} would pass on. */
   public List<Message> peekMessages(long firstSequence, List<byte[]> fragments) {
     List<Message> messages = new ArrayList<>();
-    decodeMessages(selectNewFragments(firstSequence, fragments), messages::add);
+    decodeMessages(
+        selectNewFragments(firstSequence, fragments), (message, _) -> messages.add(message));
     return messages;
   }
 
@@ -58,7 +70,15 @@ public final class Inbox extends Persistent {
    */
   public long receive(long firstSequence, List<byte[]> fragments, Predicate<Message> handler) {
     List<byte[]> newFragments = selectNewFragments(firstSequence, fragments);
-    int decodedCount = decodeMessages(newFragments, handler);
+    int decodedCount =
+        decodeMessages(
+            newFragments,
+            (message, fragmentCount) -> {
+              if (message instanceof Message.Report) {
+                reportSequence = appliedSequence + fragmentCount;
+              }
+              return handler.test(message);
+            });
     if (decodedCount > 0 && partialMessage.size() > 0) {
       partialMessage = new ByteWriter(0);
     }
@@ -90,9 +110,9 @@ public final class Inbox extends Persistent {
 
   /**
    * Returns the number of {@code fragments} that belong to the messages that {@code handler} has
-   * accepted.
+   * accepted. It gets each message with the number of fragments up to its end.
    */
-  private int decodeMessages(List<byte[]> fragments, Predicate<Message> handler) {
+  private int decodeMessages(List<byte[]> fragments, BiPredicate<Message, Integer> handler) {
     int start = 0;
     for (int index = 0; index < fragments.size(); index++) {
       ByteReader reader = new ByteReader(fragments.get(index));
@@ -107,7 +127,7 @@ public final class Inbox extends Persistent {
           appendFragments(parts, message);
           reader = new ByteReader(message.getArray(), 0, message.size());
         }
-        if (!handler.test(Message.CODEC.read(reader))) {
+        if (!handler.test(Message.CODEC.read(reader), index + 1)) {
           break;
         }
         start = index + 1;

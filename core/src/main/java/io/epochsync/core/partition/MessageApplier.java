@@ -88,7 +88,9 @@ final class MessageApplier {
                 copy.deleteContent();
               });
       case Message.PurgeRecords purge -> {
-        return tryPurgeRecords(purge, decisions);
+        if (!tryPurgeRecords(purge, decisions)) {
+          return false;
+        }
       }
       case Message.PurgeExport purge -> purgeExport(purge);
       case Message.RevokeSharedDevice(String device) -> revokeSharedDevice(device);
@@ -114,7 +116,24 @@ final class MessageApplier {
                 partition.listener.onAccessRevoked(team);
               });
     }
+    announceRemoval(message);
     return true;
+  }
+
+  private void announceRemoval(Message message) {
+    String target =
+        switch (message) {
+          case Message.Evict evict -> evict.patient();
+          case Message.PurgeRecords purge -> purge.patient();
+          case Message.PurgeExport purge -> purge.patient();
+          case Message.Revoke revoke -> revoke.user();
+          case Message.RevokeDevices revoke -> revoke.user();
+          case Message.RevokeSharedDevice revoke -> revoke.device();
+          default -> null;
+        };
+    if (target != null) {
+      partition.listener.onRemovalReported(partition.getOutbox(getDirectoryPartition(target)));
+    }
   }
 
   /** Admits the {@code announced} patient, whose last chunk has arrived. */
@@ -151,9 +170,11 @@ final class MessageApplier {
   }
 
   private void sendToDirectory(String id, Message message) {
-    partition.sendMessage(
-        partition.config.hashes().getDirectoryPartition(id, partition.config.partitionCount()),
-        message);
+    partition.sendMessage(getDirectoryPartition(id), message);
+  }
+
+  private int getDirectoryPartition(String id) {
+    return partition.config.hashes().getDirectoryPartition(id, partition.config.partitionCount());
   }
 
   private void updateCopy(String teamName, String patient, BiConsumer<Team, PatientCopy> update) {
@@ -207,6 +228,9 @@ final class MessageApplier {
     partition.listener.onTeamChanged(team);
     if (!isMove && (!hasHandoff || plan.finalRole() == null)) {
       sendToDirectory(patient, new Message.Report(Target.ofPatient(patient)));
+      if (plan.finalRole() != PatientCopy.Role.HOME) {
+        partition.listener.onRemovalReported(partition.getOutbox(getDirectoryPartition(patient)));
+      }
     }
   }
 

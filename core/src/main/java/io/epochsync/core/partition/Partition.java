@@ -397,6 +397,12 @@ public final class Partition {
     return false;
   }
 
+  /** See {@link Inbox#getReportSequence}. */
+  public long getReportSequence(int source) {
+    Inbox inbox = inboxes.get(source);
+    return inbox == null ? 0 : inbox.getReportSequence();
+  }
+
   long getAppliedSequence(int source) {
     Inbox inbox = inboxes.get(source);
     return inbox == null ? 0 : inbox.getAppliedSequence();

@@ -19,6 +19,9 @@ public interface PartitionListener extends Directory.Listener {
 
   void onMessageQueued(Outbox outbox);
 
+  /** The last message of {@code outbox} reports a removal, whose fence the directory will await. */
+  void onRemovalReported(Outbox outbox);
+
   /** The leader must send the content of {@code handoff}, and then commit its end. */
   void onHandoffStarted(Handoff handoff);
 }

@@ -214,5 +214,8 @@ public final class TestReplica implements BuildCache, PartitionListener {
   public void onMessageQueued(Outbox outbox) {}
 
   @Override
+  public void onRemovalReported(Outbox outbox) {}
+
+  @Override
   public void onHandoffStarted(Handoff handoff) {}
 }

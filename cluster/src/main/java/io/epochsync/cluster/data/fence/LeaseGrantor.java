@@ -34,7 +34,7 @@ public final class LeaseGrantor {
           Grant.class,
           (replica, request) -> replica.getLeadership().leases.grantLease(request.node));
 
-  /** Completes when no replica can send data that was removed before the call. */
+  /** Completes when no replica can send data whose removal was reported before the call. */
   public static final PartitionCall<PartitionCall.Empty, PartitionCall.Empty> AWAIT_FENCE =
       PartitionCall.create(
           RpcTypes.AWAIT_FENCE,
@@ -124,23 +124,28 @@ public final class LeaseGrantor {
     return new Grant(getAppliedIndex());
   }
 
-  /** Completes when no replica can still send what an applied entry has removed. */
+  /**
+   * Completes when no replica can still send what an applied entry has removed. A removal is
+   * reported only after a leader has applied it, so the confirmation shows that this leader has
+   * applied all reported ones. Its heartbeat also brings the commit index to the holders.
+   */
   public CompletableFuture<PartitionCall.Empty> awaitFence() {
-    return group
-        .confirmLeadership()
-        .thenCompose(
-            _ -> {
-              GateRequest request = new GateRequest(partition, getAppliedIndex());
-              expiries.values().removeIf(expiry -> expiry <= loop.getMonotonicMillis());
-              return Futures.callAll(
-                  new TreeMap<>(expiries).entrySet(),
-                  lease -> {
-                    CompletableFuture<PartitionCall.Empty> clearance = completeAt(lease.getValue());
-                    requestClearance(lease.getKey(), request, clearance);
-                    return clearance;
-                  });
-            })
+    return CompletableFuture.allOf(
+            group.confirmLeadership(),
+            completedFuture(PartitionCall.EMPTY).thenCompose(_ -> clearGates()))
         .thenCompose(_ -> completeAt(formerMemberExpiry));
+  }
+
+  private CompletableFuture<?> clearGates() {
+    GateRequest request = new GateRequest(partition, getAppliedIndex());
+    expiries.values().removeIf(expiry -> expiry <= loop.getMonotonicMillis());
+    return Futures.callAll(
+        new TreeMap<>(expiries).entrySet(),
+        lease -> {
+          CompletableFuture<PartitionCall.Empty> clearance = completeAt(lease.getValue());
+          requestClearance(lease.getKey(), request, clearance);
+          return clearance;
+        });
   }
 
   private void requestClearance(

@@ -4,9 +4,8 @@ import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.fence.LeaseGrantor;
+import io.epochsync.cluster.data.fence.FenceTracker;
 import io.epochsync.cluster.data.routing.PartitionCall;
-import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -46,7 +45,7 @@ public final class AccessDriver {
 
   private final EventLoop loop;
   private final DataPlaneConfig config;
-  private final PartitionRouter router;
+  private final FenceTracker fences;
   private final AdmissionQueue purges;
   private final Directory directory;
   private final CommandQueue commands;
@@ -61,13 +60,13 @@ public final class AccessDriver {
   AccessDriver(
       EventLoop loop,
       DataPlaneConfig config,
-      PartitionRouter router,
+      FenceTracker fences,
       AdmissionQueue purges,
       Directory directory,
       CommandQueue commands) {
     this.loop = loop;
     this.config = config;
-    this.router = router;
+    this.fences = fences;
     this.purges = purges;
     this.directory = directory;
     this.commands = commands;
@@ -150,10 +149,7 @@ public final class AccessDriver {
     if (!isClosed && directory.isPending(fence)) {
       Futures.onComplete(
           loop,
-          Futures.callAll(
-                  fence.partitions(),
-                  partition ->
-                      router.callLeader(partition, LeaseGrantor.AWAIT_FENCE, PartitionCall.EMPTY))
+          Futures.callAll(fence.partitions(), fences::awaitFence)
               .thenCompose(_ -> commands.commit(new Command.CompleteFence(fence))),
           _ -> {},
           _ -> loop.schedule(RETRY_DELAY_MILLIS, () -> completeFence(fence)));

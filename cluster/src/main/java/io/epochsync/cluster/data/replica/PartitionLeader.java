@@ -12,6 +12,7 @@ import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.DeviceQuota;
 import io.epochsync.cluster.data.ShortageGuard;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
+import io.epochsync.cluster.data.fence.FenceTracker;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
@@ -51,6 +52,7 @@ public final class PartitionLeader {
   public final OutboxShipper shipper;
   public final HandoffSender handoffs;
   public final LeaseGrantor leases;
+  public final FenceTracker fences;
   final AccessDriver access;
   public final @Nullable SweepCoordinator sweeps;
 
@@ -76,6 +78,7 @@ public final class PartitionLeader {
     pushes = new RunningPushes(loop, this::executePush);
     shipper = new OutboxShipper(loop, view, router, replica.partition, commands);
     leases = new LeaseGrantor(loop, rpc, config, replicas, replica);
+    fences = new FenceTracker(loop, router, replica.partition, replica.getState(), leases);
     handoffs =
         new HandoffSender(
             loop,
@@ -93,7 +96,7 @@ public final class PartitionLeader {
             ? new SweepCoordinator(loop, rpc, view, router)
             : null;
     access =
-        new AccessDriver(loop, config, router, purges, replica.getState().getDirectory(), commands);
+        new AccessDriver(loop, config, fences, purges, replica.getState().getDirectory(), commands);
     replica.getState().getOutboxes().forEach(shipper::scheduleDelivery);
     replica.getState().getOutgoingHandoffs().listHandoffs().forEach(handoffs::scheduleHandoff);
     replica.getState().getDirectory().listPendingFences().forEach(access::scheduleFence);

@@ -146,6 +146,13 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   }
 
   @Override
+  public void onRemovalReported(Outbox outbox) {
+    if (leadership != null) {
+      leadership.fences.scheduleFence(outbox);
+    }
+  }
+
+  @Override
   public void onHandoffStarted(Handoff handoff) {
     if (leadership != null) {
       leadership.handoffs.scheduleHandoff(handoff);
