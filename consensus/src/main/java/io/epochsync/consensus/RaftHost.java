@@ -19,11 +19,17 @@ public interface RaftHost {
    * The state of the write-ahead log.
    *
    * @param cachedBytes the size of this shard's entries in memory
+   * @param syncMillis the total time from the start of each sync until the loop knew of its end
    * @param isDiskFull whether the node refuses new entries for lack of space
    * @param isReplaying whether a replica has committed entries to apply from the log's files
    */
   record LogStatus(
-      long sizeBytes, long cachedBytes, long syncCount, boolean isDiskFull, boolean isReplaying) {}
+      long sizeBytes,
+      long cachedBytes,
+      long syncCount,
+      long syncMillis,
+      boolean isDiskFull,
+      boolean isReplaying) {}
 
   Shard getShard();
 

@@ -54,10 +54,10 @@ final class CoreReservation {
   static BitSet selectCores(String threadName, BitSet allowedCores, int nodeId) {
     int reservedCore = allowedCores.stream().toArray()[nodeId % allowedCores.cardinality()];
     BitSet cores = (BitSet) allowedCores.clone();
-    if (threadName.startsWith("state-")) {
+    if (CpuPressureSampler.isStateThread(threadName)) {
       cores.clear();
       cores.set(reservedCore);
-    } else if (threadName.startsWith("http-") && !threadName.startsWith("http-worker")) {
+    } else if (CpuPressureSampler.isHttpThread(threadName)) {
       cores.clear(reservedCore);
     }
     return cores;

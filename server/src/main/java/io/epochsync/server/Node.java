@@ -211,7 +211,13 @@ public final class Node implements AutoCloseable {
             tls,
             NodeRuntime.RELEASE_LEVELS);
     addResource(network);
-    return new NodeRuntime(loops, disk, network, stores);
+    CpuPressureSampler pressure =
+        new CpuPressureSampler(Path.of("/proc"), Runtime.getRuntime()::availableProcessors);
+    schedulePeriodically(() -> pressure.recordSample(System.nanoTime()));
+    Gauge.builder("epochsync.cpu.pressure", () -> pressure.getPressurePermille() / 1e3)
+        .register(registry);
+    return new NodeRuntime(
+        loops, disk, network, stores, NodeRuntime.RELEASE_LEVELS, pressure::getPressurePermille);
   }
 
   private void startHttpServer(

@@ -6,6 +6,7 @@ import io.epochsync.cluster.control.discovery.Discovery;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.HeartbeatResponse;
 import io.epochsync.cluster.control.rpc.LeaderTable;
+import io.epochsync.cluster.control.state.LeaderPenalty;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.StateCache;
@@ -28,12 +29,17 @@ final class HeartbeatSender {
 
   /** The parts of the node that a heartbeat reads and updates. */
   record Components(
-      StateCache cache, ControllerClient controller, Discovery discovery, JoinedShards shards) {}
+      StateCache cache,
+      ControllerClient controller,
+      Discovery discovery,
+      JoinedShards shards,
+      PressureMeter pressureMeter) {}
 
   private final ClusterNodeConfig config;
   private final EventLoop loop;
   private final Components node;
   private int leaderTableChecksum = LeaderTable.EMPTY.checksum();
+  private LeaderPenalty penalty = LeaderPenalty.NONE;
   private int failureCount;
   private boolean isStopping;
 
@@ -60,16 +66,22 @@ final class HeartbeatSender {
     long durableVersion = node.cache().getDurableVersion();
     Futures.onComplete(
         loop,
-        node.shards().createReports(),
-        replicas ->
-            sendReport(
-                new NodeReport(
-                    NodeDescriptor.fromConfig(config),
-                    node.cache().getSupportedLevels(),
-                    NodeRuntime.RELEASE_VERSION,
-                    isStopping,
-                    durableVersion,
-                    replicas)),
+        node.shards()
+            .createReports()
+            .thenCombine(
+                node.shards().queryAll(JoinedShard::sumLoadCounters, Long::sum),
+                (replicas, loadCounter) ->
+                    new NodeReport(
+                        NodeDescriptor.fromConfig(config),
+                        node.cache().getSupportedLevels(),
+                        NodeRuntime.RELEASE_VERSION,
+                        isStopping,
+                        durableVersion,
+                        node.pressureMeter()
+                            .measurePressure(loadCounter, loop.getMonotonicMillis()),
+                        penalty,
+                        replicas)),
+        this::sendReport,
         loop::halt);
   }
 
@@ -86,6 +98,7 @@ final class HeartbeatSender {
       LOGGER.info("Node {} has reached the controller again", config.nodeId());
     }
     failureCount = 0;
+    penalty = response.penalty();
     LeaderTable table = response.leaderTable();
     if (table != null) {
       leaderTableChecksum = table.checksum();

@@ -72,7 +72,13 @@ public final class JoinedNode {
         new HeartbeatSender(
             config,
             loop,
-            new HeartbeatSender.Components(cache, controller, context.discovery(), shards));
+            new HeartbeatSender.Components(
+                cache,
+                controller,
+                context.discovery(),
+                shards,
+                new PressureMeter(
+                    context.runtime().cpuPressurePermille(), mainHost::getLogStatus)));
   }
 
   /**

@@ -70,6 +70,10 @@ final class JoinedShard {
     return replicas.createReports();
   }
 
+  long sumLoadCounters() {
+    return replicas.sumLoadCounters();
+  }
+
   /**
    * Applies the controller's {@code response} to {@code report}, as far as it concerns this shard.
    */

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ final class TestNode implements DataPlane {
   private @Nullable ClusterView view;
   private @Nullable Shard mainShard;
   private LevelRange supportedLevels = NodeRuntime.RELEASE_LEVELS;
+  private IntSupplier cpuPressurePermille = () -> 0;
   private int shardCount;
   private boolean usesProductionDataPlane;
   private @Nullable DataPlane productionDataPlane;
@@ -69,7 +71,8 @@ final class TestNode implements DataPlane {
                 machine.getDisk(),
                 machine.getNetwork(),
                 stores,
-                supportedLevels),
+                supportedLevels,
+                () -> cpuPressurePermille.getAsInt()),
             createCluster,
             (host, clusterView) -> {
               if (host.getShard().isMain()) {
@@ -101,6 +104,10 @@ final class TestNode implements DataPlane {
   /** Takes effect at the next start. */
   void setShardCount(int count) {
     shardCount = count;
+  }
+
+  void setCpuPressure(IntSupplier permille) {
+    cpuPressurePermille = permille;
   }
 
   void useProductionDataPlane() {

@@ -71,6 +71,7 @@ final class LogWriter {
   private int openShardCount;
   private long nextWriteMillis = Long.MIN_VALUE;
   private long syncCount;
+  private long syncMillis;
   private volatile long writeStartMillis;
   private volatile long diskFullMillis;
   private volatile boolean isWriting;
@@ -181,6 +182,10 @@ final class LogWriter {
 
   synchronized long getSyncCount() {
     return syncCount;
+  }
+
+  synchronized long getSyncMillis() {
+    return syncMillis;
   }
 
   synchronized long getSizeBytes() {
@@ -322,9 +327,9 @@ final class LogWriter {
       }
       // A sync causes two rounds of frames: the entries and their acknowledgements.
       long intervalMillis = Math.max(PACED_SYNC_MILLIS, 2 * caller.loop.getBatchingMillis());
+      long startMillis = caller.loop.getMonotonicMillis();
       nextWriteMillis =
-          caller.loop.getMonotonicMillis()
-              + (batch.countGroups() >= PACED_GROUP_COUNT ? intervalMillis : 0);
+          startMillis + (batch.countGroups() >= PACED_GROUP_COUNT ? intervalMillis : 0);
       // Further shards can subscribe to the original.
       started =
           new Batch(batch.location(), batch.buffer(), new LinkedHashMap<>(batch.logsByShard()));
@@ -332,12 +337,12 @@ final class LogWriter {
       caller.runOrHalt(
           EventLoop.Priority.LOG_WRITE,
           () -> files.writeBatch(batch.location(), batch.buffer()),
-          isWritten -> finishWrite(caller, isWritten));
+          isWritten -> finishWrite(caller, startMillis, isWritten));
     }
     started.notifyShards(caller, (_, logs) -> logs.forEach(GroupLog::onWriteStarted));
   }
 
-  private void finishWrite(WriteAheadLog caller, boolean isWritten) {
+  private void finishWrite(WriteAheadLog caller, long startMillis, boolean isWritten) {
     Batch batch;
     long syncedLocation;
     synchronized (this) {
@@ -349,6 +354,7 @@ final class LogWriter {
       batch = unsyncedBatches.remove();
       syncedLocation = batch.location() + batch.buffer().writerIndex();
       syncCount++;
+      syncMillis += caller.loop.getMonotonicMillis() - startMillis;
       if (batch.buffer().capacity() <= 2 * BATCH_BYTES && spareBuffers.size() < 2) {
         spareBuffers.push(batch.buffer());
       }

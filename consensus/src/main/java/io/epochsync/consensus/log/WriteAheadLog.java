@@ -150,6 +150,10 @@ public final class WriteAheadLog {
     return writer.getSyncCount();
   }
 
+  public long getSyncMillis() {
+    return writer.getSyncMillis();
+  }
+
   /** Returns the size of this shard's entries whose content is in memory. */
   public long getCachedBytes() {
     return cachedBytes;

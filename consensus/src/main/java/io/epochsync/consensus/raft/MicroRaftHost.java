@@ -92,6 +92,7 @@ final class MicroRaftHost implements RaftHost {
         wal.getSizeBytes(),
         wal.getCachedBytes(),
         wal.getSyncCount(),
+        wal.getSyncMillis(),
         wal.isDiskFull(),
         replicas.values().stream().anyMatch(MicroRaftHost::isReplaying));
   }

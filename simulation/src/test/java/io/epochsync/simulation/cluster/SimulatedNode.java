@@ -84,7 +84,13 @@ public final class SimulatedNode {
     process =
         ClusterNode.start(
             config,
-            new NodeRuntime(loop.getShardLoops(), machine.getDisk(), machine.getNetwork(), stores),
+            new NodeRuntime(
+                loop.getShardLoops(),
+                machine.getDisk(),
+                machine.getNetwork(),
+                stores,
+                NodeRuntime.RELEASE_LEVELS,
+                () -> 0),
             process == null,
             (host, view) -> {
               DataPlane dataPlane = dataPlanes.createDataPlane(host, view);

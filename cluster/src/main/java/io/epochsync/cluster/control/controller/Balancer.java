@@ -15,7 +15,9 @@ import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
 import io.epochsync.cluster.control.state.FeatureLevelRecord;
 import io.epochsync.cluster.control.state.HistoryRecord;
+import io.epochsync.cluster.control.state.LeaderPenalty;
 import io.epochsync.cluster.control.state.NodeRecord;
+import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.OriginRecord;
 import io.epochsync.cluster.control.state.Placement;
@@ -27,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +47,7 @@ final class Balancer {
   private final ClusterState state;
   private final ControlConfig config;
   private final FailureDetector detector;
+  private final SlowNodeDetector slowNodes;
   private final Map<Integer, List<LeaderTransfer>> transfersBySource = new HashMap<>();
   private Observation observation = new Observation(List.of());
   private LeaderTable leaderTable = LeaderTable.EMPTY;
@@ -58,10 +62,15 @@ final class Balancer {
     this.state = state;
     this.config = config;
     this.detector = detector;
+    slowNodes = new SlowNodeDetector(state.getSettings().partitionCount());
   }
 
   LeaderTable getLeaderTable() {
     return leaderTable;
+  }
+
+  LeaderPenalty getPenalty(NodeReport report) {
+    return slowNodes.getPenalty(report);
   }
 
   /** Returns the transfers that {@code node} has not received yet. */
@@ -80,6 +89,13 @@ final class Balancer {
   List<StateRecord> planRound(long nowMillis) {
     round++;
     updateObservation(nowMillis);
+    slowNodes.updatePenalties(
+        state.getNodes().stream()
+            .filter(NodeRecord::isActive)
+            .map(NodeRecord::getId)
+            .filter(observation::isUp)
+            .map(detector::getReport)
+            .toList());
     List<StateRecord> records = NodePlanner.registerNodes(state, detector.getDescriptors());
     if (records.isEmpty()) {
       records = NodePlanner.planModes(state, observation);
@@ -143,16 +159,18 @@ final class Balancer {
     if (round < nextTransferRound) {
       return moves.placements();
     }
-    List<LeaderTransfer> transfers = LeaderPlanner.planTransfers(state, observation);
+    IntUnaryOperator offsets = slowNodes::getLeaderCountOffset;
+    List<LeaderTransfer> transfers = LeaderPlanner.planTransfers(state, observation, offsets);
     if (transfers.isEmpty()
         && moves.isSettled()
         && state.getPlacements().stream().allMatch(observation::isHealthy)) {
-      List<LeaderTransfer> shardTransfers = ShardLeaderPlanner.planTransfers(state, observation);
+      List<LeaderTransfer> shardTransfers =
+          ShardLeaderPlanner.planTransfers(state, observation, offsets);
       if (!shardTransfers.isEmpty()) {
         issueTransfers(shardTransfers, "the leader counts of shards");
         return moves.placements();
       }
-      LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation);
+      LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation, offsets);
       issueTransfers(swaps.transfers(), "load");
       return swaps.placements();
     }

@@ -133,7 +133,8 @@ final class ControllerLeader {
     LeaderTable table = balancer.getLeaderTable();
     return new HeartbeatResponse(
         table.checksum() == leaderTableChecksum ? null : table,
-        balancer.takeTransfers(report.descriptor().id()));
+        balancer.takeTransfers(report.descriptor().id()),
+        balancer.getPenalty(report));
   }
 
   private CompletableFuture<byte[]> createTeams(List<String> teams) {

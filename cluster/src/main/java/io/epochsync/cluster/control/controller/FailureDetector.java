@@ -1,5 +1,7 @@
 package io.epochsync.cluster.control.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
 import io.epochsync.cluster.control.state.NodeDescriptor;
@@ -39,6 +41,11 @@ final class FailureDetector {
 
   List<NodeDescriptor> getDescriptors() {
     return heartbeats.values().stream().map(heartbeat -> heartbeat.report().descriptor()).toList();
+  }
+
+  /** Returns the latest heartbeat of {@code node}, which must be up. */
+  NodeReport getReport(int node) {
+    return requireNonNull(heartbeats.get(node)).report();
   }
 
   /** Returns the version of the cluster state that {@code node} has on its disk, or 0. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Plans one round of transfers that even out the number of partitions that each node leads.
@@ -33,10 +34,12 @@ public final class LeaderPlanner {
   private final List<LeaderTransfer> transfers = new ArrayList<>();
   private final int tolerance;
 
-  private LeaderPlanner(ClusterState state, Observation observation) {
+  private LeaderPlanner(ClusterState state, Observation observation, IntUnaryOperator offsets) {
     List<Integer> activeNodes =
         state.getNodes().stream().filter(NodeRecord::isActive).map(NodeRecord::getId).toList();
-    activeNodes.stream().filter(observation::isUp).forEach(node -> leaderCounts.put(node, 0));
+    activeNodes.stream()
+        .filter(observation::isUp)
+        .forEach(node -> leaderCounts.put(node, offsets.applyAsInt(node)));
     for (Placement placement : state.getPartitionPlacements()) {
       int group = placement.group();
       int leader = observation.getLeaderNode(group);
@@ -66,8 +69,10 @@ public final class LeaderPlanner {
         isDegraded ? Math.max(1, state.getSettings().partitionCount() / activeNodes.size() / 4) : 1;
   }
 
-  public static List<LeaderTransfer> planTransfers(ClusterState state, Observation observation) {
-    LeaderPlanner planner = new LeaderPlanner(state, observation);
+  /** {@code offsets} gives the number that is added to the leader count of a slow node. */
+  public static List<LeaderTransfer> planTransfers(
+      ClusterState state, Observation observation, IntUnaryOperator offsets) {
+    LeaderPlanner planner = new LeaderPlanner(state, observation, offsets);
     planner.planRound();
     return planner.transfers;
   }

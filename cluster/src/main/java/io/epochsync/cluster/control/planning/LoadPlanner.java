@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +60,15 @@ public final class LoadPlanner {
   }
 
   /** Call it only while every group is healthy and the other planners have nothing to do. */
-  public static Plan planSwaps(ClusterState state, Observation observation) {
+  public static Plan planSwaps(
+      ClusterState state, Observation observation, IntUnaryOperator offsets) {
     LoadPlanner planner = new LoadPlanner(state, observation);
-    planner.planRound();
+    planner.planRound(offsets);
     return planner.plan;
   }
 
-  private void planRound() {
+  /** A slow node has little load because of its offset, and must not take more. */
+  private void planRound(IntUnaryOperator offsets) {
     List<NodeLoad> nodes = new ArrayList<>();
     for (NodeRecord node : state.getNodes()) {
       List<ReplicaReport> replicas =
@@ -76,6 +79,7 @@ public final class LoadPlanner {
                           && state.getPlacement(replica.group()).findMember(node.getId()) != null)
               .toList();
       if (!replicas.isEmpty()
+          && offsets.applyAsInt(node.getId()) == 0
           && replicas.stream()
               .allMatch(replica -> replica.load().sustained() != ReplicaReport.Load.UNKNOWN)) {
         nodes.add(

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Plans one round of transfers that even out the number of partitions that each shard leads.
@@ -26,10 +27,13 @@ public final class ShardLeaderPlanner {
   private static final int MAX_TRANSFERS_PER_ROUND = 16;
 
   private final ShardLeaderCounts counts;
+  private final IntUnaryOperator offsets;
   private final Map<ShardId, List<LeaderTransfer>> optionsBySource = new HashMap<>();
   private final List<LeaderTransfer> transfers = new ArrayList<>();
 
-  private ShardLeaderPlanner(ClusterState state, Observation observation) {
+  private ShardLeaderPlanner(
+      ClusterState state, Observation observation, IntUnaryOperator offsets) {
+    this.offsets = offsets;
     counts = new ShardLeaderCounts(state, observation);
     for (Placement placement : state.getPartitionPlacements()) {
       int group = placement.group();
@@ -43,8 +47,9 @@ public final class ShardLeaderPlanner {
   }
 
   /** Call it only while every group is healthy and {@link LeaderPlanner} has nothing to do. */
-  public static List<LeaderTransfer> planTransfers(ClusterState state, Observation observation) {
-    ShardLeaderPlanner planner = new ShardLeaderPlanner(state, observation);
+  public static List<LeaderTransfer> planTransfers(
+      ClusterState state, Observation observation, IntUnaryOperator offsets) {
+    ShardLeaderPlanner planner = new ShardLeaderPlanner(state, observation, offsets);
     for (ShardId shard : planner.counts.listShards()) {
       if (planner.transfers.size() < MAX_TRANSFERS_PER_ROUND
           && planner.counts.getCount(shard) > 1) {
@@ -78,7 +83,8 @@ public final class ShardLeaderPlanner {
   private boolean isImprovement(ShardId origin, ShardId destination) {
     return counts.getCount(destination) < counts.getCount(origin) - 1
         && (destination.node() == origin.node()
-            || counts.getNodeCount(destination.node()) < counts.getNodeCount(origin.node()));
+            || (offsets.applyAsInt(destination.node()) == 0
+                && counts.getNodeCount(destination.node()) < counts.getNodeCount(origin.node())));
   }
 
   private void addTransfer(LeaderTransfer transfer) {

@@ -107,6 +107,10 @@ public final class ReplicaManager {
     return replicas.values().stream().map(HostedReplica::createReport).toList();
   }
 
+  public long sumLoadCounters() {
+    return getRunningReplicas().stream().mapToLong(RunningReplica::getLoadCounter).sum();
+  }
+
   /** Records that the controller has answered a heartbeat with {@code reports}. */
   public void acknowledgeReports(List<ReplicaReport> reports) {
     for (ReplicaReport report : reports) {

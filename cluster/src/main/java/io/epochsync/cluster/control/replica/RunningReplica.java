@@ -52,6 +52,10 @@ final class RunningReplica {
     }
   }
 
+  long getLoadCounter() {
+    return data.getLoadCounter();
+  }
+
   boolean hasDigestMismatch() {
     return data.findDigestMismatch() != null;
   }

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.control.rpc;
 
 import io.epochsync.cluster.control.planning.LeaderTransfer;
+import io.epochsync.cluster.control.state.LeaderPenalty;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.List;
@@ -12,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param leaderTable null if the node's table is current
  * @param transfers the leaders that the node should hand over
  */
-public record HeartbeatResponse(@Nullable LeaderTable leaderTable, List<LeaderTransfer> transfers) {
+public record HeartbeatResponse(
+    @Nullable LeaderTable leaderTable, List<LeaderTransfer> transfers, LeaderPenalty penalty) {
   public static HeartbeatResponse read(ByteReader reader) {
     return new HeartbeatResponse(
         reader.readBoolean() ? LeaderTable.fromEncoding(reader.readBytes()) : null,
         reader.readList(
             input ->
                 new LeaderTransfer(
-                    input.readVarintAsInt(), input.readVarintAsInt(), input.readVarintAsInt())));
+                    input.readVarintAsInt(), input.readVarintAsInt(), input.readVarintAsInt())),
+        LeaderPenalty.read(reader));
   }
 
   public byte[] encode() {
@@ -27,14 +30,14 @@ public record HeartbeatResponse(@Nullable LeaderTable leaderTable, List<LeaderTr
     if (leaderTable != null) {
       writer.writeBytes(leaderTable.encoding());
     }
-    return writer
-        .writeList(
-            transfers,
-            (transfer, output) ->
-                output
-                    .writeVarint(transfer.group())
-                    .writeVarint(transfer.sourceNode())
-                    .writeVarint(transfer.destinationNode()))
-        .toByteArray();
+    writer.writeList(
+        transfers,
+        (transfer, output) ->
+            output
+                .writeVarint(transfer.group())
+                .writeVarint(transfer.sourceNode())
+                .writeVarint(transfer.destinationNode()));
+    penalty.write(writer);
+    return writer.toByteArray();
   }
 }

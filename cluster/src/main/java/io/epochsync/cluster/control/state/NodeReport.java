@@ -1,6 +1,7 @@
 package io.epochsync.cluster.control.state;
 
 import io.epochsync.consensus.LevelRange;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.List;
@@ -16,6 +17,8 @@ public record NodeReport(
     String release,
     boolean isStopping,
     long durableVersion,
+    NodePressure pressure,
+    LeaderPenalty penalty,
     List<ReplicaReport> replicas) {
   public static NodeReport read(ByteReader reader) {
     return new NodeReport(
@@ -24,6 +27,8 @@ public record NodeReport(
         reader.readString(),
         reader.readBoolean(),
         reader.readVarint(),
+        NodePressure.read(reader),
+        LeaderPenalty.read(reader),
         reader.readList(ReplicaReport::read));
   }
 
@@ -34,7 +39,18 @@ public record NodeReport(
         .writeVarint(supportedLevels.maximum())
         .writeString(release)
         .writeBoolean(isStopping)
-        .writeVarint(durableVersion)
-        .writeList(replicas, ReplicaReport::write);
+        .writeVarint(durableVersion);
+    pressure.write(writer);
+    penalty.write(writer);
+    writer.writeList(replicas, ReplicaReport::write);
+  }
+
+  public int countPartitionLeaders() {
+    return (int)
+        replicas.stream()
+            .filter(
+                replica ->
+                    replica.leadership() != null && replica.group() != RaftHost.CONTROLLER_GROUP)
+            .count();
   }
 }

@@ -1,0 +1,195 @@
+package io.epochsync.cluster.control.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsync.cluster.control.state.LeaderPenalty;
+import io.epochsync.cluster.control.state.NodePressure;
+import io.epochsync.cluster.control.state.NodeReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which nodes lead fewer partitions because they are slower than their peers.
+ *
+ * <p>Each node is compared with the median, so an overload of all nodes changes nothing. A node
+ * that serves more than the median may need proportionally more, so a burst on some teams changes
+ * nothing either. A penalty rises and falls at different thresholds, and each relapse doubles the
+ * time that it takes to fall. Durations are in planning rounds. Runs on the event loop.
+ */
+final class SlowNodeDetector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SlowNodeDetector.class);
+
+  /** Below this pressure, a node has too little work to show its speed. */
+  private static final long MIN_CPU_PERMILLE = 200;
+
+  private static final double TOLERATED_CPU_RATIO = 1.15;
+
+  /** The most that one round adds to a node's excess, so that a short stall has no effect. */
+  private static final double MAX_EXCESS_PER_ROUND = 0.25;
+
+  private static final double SPARE_CPU_RATIO = 0.9;
+
+  /** A shorter sync adds little to a commit. */
+  private static final long MIN_SLOW_SYNC_MICROS = 25_000;
+
+  private static final double SLOW_SYNC_RATIO = 4;
+  private static final int MIN_SLOW_ROUNDS = 8;
+  private static final int FIRST_RECOVERY_ROUNDS = 40;
+  private static final int MAX_RECOVERY_ROUNDS = 3_600;
+
+  /** The time until the transfers after a change have run, and the reports show their effect. */
+  private static final int SETTLING_ROUNDS = 12;
+
+  private final int partitionCount;
+  private Map<Integer, TrackedNode> nodes = Map.of();
+
+  SlowNodeDetector(int partitionCount) {
+    this.partitionCount = partitionCount;
+  }
+
+  /** Returns the penalty for the answer to {@code report}. */
+  LeaderPenalty getPenalty(NodeReport report) {
+    TrackedNode node = nodes.get(report.descriptor().id());
+    return node == null ? report.penalty() : node.penalty;
+  }
+
+  /** Returns the number that the planners add to the leader count of {@code nodeId}. */
+  int getLeaderCountOffset(int nodeId) {
+    TrackedNode node = nodes.get(nodeId);
+    if (node == null) {
+      return 0;
+    }
+    return node.penalty.hasSlowDisk() ? getMaxOffset() : node.penalty.leaderCount();
+  }
+
+  /** Call it once per round, with the latest reports of the active nodes that are up. */
+  void updatePenalties(List<NodeReport> reports) {
+    Map<Integer, TrackedNode> previous = nodes;
+    nodes = new HashMap<>();
+    for (NodeReport report : reports) {
+      int nodeId = report.descriptor().id();
+      TrackedNode node = previous.get(nodeId);
+      nodes.put(nodeId, node == null ? new TrackedNode(report.penalty()) : node);
+    }
+    NodePressure median =
+        new NodePressure(
+            computeMedian(reports, NodePressure::cpuPermille),
+            computeMedian(reports, NodePressure::syncMicros),
+            computeMedian(reports, NodePressure::load));
+    for (NodeReport report : reports) {
+      requireNonNull(nodes.get(report.descriptor().id())).updatePenalty(report, median);
+    }
+  }
+
+  /** A node with this offset leads nothing, because the others can lead all partitions. */
+  private int getMaxOffset() {
+    return 2 * Math.ceilDiv(partitionCount, nodes.size()) + 2;
+  }
+
+  private static long computeMedian(List<NodeReport> reports, ToLongFunction<NodePressure> metric) {
+    return reports.stream()
+        .map(NodeReport::pressure)
+        .mapToLong(metric)
+        .sorted()
+        .skip(reports.size() / 2)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** The number of consecutive rounds in which a condition has held. */
+  private static final class RoundCounter {
+    private int count;
+
+    boolean hasHeld(boolean condition, int requiredCount) {
+      count = condition ? count + 1 : 0;
+      return count >= requiredCount;
+    }
+  }
+
+  private final class TrackedNode {
+    LeaderPenalty penalty;
+
+    private final RoundCounter spareCpu = new RoundCounter();
+    private final RoundCounter slowDisk = new RoundCounter();
+    private final RoundCounter fastDisk = new RoundCounter();
+
+    /**
+     * The cumulative sum of the slowdown above the tolerated ratio, which detects a small one
+     * later.
+     */
+    private double cpuExcess;
+
+    private int remainingSettlingRounds;
+    private int recoveryRounds = FIRST_RECOVERY_ROUNDS;
+    private boolean hasRecovered;
+
+    TrackedNode(LeaderPenalty penalty) {
+      this.penalty = penalty;
+    }
+
+    void updatePenalty(NodeReport report, NodePressure median) {
+      NodePressure pressure = report.pressure();
+      double loadRatio = Math.max(1, (pressure.load() + 1.0) / (median.load() + 1));
+      double cpuRatio = (pressure.cpuPermille() + 1.0) / (median.cpuPermille() + 1);
+      double syncRatio = (pressure.syncMicros() + 1.0) / (median.syncMicros() + 1);
+      int leaderCount = report.countPartitionLeaders();
+      remainingSettlingRounds = Math.max(0, remainingSettlingRounds - 1);
+      boolean isSettled = remainingSettlingRounds == 0;
+      boolean isBusy = isSettled && leaderCount > 0 && pressure.cpuPermille() >= MIN_CPU_PERMILLE;
+      double slowdown = cpuRatio / loadRatio;
+      cpuExcess =
+          isBusy
+              ? Math.max(
+                  0, cpuExcess + Math.min(MAX_EXCESS_PER_ROUND, slowdown - TOLERATED_CPU_RATIO))
+              : 0;
+      boolean hasSpareCpu =
+          spareCpu.hasHeld(isSettled && cpuRatio <= SPARE_CPU_RATIO, recoveryRounds);
+      int change = 0;
+      if (cpuExcess >= MIN_SLOW_ROUNDS * MAX_EXCESS_PER_ROUND) {
+        // Followers and batching make the pressure grow as about the square root of the leader
+        // count.
+
+        double keptFraction = Math.pow(TOLERATED_CPU_RATIO / slowdown, 2);
+        change = (int) Math.max(1, Math.round(leaderCount * (1 - keptFraction)));
+      } else if (hasSpareCpu) {
+        change = -(int) Math.max(1, leaderCount * (1 / cpuRatio - 1));
+      }
+      // 1 is the threshold, for both the duration and its ratio to the median.
+      double diskSlowdown =
+          Math.min(
+              (double) pressure.syncMicros() / MIN_SLOW_SYNC_MICROS, syncRatio / SLOW_SYNC_RATIO);
+      boolean isDiskSlow = slowDisk.hasHeld(diskSlowdown / loadRatio >= 1, MIN_SLOW_ROUNDS);
+      boolean isDiskFast =
+          fastDisk.hasHeld(pressure.syncMicros() > 0 && diskSlowdown < 0.5, recoveryRounds);
+      LeaderPenalty next =
+          new LeaderPenalty(
+              Math.clamp((long) penalty.leaderCount() + change, 0, getMaxOffset()),
+              isDiskSlow || (penalty.hasSlowDisk() && !isDiskFast));
+      if (!next.equals(penalty)) {
+        LOGGER.info(
+            "Node {} has {} at {}; the median is {}",
+            report.descriptor().id(),
+            next,
+            pressure,
+            median);
+        setPenalty(next);
+      }
+    }
+
+    private void setPenalty(LeaderPenalty next) {
+      boolean isHigher =
+          next.leaderCount() > penalty.leaderCount()
+              || (next.hasSlowDisk() && !penalty.hasSlowDisk());
+      if (isHigher && hasRecovered) {
+        recoveryRounds = Math.min(MAX_RECOVERY_ROUNDS, 2 * recoveryRounds);
+      }
+      hasRecovered = !isHigher;
+      remainingSettlingRounds = SETTLING_ROUNDS;
+      penalty = next;
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.epochsync.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.consensus.runtime.EventLoop;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class SlowNodeTest {
+  private static final int PARTITION_COUNT = 32;
+  private static final long STEP_MILLIS = 100;
+
+  private final TestCluster cluster =
+      new TestCluster(1, 6, 3, PARTITION_COUNT, 3).formCluster().startWrites();
+
+  @Test
+  void nodeWithHalfTheCpuLeadsFewerPartitionsUntilItRecovers() {
+    cluster.getNodes().forEach(node -> setSlowdown(node, 1));
+    TestNode slowNode = cluster.getNode(2);
+    setSlowdown(slowNode, 2);
+    cluster.runFor(12_000);
+    assertThat(countLeaders(slowNode)).isLessThanOrEqualTo(3);
+
+    cluster.runFor(100_000);
+    assertThat(countLeaders(slowNode)).isBetween(1, 2);
+    assertThat(observeLeaders(60_000)).hasSize(1);
+
+    setSlowdown(slowNode, 1);
+    cluster.runFor(120_000);
+    assertThat(countLeaders(slowNode)).isBetween(4, 6);
+  }
+
+  @Test
+  void slightlySlowerNodesGiveUpTheRemainder() {
+    cluster.runFor(10_000);
+    List<TestNode> slowNodes =
+        cluster.getNodes().stream().filter(node -> countLeaders(node) == 6).toList();
+    assertThat(slowNodes).hasSize(2);
+    cluster.getNodes().forEach(node -> setSlowdown(node, slowNodes.contains(node) ? 1.1 : 1));
+    cluster.runFor(45_000);
+    assertThat(slowNodes).allMatch(node -> countLeaders(node) == 5);
+    assertThat(observeLeaders(60_000)).hasSize(1);
+  }
+
+  @Test
+  void overloadOfAllNodesAndShortStallsMoveNoLeader() {
+    cluster.runFor(10_000);
+    cluster.getNodes().forEach(node -> node.setCpuPressure(() -> 900 + 20 * node.getId()));
+    cluster.getNodes().forEach(node -> setSyncMillis(node, 60));
+    Set<List<Integer>> assignments = observeLeaders(60_000);
+    cluster.getNodes().forEach(node -> node.setCpuPressure(() -> 300));
+    cluster.getNodes().forEach(node -> setSyncMillis(node, 1));
+    assignments.addAll(observeLeaders(10_000));
+    cluster.getNode(1).setCpuPressure(() -> 1_000);
+    assignments.addAll(observeLeaders(1_000));
+    cluster.getNode(1).setCpuPressure(() -> 300);
+    assignments.addAll(observeLeaders(20_000));
+    assertThat(assignments).hasSize(1);
+  }
+
+  @Test
+  void nodeThatServesMoreIsNotSlow() {
+    cluster.runFor(10_000);
+    TestNode busyNode = cluster.getNode(1);
+    List<Integer> leaders = listLeaders();
+    cluster.getNodes().forEach(node -> node.setCpuPressure(() -> node == busyNode ? 900 : 300));
+    for (long elapsedMillis = 0; elapsedMillis < 9_000; elapsedMillis += STEP_MILLIS) {
+      busyNode.getReplica(leaders.indexOf(busyNode.getId())).addLoad(100);
+      cluster.runFor(STEP_MILLIS);
+    }
+    assertThat(listLeaders()).isEqualTo(leaders);
+  }
+
+  @Test
+  void nodeWithASlowDiskLeadsNothingAcrossAControllerFailoverUntilItRecovers() {
+    TestNode controller = cluster.getNode(cluster.getStatus().controller().leader());
+    TestNode slowNode = cluster.getNode((controller.getId() + 1) % 6);
+    setSyncMillis(slowNode, 100);
+    cluster.runFor(15_000);
+    assertThat(countLeaders(slowNode)).isZero();
+
+    cluster.stopNode(controller);
+    controller.startProcess(false);
+    cluster.waitUntilSettled();
+    cluster.runFor(5_000);
+    assertThat(observeLeaders(20_000)).allMatch(leaders -> !leaders.contains(slowNode.getId()));
+
+    setSyncMillis(slowNode, 1);
+    cluster.runFor(40_000);
+    assertThat(countLeaders(slowNode)).isBetween(5, 6);
+    cluster.assertFullyReplicated();
+  }
+
+  @Test
+  void followerWithASlowDiskDelaysNoCommit() {
+    TestNode slowNode = cluster.getNode(2);
+    setSyncMillis(slowNode, 400);
+    cluster.runFor(20_000);
+    long startMillis = cluster.getScheduler().getTimeMillis();
+    for (int round = 0; round < 10; round++) {
+      cluster.assertWritable();
+    }
+    assertThat(cluster.getScheduler().getTimeMillis() - startMillis).isLessThan(400);
+  }
+
+  /** A node's pressure has a constant part, and one for each partition that it leads. */
+  private void setSlowdown(TestNode node, double slowdown) {
+    node.setCpuPressure(() -> (int) (slowdown * (100 + 50 * countLeaders(node))));
+  }
+
+  private static void setSyncMillis(TestNode node, long meanMillis) {
+    node.getMachine()
+        .getLoop()
+        .setJobDurationMicros(EventLoop.Priority.LOG_WRITE, 1_000 * meanMillis);
+  }
+
+  private static int countLeaders(TestNode node) {
+    return (int) IntStream.range(0, PARTITION_COUNT).filter(node::isLeader).count();
+  }
+
+  private List<Integer> listLeaders() {
+    return IntStream.range(0, PARTITION_COUNT)
+        .mapToObj(partition -> cluster.findLeader(partition).map(TestNode::getId).orElse(-1))
+        .toList();
+  }
+
+  /** Returns each assignment of leaders that occurs within {@code durationMillis}. */
+  private Set<List<Integer>> observeLeaders(long durationMillis) {
+    Set<List<Integer>> assignments = new HashSet<>();
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += STEP_MILLIS) {
+      assignments.add(listLeaders());
+      cluster.runFor(STEP_MILLIS);
+    }
+    return assignments;
+  }
+}
