@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.epochsync.bench.fault.HistoryEntry.Assignment;
 import io.epochsync.bench.fault.HistoryEntry.Device;
 import io.epochsync.bench.fault.HistoryEntry.DeviceRevocation;
+import io.epochsync.bench.fault.HistoryEntry.FinalListings;
 import io.epochsync.bench.fault.HistoryEntry.Membership;
 import io.epochsync.bench.fault.HistoryEntry.PatientRead;
 import io.epochsync.bench.fault.HistoryEntry.Purge;
@@ -20,6 +21,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,6 +41,7 @@ import java.util.stream.Stream;
  */
 final class AdminLoad {
   private static final int DEVICE_REPLACEMENT_DELAY_MILLIS = 2000;
+  private static final int SWEEP_POLL_MILLIS = 1000;
   private static final Duration RETENTION = Duration.ofSeconds(2);
 
   private final ClusterCaller caller;
@@ -159,14 +163,43 @@ final class AdminLoad {
   }
 
   Set<String> listHeldKeys() {
-    Set<String> keys = new HashSet<>();
-    for (String path = "held"; ; ) {
-      JsonNode page = sendCall(createRequest(HttpMethod.GET, path, Map.of())).body;
-      keys.addAll(page.path("held").findValuesAsText("key"));
-      if (!page.hasNonNull("next")) {
-        return keys;
+    return listItems("held", "held").stream()
+        .map(write -> write.path("key").asText())
+        .collect(Collectors.toSet());
+  }
+
+  /** Sweeps until every listed purge is erased, and records the listings. */
+  void recordFinalListings() {
+    Set<String> erasedIds = new HashSet<>();
+    for (JsonNode purge : listItems("purges", "purges")) {
+      String id = purge.path("purge").asText();
+      for (JsonNode latest = purge; !latest.path("status").asText().equals("erased"); ) {
+        startErasureSweep();
+        caller.sleepMillis(SWEEP_POLL_MILLIS);
+        latest = sendCall(createRequest(HttpMethod.GET, "purges/" + id, Map.of())).body;
       }
-      path = "held?after=" + URLEncoder.encode(page.path("next").asText(), StandardCharsets.UTF_8);
+      erasedIds.add(id);
+    }
+    List<JsonNode> events = listItems("audit", "events");
+    caller.recordEntry(
+        new FinalListings(
+            events.stream().map(AuditChecks::parseEvent).toList(),
+            events.stream()
+                .filter(event -> erasedIds.contains(event.path("purge").asText()))
+                .map(AuditChecks::parseEvent)
+                .collect(Collectors.toSet())));
+  }
+
+  private List<JsonNode> listItems(String listing, String member) {
+    List<JsonNode> items = new ArrayList<>();
+    for (String path = listing; ; ) {
+      JsonNode page = sendCall(createRequest(HttpMethod.GET, path, Map.of())).body;
+      page.path(member).forEach(items::add);
+      if (!page.hasNonNull("next")) {
+        return items;
+      }
+      String next = URLEncoder.encode(page.path("next").asText(), StandardCharsets.UTF_8);
+      path = listing + "?after=" + next;
     }
   }
 

@@ -2,6 +2,7 @@ package io.epochsync.bench.fault;
 
 import io.epochsync.bench.fault.HistoryEntry.ClientSync;
 import io.epochsync.bench.fault.HistoryEntry.ExportPage;
+import io.epochsync.bench.fault.HistoryEntry.FinalListings;
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
 import io.epochsync.bench.fault.HistoryEntry.PushAttempt;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
@@ -43,6 +44,9 @@ public final class History {
         .forEach(_ -> counts.merge("page without a token", 1L, Long::sum));
     streamEntries(ClientSync.class)
         .forEach(sync -> counts.merge("sync of " + sync.device().id(), 1L, Long::sum));
+    streamEntries(FinalListings.class)
+        .flatMap(listings -> listings.auditEvents().stream())
+        .forEach(event -> counts.merge("audited " + event.action(), 1L, Long::sum));
     streamEntries(ExportPage.class)
         .flatMap(page -> page.events().stream())
         .forEach(event -> counts.merge("exported " + event.type(), 1L, Long::sum));

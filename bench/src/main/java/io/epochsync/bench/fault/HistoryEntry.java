@@ -161,6 +161,18 @@ sealed interface HistoryEntry {
    */
   record FailedCall(long end, String detail) implements HistoryEntry {}
 
+  /**
+   * An event of the audit trail, or the purge that such an event describes.
+   *
+   * @param owner the patient, or the user of a device
+   * @param id the record, key or device, or the empty string for a whole patient
+   */
+  record AuditEvent(String action, String owner, String id) {}
+
+  /** The listings after the load: the audit trail, and the purges whose status is erased. */
+  record FinalListings(List<AuditEvent> auditEvents, Set<AuditEvent> erasedPurges)
+      implements HistoryEntry {}
+
   /** The end of a complete history, with the keys of the writes that the cluster still holds. */
   record Completion(long loadStart, long loadEnd, Set<String> heldKeys) implements HistoryEntry {}
 }

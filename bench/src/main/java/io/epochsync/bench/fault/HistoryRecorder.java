@@ -149,6 +149,7 @@ public final class HistoryRecorder {
     pulls.forEach(pull -> tasks.add(caller.startTask(pull::finishCatchUp)));
     clientLoads.forEach(load -> tasks.add(caller.startTask(load::syncClient)));
     tasks.add(caller.startTask(export::catchUp));
+    tasks.add(caller.startTask(admin::recordFinalListings));
     listPatients()
         .forEach(
             patient -> tasks.add(caller.startTask(() -> reviews.reviewDiscardedWrites(patient))));

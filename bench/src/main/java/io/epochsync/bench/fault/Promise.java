@@ -44,6 +44,10 @@ public enum Promise implements WireName {
   CURRENT_CLIENTS,
   /** The joined export has every acknowledged write, hold and access change, without gaps. */
   COMPLETE_EXPORT,
+  /** Every acknowledged purge is listed, and becomes {@code erased} once faults end. */
+  COMPLETE_ERASURE,
+  /** The audit trail has exactly one event for each purge, device revocation and decision. */
+  COMPLETE_AUDIT,
   /** Every response is one that the API permits, and every call is answered once faults end. */
   RECOVERY
 }

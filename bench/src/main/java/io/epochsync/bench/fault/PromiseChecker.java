@@ -42,6 +42,7 @@ public final class PromiseChecker {
     }
     new ClientChecks(access, writes, states, findings).checkHistory(history);
     new ExportReplay(access, writes, states, findings).checkHistory(history);
+    new AuditChecks(writes, findings).checkHistory(history);
     states.checkHistory(history);
     checkRecovery(history, findings);
     return findings;

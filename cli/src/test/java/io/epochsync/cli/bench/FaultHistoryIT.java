@@ -97,6 +97,7 @@ final class FaultHistoryIT {
             "review of several writes",
             "page without a token",
             "sync of java-user-0",
+            "audited records_purged",
             "exported state",
             "exported change",
             "event change",
