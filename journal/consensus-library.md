@@ -88,3 +88,26 @@ returned by snapshots under load, and was ready 16 s after it began to listen.
 | Leaders were moved to a restarted node that was still replaying its log. Writes stalled for 12 s. | Real processes | "Caught up" includes the applied index. |
 | Such a node could also win an election. | Reasoning from the previous bug; `ReplicationTest` | It hands over after 0.4 s. Delaying its campaign is not enough, because it may have the longest log. |
 | A killed peer behind a TCP proxy was not recognized, because the proxy accepts the connection. | The failover times above | A connection that closes during the handshake counts as refused. One run showed no gain. |
+
+## The module alone
+
+These runs preceded release 0.1.0. `ReplicationBenchmark` measures this module alone, with real sockets and syncs, no TLS and a trivial state machine:
+
+```sh
+./mvnw -q test-compile dependency:build-classpath -pl consensus -Dmdep.outputFile=target/classpath
+classpath=consensus/target/classes:consensus/target/test-classes:$(cat consensus/target/classpath)
+data=$(mktemp -d)
+for node in 0 1 2; do   # first port, directory, groups, entries/s, payload bytes, seconds
+  java -Xmx1g -Dlogback.configurationFile=consensus/src/test/config/logback.xml -cp "$classpath" \
+    io.epochsync.consensus.raft.ReplicationBenchmark $node 10100 "$data" 64 25000 300 5 &
+done; wait; rm -r "$data"
+```
+
+Three processes shared 4 vCPUs and one disk of an AMD EPYC virtual machine that other work kept overloaded, so
+the figures are noisy.
+
+| Load on 64 groups | Cores per node | p50 | p99 |
+| --- | --- | --- | --- |
+| Idle (1 run) | 0.03 | | |
+| 25,000 entries/s of 300 B (3 runs) | 0.32 to 0.47 | 6.3 to 7.1 ms | 24 to 44 ms |
+| 1,500 entries/s of 64 KiB (1 run) | 0.55 to 0.58 | 11 ms | 50 to 79 ms |

@@ -142,3 +142,23 @@ and the tablet has not shown a copy before. Two exemptions from I13 for such vie
 
 The benchmark has a smaller model of the same rule for `on_conflict: hold`. At scale 0.005 it reported 5 violations against
 a server that still had the old conflict rules, and none among 15,333 applied and 5,995 held writes with the new ones.
+
+## What the seeds reach
+
+The events of `simulation/run 0 2000` on `58290e5`, which took 1,786 CPU-seconds:
+
+| Event | Count |
+| --- | --- |
+| Elections | 27,110 |
+| Snapshot transfers | 13,948 |
+| Applied writes | 244,037 |
+| Checked pages | 678,503 |
+| Results with the reason `conflict` | 42,777 |
+| Results with the reason `depends_on_held` | 100,179 |
+| Releases of several writes | 4,680 |
+| Releases that overwrote conflicts | 25,687 |
+| Repeats of forgotten keys | 3,119 |
+| Held admissions | 4,739 |
+| Late attempts of administrators' calls | 43,147 |
+| Connections that the send gate reset | 14,962 |
+| Erased purges | 22,286 |

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,11 +51,7 @@ final class ReadmeIT {
 
   /** Returns the first group of each match of {@code regex} in the README. */
   private static List<String> findAll(String regex) throws IOException {
-    return Pattern.compile(regex)
-        .matcher(Files.readString(ROOT_DIRECTORY.resolve("README.md")))
-        .results()
-        .map(match -> match.group(1))
-        .toList();
+    return ManualTest.findAll(regex, Files.readString(ROOT_DIRECTORY.resolve("README.md")));
   }
 
   private static Process startScript(String script, Path directory) throws IOException {
