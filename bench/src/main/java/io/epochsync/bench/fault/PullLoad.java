@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -132,12 +133,12 @@ final class PullLoad {
       cursor = null;
     }
     long start = caller.getMicros();
-    Consumer<List<PageEvent>> recorder =
-        events ->
+    ObjLongConsumer<List<PageEvent>> recorder =
+        (events, end) ->
             caller.recordEntry(
                 new ReceivedPage(
                     start,
-                    caller.getMicros(),
+                    end,
                     url,
                     device,
                     team,
@@ -145,12 +146,14 @@ final class PullLoad {
                     hasToken,
                     events,
                     hasMore));
-    Request request = createRequest(mode, hasToken, recorder);
+    Request request =
+        createRequest(mode, hasToken, events -> recorder.accept(events, caller.getMicros()));
     Response response = pool.exchange(url, request);
     Problem problem = response.problem();
     if (problem == null) {
       if (request.pageStream() == null) {
-        readJsonPage(ClusterCaller.parseJson(response.body()), recorder);
+        // The event loop took this time. No stall probe covers the delay of the current thread.
+        recorder.accept(readJsonPage(response), response.receivedMicros());
       }
     } else if (problem.status() == 403 && cursor == null) {
       caller.recordEntry(new RefusedPull(start, response.receivedMicros(), device, team));
@@ -184,10 +187,11 @@ final class PullLoad {
             : input -> readBinaryPages(reader, input, recorder));
   }
 
-  private void readJsonPage(JsonNode page, Consumer<List<PageEvent>> recorder) {
+  private List<PageEvent> readJsonPage(Response response) {
+    JsonNode page = ClusterCaller.parseJson(response.body());
     cursor = page.path("cursor").textValue();
     hasMore = page.path("hasMore").asBoolean();
-    recorder.accept(page.path("events").valueStream().map(PageEvent::parseEvent).toList());
+    return page.path("events").valueStream().map(PageEvent::parseEvent).toList();
   }
 
   private void readBinaryPages(
