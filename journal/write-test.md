@@ -45,10 +45,17 @@ The proxy changed each pushed mutation of the new clients, for the seeds 1 to 12
 - A purge by key left the text in its author's store, in 9 of 120 seeds. The status call now answers `write_purged`.
 - That fix missed a tablet that had lost the push's response: its repeat got `discarded` (1 of 120 seeds). A repeat now
   gets `write_purged` too.
+- A restore could lose a discard, or the whole discarded write, and no client replayed it. The tablet listed it as discarded while a reviewer
+  could release it (4 of 60 seeds), or had its only copy and could be wiped without `force` (1 of 60). Discarded writes are now replayed
+  with `needsReview`. Such a replay was shown on the screen while it was queued, and is now hidden,
+  which the fixture `held-write-status` also expects of a lost held write.
+- The TypeScript client's `wipe` took a write that release 0.2.0 had discarded for one that the server keeps.
 
 ## Where the oracle was wrong
 
 - It expected `wipe` to keep a write that a restore had lost, although no response had shown the tablet that restore (1 of 180 seeds).
+  An independent review confirmed that. The tablet's state is the same as before the restore, so a client could only refuse every wipe within 72 hours of
+  a write, which would make `force` routine. The exception was too wide, because it also covered queued writes, and no longer does.
 - It called it a violation to fill a field that was empty, but not empty on the screen. No value is replaced if nobody ever wrote
   the field, or if the author has seen the write that emptied it. The latter happens when a reviewer releases an author's
   earlier delete after that author's later write.

@@ -5,6 +5,7 @@ import { join } from 'node:path';
 import { it } from 'node:test';
 import { JsonText } from '@epochsync/client';
 import { openSqliteStore } from '@epochsync/client/sqlite';
+import { WriteBatch } from '../dist/store/store.js';
 import { createEdit, waitUntil } from './support/cluster.js';
 import { createTemporaryDirectory } from './support/files.js';
 import { createPageResponse, createUnsignedToken, encodePage } from './support/responses.js';
@@ -161,6 +162,32 @@ it('needs force to wipe a rejected write, unless the server keeps it', async (co
   await client.wipe();
 
   assert.deepEqual(await client.listWrites(), []);
+});
+
+it('needs force to wipe a write that release 0.2.0 discarded, because the server erased it', async (context) => {
+  const path = join(createTemporaryDirectory(), 'store.db');
+  const push = ({ body }) =>
+    Response.json({
+      results: [
+        { key: JSON.parse(body).mutations[0].key, status: 'rejected', reason: 'discarded' },
+      ],
+    });
+  const writer = await openClient(context, { push }, { store: await openSqliteStore(path) });
+  await writer.write(createEdit(PATIENT, 'note', {}));
+  await writer.sync();
+  await writer.close();
+  const store = await openSqliteStore(path);
+  const batch = new WriteBatch();
+  for (const [key, row] of await store.readMetadata()) {
+    if (key.startsWith('mutation/')) {
+      batch.metadata.set(key, JSON.stringify({ ...JSON.parse(row), after: undefined }));
+    }
+  }
+  await store.commit(batch);
+
+  const client = await openClient(context, {}, { store });
+
+  await assert.rejects(client.wipe(), { name: 'UnsentWritesError', writeCount: 1 });
 });
 
 it('ends a running sync and following at a wipe', async (context) => {

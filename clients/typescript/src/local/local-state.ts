@@ -13,7 +13,7 @@ import type { PatientView } from './patient-views.js';
 import { RecentSaves } from './recent-saves.js';
 import { Replica } from './replica.js';
 import type { TeamReplica } from './replica.js';
-import { UploadQueue } from './upload-queue.js';
+import { isStoredOnServer, UploadQueue } from './upload-queue.js';
 import { WriteReplayer } from './write-replayer.js';
 import { WriteTracker } from './write-tracker.js';
 
@@ -197,13 +197,11 @@ export class LocalState {
   }
 
   checkCanWipe(force: boolean): void {
-    // The server keeps a discarded write for its reviewers.
     const unsentCount = this.queue
       .listUnapplied()
       .filter(
-        ({ result, operations }) =>
-          !result ||
-          (result.status === 'rejected' && result.reason !== 'discarded' && operations.length > 0),
+        (mutation) =>
+          !mutation.result || (!isStoredOnServer(mutation) && mutation.operations.length > 0),
       ).length;
     if (unsentCount > 0 && !force) {
       throw new UnsentWritesError(unsentCount);

@@ -56,10 +56,15 @@ export class ShownWrites {
       return result.status === 'applied' && (result.version ?? 0) > (this.copyVersion ?? 0);
     }
     // A copy has included a retained write before, and can have later values of its fields.
-    return retainedAtMillis === undefined && this.hasShownDependencies(mutation);
+    return retainedAtMillis === undefined && !this.isBlocked(mutation);
   }
 
-  hasShownDependencies({ after, operations }: QueuedMutation): boolean {
+  /** Returns whether the queued `mutation` is expected to be held. */
+  isBlocked(mutation: QueuedMutation): boolean {
+    return mutation.needsReview === true || !this.hasShownDependencies(mutation);
+  }
+
+  private hasShownDependencies({ after, operations }: QueuedMutation): boolean {
     const { copyVersion } = this;
     if (!after) {
       // The server makes a write without `after` depend on the held writes to its records.

@@ -106,7 +106,7 @@ export class UploadQueue {
     }
     const shown = new ShownWrites(undefined, []);
     for (const mutation of this.mutationsByPatient.get(patient)?.values() ?? []) {
-      const isBlocked = !mutation.result && !shown.hasShownDependencies(mutation);
+      const isBlocked = !mutation.result && shown.isBlocked(mutation);
       shown.add(mutation);
       if (!isBlocked && mutation.team === team && createsUndeliveredPatient(mutation)) {
         return true;
@@ -265,6 +265,13 @@ export class UploadQueue {
       .filter(({ version }) => version === undefined)
       .forEach((entry) => update(this.dependentKeys, entry.key, key));
   }
+}
+
+/** The server keeps a discarded write, but did not before writes had `after`. */
+export function isStoredOnServer({ result, after }: QueuedMutation): boolean {
+  return result?.status === 'rejected'
+    ? result.reason === 'discarded' && after !== undefined
+    : result !== undefined;
 }
 
 function addKey(index: KeyIndex, id: string, key: string): void {

@@ -3,6 +3,7 @@ import { listRecords } from '../protocol/form.js';
 import type { DeviceRecord } from './device-record.js';
 import type { RecentSaves } from './recent-saves.js';
 import type { Replica } from './replica.js';
+import { isStoredOnServer } from './upload-queue.js';
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
 import { getKeyMillis } from '../protocol/keys.js';
 import { BaseLowering } from './base-lowering.js';
@@ -37,7 +38,7 @@ export class WriteReplayer {
     }
   }
 
-  /** Queues the acknowledged and held writes of `patients` again, and forgets their versions. */
+  /** Queues the applied, held and discarded writes of `patients` again, and forgets their versions. */
   replayPatients(patients: ReadonlySet<string>): void {
     if (patients.size > 0) {
       this.startReplay(patients, 0);
@@ -83,7 +84,7 @@ export class WriteReplayer {
           after:
             mutation.after ??
             Array.from(earlierKeys, (key) => ({ key, fields: [], deletions: [] })),
-          needsReview: result.status === 'held',
+          needsReview: result.status !== 'applied',
           ownsVersion: false,
           isBaseFinal: true,
           wasReplayed: mutation.wasReplayed === true || result.status === 'applied',
@@ -117,7 +118,7 @@ export class WriteReplayer {
         });
         this.hasRequeued ||= retainedAtMillis !== undefined;
       }
-      this.requeueMutations(patient, ({ result }) => result?.status !== 'rejected');
+      this.requeueMutations(patient, isStoredOnServer);
     }
   }
 

@@ -123,8 +123,13 @@ export class Tablet {
       write.mayBeLost ||= !write.outcome;
     }
     for (const write of this.#listOwnWrites()) {
-      // Until a response shows the restore, a tablet cannot know that it has the only copy.
-      write.mayBeLost ||= write.awaitsReplay && !write.outcome && !this.proxy.hasShownRestore;
+      // Until a response shows the restore, a tablet cannot know that it has the only copy of an
+      // answered write.
+      write.mayBeLost ||=
+        write.awaitsReplay &&
+        !write.outcome &&
+        !this.proxy.hasShownRestore &&
+        !listedWrites.some(({ key, status }) => key === write.key && status === 'queued');
       write.hasLeftTablet = true;
     }
     this.#checkFiles(this.ward.listAllValues(), 'wiped');
@@ -273,10 +278,12 @@ export class Tablet {
         });
       }
     }
-    for (const { status, values, write } of await this.listWrites()) {
+    for (const { status, reason, values, write } of await this.listWrites()) {
+      const isDiscarded = reason === 'discarded' && this.ward.isRestoreDeclared;
       if (
         status === 'queued' ||
-        (status === 'held' && values.length > 0 && write.outcome !== 'held')
+        (status === 'held' && values.length > 0 && write.outcome !== 'held') ||
+        (isDiscarded && values.length > 0 && write.outcome !== 'discarded')
       ) {
         this.report.addViolation(
           'current_after_sync',

@@ -88,6 +88,7 @@ export class TypeScriptApplication {
     return (await this.#client.listWrites()).map(({ key, result, operations }) => ({
       key,
       status: result?.status ?? 'queued',
+      reason: result?.reason,
       values: operations.flatMap(({ set }) => [...set.values()].map((value) => value.toValue())),
     }));
   }

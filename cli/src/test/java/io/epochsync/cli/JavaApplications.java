@@ -168,11 +168,13 @@ final class JavaApplications {
       ArrayNode writes = MAPPER.createArrayNode();
       for (LocalWrite write : client.listWrites()) {
         String status = write.isQueued() ? "queued" : write.result().status().name();
+        String reason = write.result() == null ? "" : String.valueOf(write.result().reason());
         ArrayNode values =
             writes
                 .addObject()
                 .put("key", write.mutation().key())
                 .put("status", status.toLowerCase(Locale.ROOT))
+                .put("reason", reason.toLowerCase(Locale.ROOT))
                 .putArray("values");
         for (Operation operation : write.mutation().operations().decode()) {
           for (Field field : operation.set()) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The local writes that a view shows on top of one copy of a patient: the applied ones that the
  * copy lacks, and the queued ones whose dependencies are all in the view. The dependents of a held,
- * rejected or dismissed write are thus hidden with it.
+ * rejected or dismissed write are thus hidden with it. A replay that needs a review counts as held.
  *
  * <p>A new write extends an overlay in time proportional to that write's size.
  */
@@ -76,7 +76,8 @@ final class Overlay {
     revision = store.getWrites().getRevision(patient);
     MutationResult result = write.result();
     queuedWriteCount += result == null ? 1 : 0;
-    boolean isBlocked = result == null && !hasShownDependencies(write);
+    boolean isBlocked =
+        result == null && (write.replay().needsReview() || !hasShownDependencies(write));
     String admissionTeam = write.getAdmissionTeam();
     if (admissionTeam != null && !isBlocked) {
       admissionTeams.add(admissionTeam);

@@ -70,7 +70,10 @@ final class WriteReplayer {
     replayPatients(changesByPatient.keySet());
   }
 
-  /** Queues the applied and held writes of {@code patients} again, and distrusts their versions. */
+  /**
+   * Queues the applied, held and discarded writes of {@code patients} again, and distrusts their
+   * versions.
+   */
   void replayPatients(Set<String> patients) {
     if (!patients.isEmpty()) {
       replayPatients(patients, 0);
@@ -104,8 +107,7 @@ final class WriteReplayer {
           table.putWrite(updated);
         }
       }
-      requeueWrites(
-          patient, write -> write.hasStatus(Status.APPLIED) || write.hasStatus(Status.HELD));
+      requeueWrites(patient, LocalWrite::isStoredOnServer);
     }
   }
 
@@ -131,9 +133,7 @@ final class WriteReplayer {
 
   private void requeueWrite(LocalWrite write) {
     LocalWrite queued =
-        write
-            .withResult(null)
-            .withReplay(write.replay().markReplayed(write.hasStatus(Status.HELD)));
+        write.withResult(null).withReplay(write.replay().markReplayed(write.isHeldOrDiscarded()));
     context.store.getWrites().putWrite(queued);
     context.store.runAfterCommit(
         () -> {

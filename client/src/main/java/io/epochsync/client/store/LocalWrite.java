@@ -75,14 +75,18 @@ public record LocalWrite(
   }
 
   /**
-   * Returns whether this write has text that the server may lack. It keeps a discarded write's, but
-   * did not before writes had {@code after}.
+   * Returns whether the server has stored this write. It keeps a discarded one, but did not before
+   * writes had {@code after}.
    */
+  public boolean isStoredOnServer() {
+    return hasStatus(Status.APPLIED)
+        || hasStatus(Status.HELD)
+        || (hasReason(Reason.DISCARDED) && mutation.after() != null);
+  }
+
+  /** Returns whether this write has text that the server may lack. */
   public boolean isOnlyCopy() {
-    return isQueued()
-        || (hasStatus(Status.REJECTED)
-            && !(hasReason(Reason.DISCARDED) && mutation.after() != null)
-            && !mutation.operations().isEmpty());
+    return isQueued() || (!isStoredOnServer() && !mutation.operations().isEmpty());
   }
 
   public boolean hasReason(Reason reason) {
