@@ -143,6 +143,10 @@ and the tablet has not shown a copy before. Two exemptions from I13 for such vie
 The benchmark has a smaller model of the same rule for `on_conflict: hold`. At scale 0.005 it reported 5 violations against
 a server that still had the old conflict rules, and none among 15,333 applied and 5,995 held writes with the new ones.
 
+Seed 103992 failed in the model, not in the server. A dependency without an acknowledged version had been applied, and its key forgotten, so
+a reviewer's copy of the group copied its dependent. The model took that for a release, and refused the later status `discarded`. It now reads
+from the entry which writes were copied, and requires a cause for each copy and none for each release.
+
 ## What the seeds reach
 
 The events of `simulation/run 0 2000` on `58290e5`, which took 1,786 CPU-seconds:

@@ -5,6 +5,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.DecidedWrites;
 import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.command.ReviewStep;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.message.HandoffKey;
@@ -129,17 +130,23 @@ public final class LogChecker {
       case Command.Push push when push.authority() instanceof Authority.AsImporter ->
           checkImport(push.mutations().getFirst().patient(), outcomes.getFirst());
       case Command.Push push -> checkPush(push, outcomes);
-      case Command.DecidedReview decided -> checkOutcomes(decided.review(), outcomes);
-      case Command.Review _ when outcomes.getFirst() instanceof WriteOutcome.Reroute ->
-          statistics.countEvent("rerouted reviews");
-      case Command.Review discard when discard.action() == Command.Review.Action.DISCARD -> {
-        for (int index = 0; index < outcomes.size(); index++) {
-          checkDiscard(discard.keys().get(index), outcomes.get(index));
-        }
-      }
-      case Command.Review release ->
-          new ReleaseChecker(checkers, release, outcomes).checkOutcomes();
+      case Command.DecidedReview decided ->
+          checkReview(decided.review(), decided.steps(), outcomes);
+      case Command.Review review -> checkReview(review, List.of(), outcomes);
       default -> violations.require(false, "the model does not know a write command", command);
+    }
+  }
+
+  private void checkReview(
+      Command.Review review, List<ReviewStep> steps, List<WriteOutcome> outcomes) {
+    if (outcomes.getFirst() instanceof WriteOutcome.Reroute) {
+      statistics.countEvent("rerouted reviews");
+    } else if (review.action() == Command.Review.Action.DISCARD) {
+      for (int index = 0; index < outcomes.size(); index++) {
+        checkDiscard(review.keys().get(index), outcomes.get(index));
+      }
+    } else {
+      new ReleaseChecker(checkers, review, steps, outcomes).checkOutcomes();
     }
   }
 

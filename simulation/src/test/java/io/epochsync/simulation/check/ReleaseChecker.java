@@ -1,6 +1,7 @@
 package io.epochsync.simulation.check;
 
 import io.epochsync.core.command.Command;
+import io.epochsync.core.command.ReviewStep;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.MutationResult;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,15 +25,25 @@ final class ReleaseChecker {
   private final WriteChecker writes;
   private final Command.Review release;
   private final ReleaseModel model;
+  private final Set<String> copiedKeys = new HashSet<>();
 
   /** In the order in which the writes were held. */
   private final Map<WriteTrace, WriteOutcome> outcomes = new LinkedHashMap<>();
 
-  ReleaseChecker(Checkers checkers, Command.Review release, List<WriteOutcome> keyOutcomes) {
+  ReleaseChecker(
+      Checkers checkers,
+      Command.Review release,
+      List<ReviewStep> steps,
+      List<WriteOutcome> keyOutcomes) {
     this.checkers = checkers;
     this.release = release;
     writes = checkers.writes();
     model = new ReleaseModel(writes, release.patient(), Long.MAX_VALUE);
+    for (ReviewStep step : steps) {
+      if (step instanceof ReviewStep.Release released && released.isCopy()) {
+        copiedKeys.add(released.key());
+      }
+    }
     IntStream.range(0, keyOutcomes.size())
         .mapToObj(
             index -> Map.entry(writes.getTrace(release.keys().get(index)), keyOutcomes.get(index)))
@@ -129,14 +141,18 @@ final class ReleaseChecker {
   }
 
   private void recordApplication(long version, WriteTrace write) {
-    if (write.getReason() != MutationResult.Reason.KEY_EXPIRED
-        && write.unappliedDependencies.stream().allMatch(key -> writes.findVersion(key) > 0)) {
+    boolean needsCopy =
+        write.getReason() == MutationResult.Reason.KEY_EXPIRED
+            || write.unappliedDependencies.stream().anyMatch(key -> writes.findVersion(key) <= 0);
+    if (!copiedKeys.contains(write.mutation.key())) {
+      require(!needsCopy, "I13: a write is released without one that it was built on");
       writes.recordApplication(write, write.committedOperations, version);
       return;
     }
     require(
-        release.action() == Command.Review.Action.COPY,
-        "I13: a write is released without one that it was built on");
+        release.action() == Command.Review.Action.COPY
+            && (needsCopy || write.mayDependOnUnknownKey),
+        "I6: a write is copied without cause");
     checkers
         .statistics()
         .countEvent(
