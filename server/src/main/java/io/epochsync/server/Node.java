@@ -134,6 +134,7 @@ public final class Node implements AutoCloseable {
     }
     addResource(
         new ClusterMetrics(registry, clusterNode, () -> getReadiness(clusterNode, authenticator)));
+    addResource(new WarmUp(clusterNode));
     startHttpServer(clusterNode, authenticator, tls, memory, runtime.getMainLoop());
     addResource(() -> clusterNode.stop().get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     LOGGER.info(

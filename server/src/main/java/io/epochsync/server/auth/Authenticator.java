@@ -73,6 +73,14 @@ public final class Authenticator implements AutoCloseable {
     return principal;
   }
 
+  /** Loads the classes that verify and parse a token, with a key that no authenticator accepts. */
+  public static void warmUp() throws ParseException, JOSEException {
+    SharedSecret secret = SharedSecret.createRandom();
+    SignedJWT token = SignedJWT.parse(secret.createDeviceToken("user", "device", Instant.EPOCH));
+    token.verify(new MACVerifier(secret.getKey()));
+    token.getJWTClaimsSet();
+  }
+
   /** Returns why no token can be verified, or null. */
   public @Nullable String findMissingKeyReason() {
     return keys.findMissingKeyReason();

@@ -54,11 +54,15 @@ public final class SharedSecret {
   /** Reads {@code file}, after writing a random key to it if it does not exist. */
   public static SharedSecret readOrCreate(Path file) throws IOException {
     if (!Files.exists(file)) {
-      byte[] bytes = new byte[KEY_BYTES];
-      RANDOM.nextBytes(bytes);
-      SecretFiles.write(file, HexFormat.of().formatHex(bytes) + "\n");
+      SecretFiles.write(file, HexFormat.of().formatHex(createRandom().key.getEncoded()) + "\n");
     }
     return read(file);
+  }
+
+  static SharedSecret createRandom() {
+    byte[] bytes = new byte[KEY_BYTES];
+    RANDOM.nextBytes(bytes);
+    return new SharedSecret(bytes);
   }
 
   public SecretKey getKey() {

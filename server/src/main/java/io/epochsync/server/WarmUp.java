@@ -1,0 +1,51 @@
+package io.epochsync.server;
+
+import com.nimbusds.jose.JOSEException;
+import io.epochsync.cluster.ClusterNode;
+import io.epochsync.cluster.api.HeldWriteService;
+import io.epochsync.server.auth.Authenticator;
+import io.epochsync.server.http.Response;
+import io.epochsync.server.json.HeldDocuments;
+import java.text.ParseException;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies one token and lists one page of held writes in the background, once for each start. The
+ * JVM otherwise loads and links about 300 classes during a user's first request, partly on the HTTP
+ * and state threads (journal/team-reviews.md). Neither readiness nor any request waits for it.
+ */
+final class WarmUp implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+  private static final long READINESS_POLL_MILLIS = 100;
+  private static final int LISTING_LIMIT = 10;
+
+  private final Thread thread;
+
+  WarmUp(ClusterNode node) {
+    thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> runRequests(node));
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private static void runRequests(ClusterNode node) {
+    try {
+      Authenticator.warmUp();
+      while (!node.getReadiness().isReady()) {
+        Thread.sleep(READINESS_POLL_MILLIS);
+      }
+      var filter = new HeldWriteService.Filter(null, null, null, false, null, null);
+      var listing =
+          node.getHeldWriteService().listHeldWrites(filter, null, null, LISTING_LIMIT).get();
+      Response.createListing("held", listing, HeldDocuments::describeWrite).body().get();
+    } catch (InterruptedException stop) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | JOSEException | ParseException error) {
+      LOGGER.info("the warm-up failed, so the first requests are slower: {}", error.toString());
+    }
+  }
+}
