@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  * The calls on held writes. Any thread may call them, with identifiers that are already validated.
  * Futures complete on the event loop and fail only with {@link ApiException}.
  *
- * <p>{@code reviewerTeams} are the teams for which the caller reviews, or null for all. The held
- * writes of other teams are not found.
+ * <p>{@code reviewer} is null for an administrator of all teams.
  */
 public interface HeldWriteService {
+  /** A caller who finds only the held writes of {@code teams}, and none while suspended. */
+  record Reviewer(String user, List<String> teams) {}
+
   /**
    * A held or discarded mutation without its operations.
    *
@@ -88,25 +90,25 @@ public interface HeldWriteService {
   record AwaitingList(List<AwaitingWrite> writes, int count) {}
 
   /**
-   * Lists writes by patient, and then in order of arrival. With {@code reviewerTeams}, {@code
-   * filter} needs one of them or a patient.
+   * Lists writes by patient, and then in order of arrival. With {@code reviewer}, {@code filter}
+   * needs one of its teams or a patient.
    */
   CompletableFuture<Listing<HeldSummary>> listHeldWrites(
-      Filter filter, @Nullable List<String> reviewerTeams, @Nullable String after, int limit);
+      Filter filter, @Nullable Reviewer reviewer, @Nullable String after, int limit);
 
-  CompletableFuture<QueueSummary> countHeldWrites(@Nullable List<String> reviewerTeams);
+  CompletableFuture<QueueSummary> countHeldWrites(@Nullable Reviewer reviewer);
 
   /** Sends a {@link GatedResponse.HeldWrite} to {@code channel}, or fails it. */
   void readHeldWrite(
-      String patient, String key, @Nullable List<String> reviewerTeams, ResponseChannel channel);
+      String patient, String key, @Nullable Reviewer reviewer, ResponseChannel channel);
 
   /** Releases all of the writes or none, and admits a patient that awaits admission. */
   CompletableFuture<ReleaseResult> releaseHeldWrites(
-      AdminCall call, String patient, Release release, @Nullable List<String> reviewerTeams);
+      AdminCall call, String patient, Release release, @Nullable Reviewer reviewer);
 
   /** Discards all of the writes or none, and returns their new outcomes. */
   CompletableFuture<List<MutationResult>> discardHeldWrites(
-      AdminCall call, String patient, List<String> keys, @Nullable List<String> reviewerTeams);
+      AdminCall call, String patient, List<String> keys, @Nullable Reviewer reviewer);
 
   /** Lists the held writes of {@code patient} for a tablet that has the patient. */
   CompletableFuture<AwaitingList> listAwaitingWrites(Caller caller, String patient);

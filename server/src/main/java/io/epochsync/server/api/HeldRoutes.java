@@ -82,8 +82,9 @@ final class HeldRoutes {
     return routes;
   }
 
-  private static @Nullable List<String> findReviewerTeams(Request request, Permission permission) {
-    return Objects.requireNonNull(request.principal()).findReviewerTeams(permission);
+  private static HeldWriteService.@Nullable Reviewer findReviewer(
+      Request request, Permission permission) {
+    return Objects.requireNonNull(request.principal()).findReviewer(permission);
   }
 
   private void readHeldWrite(Request request, ResponseChannel channel) {
@@ -92,7 +93,7 @@ final class HeldRoutes {
         .readHeldWrite(
             request.getPathParameter("patient"),
             request.getPathParameter("key"),
-            findReviewerTeams(request, Permission.READ),
+            findReviewer(request, Permission.READ),
             channel);
   }
 
@@ -113,7 +114,7 @@ final class HeldRoutes {
         .get()
         .listHeldWrites(
             filter,
-            findReviewerTeams(request, Permission.READ),
+            findReviewer(request, Permission.READ),
             request.findQuery("after"),
             request.getLimit())
         .thenApply(
@@ -142,7 +143,7 @@ final class HeldRoutes {
   private CompletableFuture<Response> countHeldWrites(Request request) {
     return service
         .get()
-        .countHeldWrites(findReviewerTeams(request, Permission.READ))
+        .countHeldWrites(findReviewer(request, Permission.READ))
         .thenApply(queues -> Response.createJson(() -> HeldDocuments.encodeQueues(queues)));
   }
 
@@ -176,7 +177,7 @@ final class HeldRoutes {
             request.getCall(),
             request.getPathParameter("patient"),
             release,
-            findReviewerTeams(request, Permission.WRITE))
+            findReviewer(request, Permission.WRITE))
         .thenApply(
             result ->
                 switch (result) {
@@ -197,7 +198,7 @@ final class HeldRoutes {
             request.getCall(),
             request.getPathParameter("patient"),
             selection.keys,
-            findReviewerTeams(request, Permission.WRITE))
+            findReviewer(request, Permission.WRITE))
         .thenApply(results -> Response.createJson(() -> selection.encoder.apply(results)));
   }
 

@@ -1,6 +1,7 @@
 package io.epochsync.server.auth;
 
 import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.api.HeldWriteService.Reviewer;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Principal(
     Caller caller, Set<Permission> permissions, List<String> reviewTeams, long keySetVersion) {
-  /** Returns the teams to which reviews are limited, or null if {@code permission} covers all. */
-  public @Nullable List<String> findReviewerTeams(Permission permission) {
-    return permissions.contains(permission) ? null : reviewTeams;
+  /** Returns null if {@code permission} covers all teams. */
+  public @Nullable Reviewer findReviewer(Permission permission) {
+    return permissions.contains(permission) ? null : new Reviewer(caller.user(), reviewTeams);
   }
 
   public boolean isExpired() {

@@ -56,6 +56,31 @@ class TeamReviewTest {
   }
 
   @Test
+  void suspendedReviewerSeesAndDecidesNothing() throws Exception {
+    TestPatient patient = createConflict();
+    String token = node.createAdminToken("leaver", "review:" + patient.id);
+    String path = "/v1/admin/patients/" + patient.id + "/held/k";
+
+    node.callAsAdmin("PUT /v1/admin/users/leaver/suspension", "");
+
+    for (String call :
+        List.of(
+            "GET /v1/admin/held?team=" + patient.id,
+            "GET /v1/admin/held?patient=" + patient.id,
+            "GET /v1/admin/held/teams",
+            "GET " + path,
+            "POST " + path + "/release",
+            "POST " + path + "/copy",
+            "POST " + path + "/discard")) {
+      var refusal = node.sendRequest(call, "", token);
+      assertThat(refusal.statusCode()).as(call).isEqualTo(403);
+      assertThat(refusal.body()).contains("user leaver is suspended");
+    }
+    node.callAsAdmin("DELETE /v1/admin/users/leaver/suspension", "");
+    assertThat(listKeys("team=" + patient.id, token)).containsExactly("k");
+  }
+
+  @Test
   void reviewFollowsThePatientAndStaysAfterADischarge() throws Exception {
     TestPatient patient = createConflict();
     TestPatient next = new TestPatient(node);

@@ -102,7 +102,11 @@ final class TestNode implements AutoCloseable {
   }
 
   String createAdminToken(String scope) {
-    return secret.createAdminToken("operator", scope, Instant.now().plusSeconds(600));
+    return createAdminToken("operator", scope);
+  }
+
+  String createAdminToken(String user, String scope) {
+    return secret.createAdminToken(user, scope, Instant.now().plusSeconds(600));
   }
 
   /** Creates {@code team} with one member and one patient, whose chart has {@code note}. */

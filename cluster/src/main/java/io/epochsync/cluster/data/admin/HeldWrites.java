@@ -2,7 +2,6 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.sun.net.httpserver.Filter;
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
@@ -85,11 +84,12 @@ public final class HeldWrites implements HeldWriteService {
 
   @Override
   public CompletableFuture<AdminService.Listing<HeldSummary>> listHeldWrites(
-      Filter filter, @Nullable List<String> reviewerTeams, @Nullable String after, int limit) {
+      Filter filter, @Nullable Reviewer reviewer, @Nullable String after, int limit) {
+    List<String> reviewerTeams = findTeams(reviewer);
     return ApiCalls.runOnLoop(
         loop,
         () ->
-            requireOpenCluster(reviewerTeams != null)
+            authorizeReviewer(reviewer)
                 .thenCompose(_ -> checkFilter(filter, reviewerTeams))
                 .thenCompose(
                     isVisible ->
@@ -101,22 +101,24 @@ public final class HeldWrites implements HeldWriteService {
   }
 
   @Override
-  public CompletableFuture<QueueSummary> countHeldWrites(@Nullable List<String> reviewerTeams) {
+  public CompletableFuture<QueueSummary> countHeldWrites(@Nullable Reviewer reviewer) {
+    List<String> reviewerTeams = findTeams(reviewer);
     return ApiCalls.runOnLoop(
         loop,
         () ->
-            requireOpenCluster(reviewerTeams != null)
+            authorizeReviewer(reviewer)
                 .thenCompose(_ -> new HeldWriteCounts(router).countWrites(reviewerTeams)));
   }
 
   @Override
   public void readHeldWrite(
-      String patient, String key, @Nullable List<String> reviewerTeams, ResponseChannel channel) {
+      String patient, String key, @Nullable Reviewer reviewer, ResponseChannel channel) {
+    List<String> reviewerTeams = findTeams(reviewer);
     loop.execute(
         () ->
             Futures.onComplete(
                 loop,
-                requireAccess(patient, key, reviewerTeams),
+                requireAccess(patient, key, reviewer),
                 access ->
                     patientReads
                         .createRead(
@@ -137,14 +139,15 @@ public final class HeldWrites implements HeldWriteService {
 
   @Override
   public CompletableFuture<ReleaseResult> releaseHeldWrites(
-      AdminCall call, String patient, Release release, @Nullable List<String> reviewerTeams) {
+      AdminCall call, String patient, Release release, @Nullable Reviewer reviewer) {
+    List<String> reviewerTeams = findTeams(reviewer);
     return ApiCalls.runOnLoop(
         loop,
         () ->
             (release.overwrittenVersion() == null
                     ? CompletableFuture.allOf()
                     : ReviewHistory.requireConfirmation(view, router, release.history()))
-                .thenCompose(_ -> requireAccess(patient, release.keys().getFirst(), reviewerTeams))
+                .thenCompose(_ -> requireAccess(patient, release.keys().getFirst(), reviewer))
                 .thenCompose(
                     access ->
                         commitRelease(call, patient, release, reviewerTeams)
@@ -160,11 +163,12 @@ public final class HeldWrites implements HeldWriteService {
 
   @Override
   public CompletableFuture<List<MutationResult>> discardHeldWrites(
-      AdminCall call, String patient, List<String> keys, @Nullable List<String> reviewerTeams) {
+      AdminCall call, String patient, List<String> keys, @Nullable Reviewer reviewer) {
+    List<String> reviewerTeams = findTeams(reviewer);
     return ApiCalls.runOnLoop(
         loop,
         () ->
-            requireAccess(patient, keys.getFirst(), reviewerTeams)
+            requireAccess(patient, keys.getFirst(), reviewer)
                 .thenCompose(
                     _ -> commitDiscard(call, patient, Action.DISCARD, keys, reviewerTeams)));
   }
@@ -259,9 +263,31 @@ public final class HeldWrites implements HeldWriteService {
         call, Target.ofPatient(patient), AccessOperation.CreatePatient.createEmpty(team));
   }
 
+  private static @Nullable List<String> findTeams(@Nullable Reviewer reviewer) {
+    return reviewer == null ? null : reviewer.teams();
+  }
+
+  private CompletableFuture<Void> authorizeReviewer(@Nullable Reviewer reviewer) {
+    if (reviewer == null) {
+      return CompletableFuture.allOf();
+    }
+    String user = reviewer.user();
+    return requireOpenCluster()
+        .thenCompose(
+            _ ->
+                router.callLeader(
+                    directories.getPartition(user), DeviceLookup.READ_USER, Target.ofUser(user)))
+        .thenAccept(
+            listing -> {
+              if (listing.suspendedTeams() != null) {
+                throw new ApiException(ErrorCode.FORBIDDEN, "user " + user + " is suspended");
+              }
+            });
+  }
+
   /** After a restore, the teams of patients and users are outdated until the cluster is opened. */
-  private CompletableFuture<Void> requireOpenCluster(boolean dependsOnTeams) {
-    return dependsOnTeams && view.getHistory().isClosed()
+  private CompletableFuture<Void> requireOpenCluster() {
+    return view.getHistory().isClosed()
         ? CompletableFuture.failedFuture(HistoryRecord.createClosedError())
         : CompletableFuture.allOf();
   }
@@ -294,12 +320,12 @@ public final class HeldWrites implements HeldWriteService {
 
   /** The refusal does not say whether a patient of another team exists. */
   private CompletableFuture<Access> requireAccess(
-      String patient, String key, @Nullable List<String> reviewerTeams) {
-    return requireOpenCluster(reviewerTeams != null)
+      String patient, String key, @Nullable Reviewer reviewer) {
+    return authorizeReviewer(reviewer)
         .thenCompose(_ -> fetchAccess(patient))
         .thenApply(
             access -> {
-              if (reviewerTeams != null && Collections.disjoint(reviewerTeams, access.teams)) {
+              if (reviewer != null && Collections.disjoint(reviewer.teams(), access.teams)) {
                 throw createNotFound(patient, key);
               }
               return access;
@@ -308,7 +334,7 @@ public final class HeldWrites implements HeldWriteService {
 
   /** Returns the teams through which the tablet of {@code caller} has {@code patient}. */
   private CompletableFuture<List<String>> requireSharedTeams(Caller caller, String patient) {
-    return requireOpenCluster(true)
+    return requireOpenCluster()
         .thenCompose(_ -> directories.readPatients(List.of(patient)))
         .thenCombine(
             directories.readUser(caller),
