@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,123 +80,39 @@ public record ClientConfig(
   }
 
   public ClientConfig withMaxOfflineDuration(Duration value) {
-    return new ClientConfig(
-        baseUrls,
-        tokenSupplier,
-        value,
-        requestTimeout,
-        teamRefreshInterval,
-        maxPageBytes,
-        backoff,
-        user,
-        conflictRules,
-        userClaim,
-        deviceClaim);
+    return copyWith(builder -> builder.maxOfflineDuration = value);
   }
 
   public ClientConfig withTokenClaims(String newUserClaim, String newDeviceClaim) {
-    return new ClientConfig(
-        baseUrls,
-        tokenSupplier,
-        maxOfflineDuration,
-        requestTimeout,
-        teamRefreshInterval,
-        maxPageBytes,
-        backoff,
-        user,
-        conflictRules,
-        newUserClaim,
-        newDeviceClaim);
+    return copyWith(
+        builder -> {
+          builder.userClaim = newUserClaim;
+          builder.deviceClaim = newDeviceClaim;
+        });
   }
 
   public ClientConfig withRequestTimeout(Duration value) {
-    return new ClientConfig(
-        baseUrls,
-        tokenSupplier,
-        maxOfflineDuration,
-        value,
-        teamRefreshInterval,
-        maxPageBytes,
-        backoff,
-        user,
-        conflictRules,
-        userClaim,
-        deviceClaim);
+    return copyWith(builder -> builder.requestTimeout = value);
   }
 
   public ClientConfig withTeamRefreshInterval(Duration value) {
-    return new ClientConfig(
-        baseUrls,
-        tokenSupplier,
-        maxOfflineDuration,
-        requestTimeout,
-        value,
-        maxPageBytes,
-        backoff,
-        user,
-        conflictRules,
-        userClaim,
-        deviceClaim);
+    return copyWith(builder -> builder.teamRefreshInterval = value);
   }
 
   public ClientConfig withMaxPageBytes(int value) {
-    return new ClientConfig(
-        baseUrls,
-        tokenSupplier,
-        maxOfflineDuration,
-        requestTimeout,
-        teamRefreshInterval,
-        value,
-        backoff,
-        user,
-        conflictRules,
-        userClaim,
-        deviceClaim);
+    return copyWith(builder -> builder.maxPageBytes = value);
   }
 
   public ClientConfig withBackoff(Backoff.Policy value) {
-    return new ClientConfig(
-        baseUrls,
-        tokenSupplier,
-        maxOfflineDuration,
-        requestTimeout,
-        teamRefreshInterval,
-        maxPageBytes,
-        value,
-        user,
-        conflictRules,
-        userClaim,
-        deviceClaim);
+    return copyWith(builder -> builder.backoff = value);
   }
 
   public ClientConfig withUser(String value) {
-    return new ClientConfig(
-        baseUrls,
-        tokenSupplier,
-        maxOfflineDuration,
-        requestTimeout,
-        teamRefreshInterval,
-        maxPageBytes,
-        backoff,
-        value,
-        conflictRules,
-        userClaim,
-        deviceClaim);
+    return copyWith(builder -> builder.user = value);
   }
 
   public ClientConfig withConflictRules(ConflictRules value) {
-    return new ClientConfig(
-        baseUrls,
-        tokenSupplier,
-        maxOfflineDuration,
-        requestTimeout,
-        teamRefreshInterval,
-        maxPageBytes,
-        backoff,
-        user,
-        value,
-        userClaim,
-        deviceClaim);
+    return copyWith(builder -> builder.conflictRules = value);
   }
 
   static void requirePositive(String name, Duration value) {
@@ -206,5 +123,35 @@ public record ClientConfig(
 
   @Nullable Identity decodeIdentity(String token) {
     return ResponseDecoder.decodeIdentity(token, userClaim, deviceClaim);
+  }
+
+  private ClientConfig copyWith(Consumer<Builder> change) {
+    Builder builder = new Builder();
+    change.accept(builder);
+    return new ClientConfig(
+        baseUrls,
+        tokenSupplier,
+        builder.maxOfflineDuration,
+        builder.requestTimeout,
+        builder.teamRefreshInterval,
+        builder.maxPageBytes,
+        builder.backoff,
+        builder.user,
+        builder.conflictRules,
+        builder.userClaim,
+        builder.deviceClaim);
+  }
+
+  /** A mutable copy of the optional settings. */
+  private final class Builder {
+    Duration maxOfflineDuration = ClientConfig.this.maxOfflineDuration;
+    Duration requestTimeout = ClientConfig.this.requestTimeout;
+    Duration teamRefreshInterval = ClientConfig.this.teamRefreshInterval;
+    int maxPageBytes = ClientConfig.this.maxPageBytes;
+    Backoff.Policy backoff = ClientConfig.this.backoff;
+    @Nullable String user = ClientConfig.this.user;
+    ConflictRules conflictRules = ClientConfig.this.conflictRules;
+    String userClaim = ClientConfig.this.userClaim;
+    String deviceClaim = ClientConfig.this.deviceClaim;
   }
 }
