@@ -48,6 +48,11 @@
       <artifactId>epochsync-client</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>io.epochsync</groupId>
+      <artifactId>epochsync-server</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>

@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochsync.cli.admin.AdminRunner;
 import io.epochsync.core.testing.Conditions;
+import io.epochsync.server.tls.TestChains;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +37,50 @@ final class NodeLifecycleIT {
       Files.writeString(file, original.replace("partitions: 4", "partitions: 8"));
       assertThat(runFailingServer(file, ""))
           .contains("cluster.partitions is 8, but the cluster was created with 4");
+    }
+  }
+
+  @Test
+  void runningNodeRefusesAnUnusableCertificateAndDoesNotRestartWithIt() throws Exception {
+    LocalClusterOptions options =
+        LocalClusterOptions.of(directory, 1, 1, LocalClusterOptions.findFreeBasePort(1))
+            .withJvmOptions(List.of("-Xmx512m"))
+            .withTls(true);
+    try (LocalCluster cluster = LocalCluster.start(options)) {
+      Path tlsDirectory = directory.resolve("tls");
+      Path logFile = cluster.getLogFile(0);
+
+      TestChains.writeChain(tlsDirectory, -1, 48, true);
+      Conditions.waitUntil(
+          "the expired certificate is refused",
+          () -> Files.readString(logFile).contains("is valid only from"));
+      TestChains.writeChain(tlsDirectory, 48, 48, false);
+      Conditions.waitUntil(
+          "the certificate without clientAuth is refused",
+          () -> Files.readString(logFile).contains("lacks the extended key usage clientAuth"));
+
+      // The new chains name no host, so only the previous certificate permits this connection.
+      new AdminRunner("--data-dir", directory.toString()).runSuccessfully("team create north");
+      cluster.stopNode(0);
+      assertThat(runFailingServer(cluster.getNodeDirectory(0).resolve("node.yaml"), ""))
+          .contains("lacks the extended key usage clientAuth");
+    }
+  }
+
+  @Test
+  void statusWarnsWhenADrainLeavesTwoReplicasInOneZone() throws Exception {
+    LocalClusterOptions options =
+        LocalClusterOptions.of(directory, 4, 4, LocalClusterOptions.findFreeBasePort(4))
+            .withJvmOptions(List.of("-Xmx512m"))
+            .withNodeConfigOverrides(node -> Map.of("zone", "zone-" + node % 3));
+    AdminRunner admin = new AdminRunner("--data-dir", directory.toString());
+    try (LocalCluster _ = LocalCluster.start(options)) {
+      assertThat(admin.readJson("status").path("warnings")).isEmpty();
+
+      admin.runSuccessfully("node drain 1 --wait");
+
+      assertThat(admin.run("status").errorOutput())
+          .contains("4 partitions have more than one replica in zone zone-0");
     }
   }
 

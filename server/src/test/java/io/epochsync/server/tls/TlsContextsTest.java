@@ -18,19 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.security.KeyPair;
-import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x509.BasicConstraints;
-import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.KeyPurposeId;
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,7 +85,7 @@ class TlsContextsTest {
     try (TlsContexts contexts = loadContexts(directory)) {
       SslContext original = contexts.getApiContext();
 
-      writeChain(directory, nodeHours, intermediateHours, hasClientAuth);
+      TestChains.writeChain(directory, nodeHours, intermediateHours, hasClientAuth);
       contexts.reloadIfChanged();
 
       assertThat(contexts.getApiContext()).isSameAs(original);
@@ -116,7 +106,7 @@ class TlsContextsTest {
   @Test
   void expiryIncludesIntermediates(@TempDir Path directory) throws Exception {
     TestConfig.createAuthority(directory);
-    writeChain(directory, 480, 48, true);
+    TestChains.writeChain(directory, 480, 48, true);
 
     try (TlsContexts contexts = loadContexts(directory)) {
       assertThat(runHandshake(contexts, contexts)).isTrue();
@@ -127,44 +117,6 @@ class TlsContextsTest {
                   .getNotAfter()
                   .toInstant());
     }
-  }
-
-  /** Replaces the node's certificate by one that an intermediate of the authority has signed. */
-  private static void writeChain(
-      Path directory, int nodeHours, int intermediateHours, boolean hasClientAuth)
-      throws Exception {
-    X509Certificate authority =
-        PemFiles.readCertificates(directory.resolve(TestAuthority.CERTIFICATE_FILE)).getFirst();
-    X500Name intermediateName = new X500Name("CN=intermediate");
-    KeyPair intermediateKeys = TestAuthority.generateKeys();
-    KeyPair nodeKeys = TestAuthority.generateKeys();
-    KeyPurposeId[] purposes = {
-      KeyPurposeId.id_kp_serverAuth,
-      hasClientAuth ? KeyPurposeId.id_kp_clientAuth : KeyPurposeId.id_kp_codeSigning
-    };
-    var intermediate =
-        TestAuthority.createBuilder(
-                X500Name.getInstance(authority.getSubjectX500Principal().getEncoded()),
-                intermediateName,
-                intermediateKeys.getPublic(),
-                Duration.ofHours(intermediateHours))
-            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0));
-    var node =
-        TestAuthority.createBuilder(
-                intermediateName,
-                new X500Name("CN=node"),
-                nodeKeys.getPublic(),
-                Duration.ofHours(nodeHours))
-            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
-    try (JcaPEMWriter writer =
-        new JcaPEMWriter(Files.newBufferedWriter(directory.resolve("node.pem")))) {
-      writer.writeObject(TestAuthority.signCertificate(node, intermediateKeys.getPrivate()));
-      writer.writeObject(
-          TestAuthority.signCertificate(
-              intermediate, PemFiles.readPrivateKey(directory.resolve("authority-key.pem"))));
-    }
-    PemFiles.write(
-        directory.resolve("node-key.pem"), new JcaPKCS8Generator(nodeKeys.getPrivate(), null));
   }
 
   private static TlsContexts loadContexts(Path directory) throws IOException {
