@@ -193,6 +193,42 @@ for (const [scope, records, expectedRecords] of [
   });
 }
 
+it("lists the author's device as pending for the purge of a discarded write", async (context) => {
+  const { patient, openDevice, isOnDisk } = await createScenario(context);
+  const [author, other] = [await openDevice('author'), await openDevice('other')];
+  await other.sync();
+  await author.sync();
+  const operations = [{ op: 'update', record: 'missing', set: { note: 'discarded-marker' } }];
+  const key = await author.write({ patient, operations });
+  await author.sync();
+  await cluster.sendRequest('POST', `/v1/admin/patients/${patient}/held/${key}/discard`);
+  const body = { scope: 'write', patient, key };
+  const { purge } = await cluster.sendRequest('POST', '/v1/admin/purges', body);
+  const waitForPendingDevices = (expectedDevices) =>
+    waitUntil(async () => {
+      const { pendingDevices } = await cluster.sendRequest('GET', `/v1/admin/purges/${purge}`);
+      assert.deepEqual(
+        pendingDevices.map(({ device }) => device),
+        expectedDevices,
+      );
+    });
+
+  assert.ok(isOnDisk('discarded-marker'));
+  await waitForPendingDevices(['author']);
+
+  await cluster.assignPatient(patient, []);
+  await waitForPendingDevices(['author']);
+  await author.sync();
+  await author.sync();
+  await waitForPendingDevices([]);
+  assert.ok(!isOnDisk('discarded-marker'));
+
+  await cluster.purgeData(patient);
+  await other.sync();
+  await other.sync();
+  await waitForPendingDevices([]);
+});
+
 it('confirms the removal of a team only after its erasure', async (context) => {
   const { team, user, patient, openDevice } = await createScenario(context);
   const store = await openSqliteStore(':memory:');

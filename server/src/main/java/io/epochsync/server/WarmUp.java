@@ -41,7 +41,7 @@ final class WarmUp implements AutoCloseable {
       var filter = new HeldWriteService.Filter(null, null, null, false, null, null);
       var listing =
           node.getHeldWriteService().listHeldWrites(filter, null, null, LISTING_LIMIT).get();
-      Response.createListing("held", listing, HeldDocuments::describeWrite).body().get();
+      var _ = Response.createListing("held", listing, HeldDocuments::describeWrite).body().get();
     } catch (InterruptedException stop) {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | JOSEException | ParseException error) {

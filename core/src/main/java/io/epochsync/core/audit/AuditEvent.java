@@ -68,7 +68,7 @@ public record AuditEvent(
           case AccessOperation.PurgePatient operation -> {
             records = operation.records();
             purge = operation.purge();
-            key = records.isEmpty() ? null : HeldWrite.findPurgedKey(records.getFirst());
+            key = HeldWrite.findPurgedKey(records);
             if (key != null) {
               records = List.of();
               yield Action.DISCARDED_WRITE_PURGED;

@@ -4,6 +4,7 @@ import io.epochsync.core.model.Author;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.MutationResult;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,11 @@ public record HeldWrite(
     return purgedId.startsWith(PURGE_ID_PREFIX)
         ? purgedId.substring(PURGE_ID_PREFIX.length())
         : null;
+  }
+
+  /** Returns the key of the write that a purge of {@code purgedIds} names, or null. */
+  public static @Nullable String findPurgedKey(List<String> purgedIds) {
+    return purgedIds.isEmpty() ? null : findPurgedKey(purgedIds.getFirst());
   }
 
   public boolean isDiscarded() {

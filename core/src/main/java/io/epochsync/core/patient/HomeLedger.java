@@ -108,6 +108,12 @@ public final class HomeLedger {
     }
   }
 
+  /** Returns the author's hash if {@code key} was ever held, also after its purge, or else null. */
+  public @Nullable Long findHeldAuthorHash(String key) {
+    KeyOutcome outcome = findOutcome(PackedKey.of(key), Long.MAX_VALUE);
+    return outcome == null ? null : outcome.authorHash();
+  }
+
   /** See {@link KeyTable#findOutcome}. A held write that purges have emptied is {@code PURGED}. */
   @Nullable KeyOutcome findOutcome(PackedKey key, long initialHorizonMillis) {
     KeyOutcome outcome = getKeyTable().findOutcome(key, initialHorizonMillis);

@@ -20,8 +20,7 @@ public final class AuditDocuments {
 
   public static ObjectNode describePurge(Purge purge) {
     boolean isErased = purge.stage() == Purge.Stage.ERASED;
-    String key =
-        purge.records().isEmpty() ? null : HeldWrite.findPurgedKey(purge.records().getFirst());
+    String key = HeldWrite.findPurgedKey(purge.records());
     ObjectNode description = Documents.createObject().put("purge", purge.id());
     if (key == null) {
       description.put("scope", purge.records().isEmpty() ? "patient" : "records");

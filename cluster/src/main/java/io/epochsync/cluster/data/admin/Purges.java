@@ -7,6 +7,7 @@ import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.erasure.SweepPreparation;
@@ -29,6 +30,7 @@ import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PurgeDecider;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
@@ -93,7 +95,8 @@ public final class Purges {
 
   record WriteQuery(String home, String patient, String key) {}
 
-  record WriteAnswer(boolean isAtHome, boolean wasDiscarded) {}
+  /** {@code authorHash} is null if the write was never held in this history. */
+  record WriteAnswer(boolean isAtHome, boolean wasDiscarded, @Nullable Long authorHash) {}
 
   Purges(
       ClusterView view,
@@ -179,17 +182,11 @@ public final class Purges {
   /** A discard is final, so the answer still holds when the purge runs. */
   private CompletableFuture<Void> requireDiscardedWrite(AdminService.PurgeRequest request) {
     String patient = request.patient();
-    String key =
-        request.records().isEmpty() ? null : HeldWrite.findPurgedKey(request.records().getFirst());
+    String key = HeldWrite.findPurgedKey(request.records());
     if (key == null) {
       return CompletableFuture.allOf();
     }
-    return directories
-        .callHomeLeader(
-            patient,
-            FIND_DISCARDED_WRITE,
-            home -> new WriteQuery(home, patient, key),
-            WriteAnswer::isAtHome)
+    return fetchWrite(patient, key)
         .thenAccept(
             answer -> {
               if (!answer.wasDiscarded) {
@@ -200,16 +197,25 @@ public final class Purges {
             });
   }
 
+  private CompletableFuture<WriteAnswer> fetchWrite(String patient, String key) {
+    return directories.callHomeLeader(
+        patient,
+        FIND_DISCARDED_WRITE,
+        home -> new WriteQuery(home, patient, key),
+        WriteAnswer::isAtHome);
+  }
+
   private static WriteAnswer findDiscardedWrite(Partition state, WriteQuery query) {
     PatientCopy home = state.findCopy(query.home, query.patient);
     if (home == null || home.getRole() == PatientCopy.Role.MIRROR) {
-      return new WriteAnswer(false, false);
+      return new WriteAnswer(false, false, null);
     }
     return new WriteAnswer(
         true,
         home.getPurgedRecords().contains(HeldWrite.createPurgeId(query.key))
             || home.listHeldWrites().stream()
-                .anyMatch(write -> write.isDiscarded() && write.key().equals(query.key)));
+                .anyMatch(write -> write.isDiscarded() && write.key().equals(query.key)),
+        home.getImage().getLedger().findHeldAuthorHash(query.key));
   }
 
   private CompletableFuture<AccessResult> submitPurge(
@@ -244,8 +250,7 @@ public final class Purges {
         .thenCompose(
             purge -> {
               var nodes = listPendingNodes(purge);
-              var pendingDevices =
-                  devices.listPendingDevices(purge.teams(), purge.patient(), purge.records());
+              var pendingDevices = listPendingDevices(purge);
               var expiry =
                   router.callLeader(
                       BackupCatalog.PARTITION,
@@ -257,6 +262,30 @@ public final class Purges {
                           new AdminService.PurgeStatus(
                               purge, nodes.join(), pendingDevices.join(), expiry.join().millis));
             });
+  }
+
+  /** Only its author's device has a discarded write. If that is unknown, any device may. */
+  private CompletableFuture<List<DeviceSync>> listPendingDevices(Purge purge) {
+    var stores = devices.listPendingDevices(purge.teams(), purge.patient(), purge.records());
+    String key = HeldWrite.findPurgedKey(purge.records());
+    if (key == null) {
+      return stores;
+    }
+    return fetchWrite(purge.patient(), key)
+        .exceptionallyCompose(
+            failure ->
+                ApiCalls.toApiException(failure).getCode() == ErrorCode.NOT_FOUND
+                    ? completedFuture(new WriteAnswer(false, false, null))
+                    : CompletableFuture.failedFuture(failure))
+        .thenCombine(
+            stores,
+            (write, found) ->
+                found.stream()
+                    .filter(
+                        store ->
+                            write.authorHash == null
+                                || write.authorHash == hashes.hashAuthor(store.reader()))
+                    .toList());
   }
 
   /** Marks the purges first, so that a coordinator that takes over resumes the sweep. */

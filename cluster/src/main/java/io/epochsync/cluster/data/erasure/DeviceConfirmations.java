@@ -14,6 +14,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Team;
 import java.util.ArrayList;
@@ -202,6 +203,9 @@ public final class DeviceConfirmations {
     Team team = requireNonNull(state.findTeam(query.team));
     // While the team has the patient, a device that has lost the team has lost the patient too.
     boolean includesDenied = query.records.isEmpty() && team.findCopy(query.patient) != null;
+    // No cursor confirms the purge of a discarded write. The loss of its patient erases it too.
+    boolean includesAll =
+        HeldWrite.findPurgedKey(query.records) != null && team.findCopy(query.patient) != null;
     List<DeviceSync> visited =
         team.getDeviceRegistry()
             .streamDevicesAfter(query.after)
@@ -212,7 +216,8 @@ public final class DeviceConfirmations {
             .filter(DeviceSync::hasCopy)
             .filter(
                 device ->
-                    device.accessEpoch() < removalEpoch
+                    includesAll
+                        || device.accessEpoch() < removalEpoch
                         || (includesDenied && team.findDenial(device.reader()) != null))
             .toList(),
         visited.size() < MAX_VISITED_DEVICES ? null : visited.getLast().formatPosition());
