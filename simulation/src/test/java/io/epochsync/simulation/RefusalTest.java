@@ -14,6 +14,7 @@ import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,20 +97,65 @@ final class RefusalTest {
 
   @Test
   void holdPastTheQuotaGetsRetryWithTheLaterWritesOfItsPatient() {
-    Operation invalidUpdate = Operation.update("missing");
-    List<Mutation> updates =
-        Stream.generate(() -> createMutation("p1", invalidUpdate, false))
-            .limit(SimulatedNode.QUOTAS.heldWriteCount())
-            .toList();
+    List<Mutation> updates = createInvalidUpdates(SimulatedNode.QUOTAS.heldWriteCount());
     assertThat(pushMutations(updates)).extracting(MutationResult::status).containsOnly(Status.HELD);
 
-    Mutation excess = createMutation("p1", invalidUpdate, false);
+    Mutation excess = createInvalidUpdates(1).getFirst();
     assertThat(
             pushMutations(
                 List.of(updates.getFirst(), excess, createWrite("p1"), createWrite("p2"))))
         .extracting(MutationResult::reason)
         .containsExactly(
             Reason.RECORD_NOT_FOUND, Reason.HELD_WRITE_QUOTA, Reason.HELD_WRITE_QUOTA, null);
+  }
+
+  @Test
+  void holdsThatARevokeCancelsUseNoQuota() {
+    var revoke = scenario.administrator.setMembership("north", Scenario.NURSE.user(), false);
+    List<CompletableFuture<List<MutationResult>>> pushes = new ArrayList<>();
+    // Some of these are decided while the revoke is in the log, and not yet applied.
+    while (!revoke.isDone()) {
+      pushes.add(
+          scenario.cluster.pushMutations(scenario.leader, Scenario.NURSE, createInvalidUpdates(1)));
+      scenario.scheduler.runFor(1);
+    }
+    assertThat(pushes)
+        .flatMap(scenario::awaitResult)
+        .extracting(MutationResult::status)
+        .containsOnly(Status.HELD);
+
+    assertRemainingQuota(SimulatedNode.QUOTAS.heldWriteCount() - pushes.size());
+  }
+
+  @Test
+  void holdsWhoseProposalIsRefusedUseNoQuota() {
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().getDisk().limitFreeBytes(0));
+    scenario.scheduler.runFor(3_000);
+    var push =
+        scenario.cluster.pushMutations(scenario.leader, Scenario.NURSE, createInvalidUpdates(10));
+    scenario.scheduler.runFor(1_000);
+    assertThat(push).isNotDone();
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().getDisk().removeSpaceLimit());
+    assertThat(scenario.awaitResult(push))
+        .extracting(MutationResult::status)
+        .containsOnly(Status.HELD);
+
+    assertRemainingQuota(SimulatedNode.QUOTAS.heldWriteCount() - 10);
+  }
+
+  private void assertRemainingQuota(int heldWriteCount) {
+    assertThat(pushMutations(createInvalidUpdates(heldWriteCount)))
+        .extracting(MutationResult::status)
+        .containsOnly(Status.HELD);
+    assertThat(pushMutations(createInvalidUpdates(1)))
+        .extracting(MutationResult::reason)
+        .containsExactly(Reason.HELD_WRITE_QUOTA);
+  }
+
+  private List<Mutation> createInvalidUpdates(int count) {
+    return Stream.generate(() -> createMutation("p1", Operation.update("missing"), false))
+        .limit(count)
+        .toList();
   }
 
   private void setShortage(Shortage shortage, SimulatedNode... nodes) {
