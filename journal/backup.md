@@ -53,10 +53,16 @@ and 128 requests a second that each acquire a lease.
 - With `--retention` below `--interval`, a purge's `backupsExpireAt` preceded the deletion of the newest backup, which stays until it is replaced.
   `BackupTest.reportsNoExpiryBeforeTheNextSnapshot` covers it.
 - The round in which a cursor expired was still archived. After a restore from copies of disks, its other pages can be from the new history.
-  That round is now dropped. A stream that answers a round earlier than the expired one can still add such a page.
+  Dropping that round was not enough: a stream that answered rounds before the expired one still added its page, and a restore then applied a write of the new
+  history on top of the lost one. `BackupTest.archivesNoPageOfTheNewHistoryAfterAnUndeclaredRestore` shows it. A page from a new term now waits for `HistoryGuard`.
+  Requiring every stream's answer for every segment was simpler, but one unavailable partition would have stopped the whole backup. It still does after a resumption.
 - The backup reported its position once a second, which the lag metric counted as lag. It now reports each advance.
 
-## Not done
+## The drill in the simulation
 
-The simulation checks what a restore from a backup would write, and replays real clients only after a restore from copies of disks.
-Only `RecoveryDrillIT` joins a logical restore with real clients.
+`SegmentBuilder` has no threads or clock, and `Restorer` takes its executors, so the simulation runs both. That replaced the simulation's own reader of the export.
+The first 300 seeds found two gaps, which the documents now state:
+
+- A patient whose import was archived only in its home's stream comes back in that team alone, and a repeated import skips it. The operator must repeat the assignment.
+- When a patient moves between two teams of one tablet, the removal can arrive first, and erases the writes that the tablet kept for a replay. Delaying the erasure
+  until the other teams have answered would break "removals come first".

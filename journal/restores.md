@@ -19,12 +19,28 @@ deleted the only copies of acknowledged notes.
 A term's ID alone does not make the whole term shared: after a restore, a leader can commit entries that the lost history's leader had dropped. A
 cursor therefore has the last index of each earlier term that it names.
 
+## Without a declaration
+
+A cluster that starts on copies of all its disks has exactly the state that it would have had after a long outage at the time of the copy. No rule inside it can refuse one
+and serve the other, so the evidence must come from outside.
+
+| Evidence | Result |
+| --- | --- |
+| A tablet's signed cursor from the lost history | Proves the restore, but only if such a tablet comes first. Closing on it would end the service that tablets get today after a restore. It raises an alert. |
+| The inode or birth time of the data directory | Snapshots of block devices keep both, and moving a node changes them. |
+| **A backup's cursors** | Chosen. They are ahead of the cluster, and their backup has the lost purges. It leaves the seconds until its next request. Waiting for the backup at each start would close those, and make a power failure's end depend on the backup's machine. |
+
+The backup closes the cluster and lists the lost calls, but does not repeat them. Its archive lacks the last second, and the order relative to calls in the new history is the operator's decision.
+
 ## Resumed memory
 
 A cluster whose memory is resumed continues its terms, with other entries at the same indexes. Any identity that is drawn before the snapshot is equal in
 both histories, so a cursor must name something that changes with every entry, and the server must keep that for as long as cursors live. At 4 bytes and 100
 entries a second, that is 35 MB a day for each replica of each partition, and a cold read for every returning tablet's pulls and pushes. These are estimates; it was not
 built. A digest at every 4,096th entry would only shorten the window.
+
+A jump of the wall clock is no evidence either. A resumed guest's clocks both continue until its time service steps one, and it serves meanwhile. A term that started at the
+jump would draw its ID from generators that the snapshot has too, and would bring back no purge. A running backup does see the shorter log, if it asks before that has grown again.
 
 At first the procedure only forbade resuming memory, and a declaration did not repair it. A declaration can now say that memory was resumed. Each partition then forgets its
 terms, which invalidates cursors, reviews and export cursors by the one check that they share. Doing that for every declaration would hold a day's notes of all tablets.

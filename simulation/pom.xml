@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.epochsync</groupId>
+      <artifactId>epochsync-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsync</groupId>
       <artifactId>epochsync-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -14,6 +14,7 @@ import io.epochsync.backup.restore.Restorer;
 import io.epochsync.backup.writer.BackupRunner;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.export.BackupCatalog;
+import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.core.testing.Conditions;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.core.testing.TestCluster;
@@ -27,12 +28,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class BackupTest {
   private static final Duration DAY = Duration.ofDays(1);
@@ -86,8 +90,7 @@ final class BackupTest {
 
     interruptRunWhen(() -> readNewestState().isComplete());
     source.writeRecord("p1", "visit");
-    long writeMillis = System.currentTimeMillis();
-    interruptRunWhen(() -> source.report.archivedMillis() > writeMillis);
+    archiveChanges();
     restoreBackup(archive);
 
     assertThat(archive.listIds()).hasSize(1);
@@ -100,13 +103,98 @@ final class BackupTest {
     source.partitions.commitCommand(SOUTH.partition(), new Command.SetExport(false));
     source.writeRecord("p1", "visit");
 
-    interruptRunWhen(
-        () ->
-            archive.listIds().size() == 2
-                && readNewestState() != null
-                && readNewestState().isComplete());
+    interruptRunWhen(() -> archive.listIds().size() == 2 && isNewestComplete());
     restoreBackup(archive);
 
+    assertThat(source.readManifest().restores()).isEmpty();
+    assertThat(target.listRecords("p1")).containsExactly("chart", "visit");
+  }
+
+  @Test
+  void archivesNoPageOfTheNewHistoryAfterAnUndeclaredRestore() throws Exception {
+    runOnce(DAY);
+    String id = archive.listIds().getFirst();
+    Runnable restoreDisks = source.copyDisks();
+    source.writeRecord("p1", "lost");
+    archiveChanges();
+    restoreDisks.run();
+    source.writeRecord("p1", "replacement");
+    source.partitions.assignPatient("p1", NORTH);
+    source.writeRecord("p1", "new");
+
+    // Only the stream of SOUTH has a lost cursor, and it answers several rounds after the others.
+    CountDownLatch rounds = new CountDownLatch(4);
+    source.manifestListener = rounds::countDown;
+    source.interceptor =
+        cursor -> {
+          if (cursor.stream() == SOUTH.partition()) {
+            while (rounds.getCount() > 0) {
+              Tasks.sleepMillis(10);
+            }
+          }
+        };
+    interruptRunWhen(() -> archive.listIds().size() == 2);
+    new Restorer(archive, archive.readState(id), target, _ -> {}).restoreBackup(directory);
+
+    assertThat(target.listRecords("p1")).containsExactly("chart", "lost");
+  }
+
+  @Test
+  void archivesANewTermWhileAnotherPartitionIsUnavailable() throws Exception {
+    interruptRunAfter(
+        () -> {
+          Conditions.waitUntil("the backup is complete", this::isNewestComplete);
+          long byteCount = readNewestState().rawBytes();
+          synchronized (source) {
+            source.interceptor =
+                cursor -> {
+                  if (cursor.stream() == NORTH.partition()) {
+                    Tasks.sleepMillis(Long.MAX_VALUE);
+                  }
+                };
+            source.partitions.commitCommand(SOUTH.partition(), new Command.StartTerm(1000));
+            source.writeRecord("p1", "visit");
+          }
+          return () -> readNewestState().rawBytes() > byteCount;
+        });
+    restoreBackup(archive);
+
+    assertThat(target.listRecords("p1")).containsExactly("chart", "visit");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void declaresARestoreUnlessTheOperatorHas(boolean isContinuous, boolean isDeclared)
+      throws Exception {
+    Runnable restoreDisks = source.copyDisks();
+    runOnce(DAY);
+    String id = archive.listIds().getFirst();
+    restoreDisks.run();
+    if (isDeclared) {
+      source.declareRestore("operator");
+    }
+
+    if (isContinuous) {
+      interruptRunWhen(() -> archive.listIds().size() == 2);
+    }
+    runOnce(DAY);
+
+    assertThat(source.readManifest().restores())
+        .extracting(ClusterManifest.Restore::name)
+        .containsExactly(isDeclared ? "operator" : "detected-by-" + id);
+  }
+
+  @Test
+  void continuesWithoutADeclarationAfterARestart() throws Exception {
+    runOnce(DAY);
+    source.copyDisks().run();
+    source.writeRecord("p1", "visit");
+
+    archiveChanges();
+    restoreBackup(archive);
+
+    assertThat(source.readManifest().restores()).isEmpty();
+    assertThat(archive.listIds()).hasSize(1);
     assertThat(target.listRecords("p1")).containsExactly("chart", "visit");
   }
 
@@ -227,7 +315,22 @@ final class BackupTest {
     createRunner(archive, retention, false).run();
   }
 
+  private void archiveChanges() throws Exception {
+    long startMillis = System.currentTimeMillis();
+    interruptRunWhen(() -> source.report.archivedMillis() > startMillis);
+  }
+
+  private boolean isNewestComplete() throws IOException {
+    BackupState state = archive.listIds().isEmpty() ? null : readNewestState();
+    return state != null && state.isComplete();
+  }
+
   private void interruptRunWhen(Callable<Boolean> condition) throws Exception {
+    interruptRunAfter(() -> condition);
+  }
+
+  /** Calls {@code action} while a backup runs, and waits for the condition that it returns. */
+  private void interruptRunAfter(Callable<Callable<Boolean>> action) throws Exception {
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
       Future<?> run =
           thread.submit(
@@ -236,6 +339,7 @@ final class BackupTest {
                 return true;
               });
       try {
+        Callable<Boolean> condition = action.call();
         Conditions.waitUntil("the backup advances", () -> run.isDone() || condition.call());
         assertThat(run).isNotDone();
       } finally {

@@ -6,6 +6,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.export.ExportRecord;
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.core.recovery.ExportCursor;
@@ -32,6 +33,8 @@ final class InMemoryCluster implements ExportSource, RestoreTarget {
   /** Runs before each page with its cursor, and before each batch with null. */
   volatile Interceptor interceptor = _ -> {};
 
+  volatile Runnable manifestListener = () -> {};
+
   private List<ClusterManifest.Restore> restores = List.of();
   private ClusterManifest.Progress progress;
 
@@ -47,6 +50,7 @@ final class InMemoryCluster implements ExportSource, RestoreTarget {
 
   @Override
   public synchronized ClusterManifest readManifest() {
+    manifestListener.run();
     return new ClusterManifest(
         TestCluster.DATA_ID,
         TestCluster.PARTITION_COUNT,
@@ -87,6 +91,20 @@ final class InMemoryCluster implements ExportSource, RestoreTarget {
   }
 
   @Override
+  public synchronized boolean isHistoryLost(int stream, String cursor) {
+    return !partitions
+        .getLeader(stream)
+        .getPartition()
+        .hasInHistory(ExportCursor.decode(cursor).timeline());
+  }
+
+  @Override
+  public synchronized void declareRestore(String name) {
+    restores =
+        Lists.append(restores, new ClusterManifest.Restore(restores.size() + 1, name, false));
+  }
+
+  @Override
   public synchronized List<ExportRecord> readPatient(String patient) {
     TeamRef home = findEntry(patient).assignment().home();
     return ExportPlanner.planPatient(partitions.getTeam(home).findCopy(patient))
@@ -114,6 +132,23 @@ final class InMemoryCluster implements ExportSource, RestoreTarget {
     interceptor.intercept(null);
     batchCount++;
     partitions.commitCommand(batch.partition(), new Command.Restore(batch.items()));
+  }
+
+  /** Returns the action that restores every partition to its current state, in a new term. */
+  synchronized Runnable copyDisks() {
+    long[] indexes =
+        IntStream.range(0, TestCluster.PARTITION_COUNT)
+            .mapToLong(
+                partition ->
+                    partitions.getLeader(partition).getPartition().getTimelinePosition().index())
+            .toArray();
+    return () -> {
+      synchronized (this) {
+        for (int partition = 0; partition < indexes.length; partition++) {
+          partitions.restorePartition(partition, indexes[partition]);
+        }
+      }
+    };
   }
 
   synchronized void writeRecord(String patient, String record) {

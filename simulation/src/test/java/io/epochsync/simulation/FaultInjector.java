@@ -31,13 +31,13 @@ import org.slf4j.LoggerFactory;
  * Injects overlapping faults, each of which ends after a random time. Only a fixed set of nodes, a
  * minority of every group, ever loses its disks.
  */
-final class FaultInjector {
+public final class FaultInjector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
 
   /** Two clocks differ by up to 10.5%, which is within the drift margin of leases. */
   private static final double MAX_CLOCK_DRIFT = 0.05;
 
-  enum Fault {
+  public enum Fault {
     KILL,
     GRACEFUL_STOP,
     POWER_LOSS,
@@ -65,12 +65,18 @@ final class FaultInjector {
   private final SimulatedNetwork network;
   private final Choices choices;
   private final FaultProfile profile;
+  private final Set<Fault> excludedFaults;
   private final Map<SimulatedNode, List<SimulatedNode.Backup>> backups = new LinkedHashMap<>();
   private final Set<Runnable> repairs = new LinkedHashSet<>();
   private int partitionCount;
   private boolean isRunning;
 
   FaultInjector(SimulatedCluster cluster) {
+    this(cluster, Set.of());
+  }
+
+  public FaultInjector(SimulatedCluster cluster, Set<Fault> excludedFaults) {
+    this.excludedFaults = excludedFaults;
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     network = cluster.getNetwork();
@@ -82,7 +88,7 @@ final class FaultInjector {
     }
   }
 
-  void startFaults() {
+  public void startFaults() {
     LOGGER.debug("{}", profile);
     isRunning = true;
     cluster.getNodes().forEach(node -> node.setLeaderListener(event -> triggerFault(node, event)));
@@ -90,7 +96,7 @@ final class FaultInjector {
   }
 
   /** Ends every fault now, and starts every node. */
-  void stopFaults() {
+  public void stopFaults() {
     isRunning = false;
     List.copyOf(repairs).forEach(this::runRepair);
   }
@@ -123,7 +129,7 @@ final class FaultInjector {
   }
 
   private void injectFault(Fault fault, SimulatedNode target, long durationMillis) {
-    if (!isRunning) {
+    if (!isRunning || excludedFaults.contains(fault)) {
       return;
     }
     boolean losesDisk =

@@ -35,6 +35,9 @@ public final class SeedRunner implements Callable<Integer> {
       description = "Stop after this many failures. Default: 20.")
   private int maxFailureCount;
 
+  @Option(names = "--drill", description = "Run the recovery drill instead of the usual seeds.")
+  private boolean isDrill;
+
   @Option(names = "--verbose", description = "Print faults, calls, log messages and stack traces.")
   private boolean isVerbose;
 
@@ -78,7 +81,8 @@ public final class SeedRunner implements Callable<Integer> {
         index < seedCount && failureCount.get() < maxFailureCount;
         index = startedCount.getAndIncrement()) {
       try {
-        Simulator.Result result = Simulator.runSeed(firstSeed + index);
+        long seed = firstSeed + index;
+        Simulator.Result result = isDrill ? Simulator.runDrill(seed) : Simulator.runSeed(seed);
         statistics.addCounts(result.statistics());
         traceHashSum.addAndGet(result.traceHash());
         long count = passedCount.incrementAndGet();

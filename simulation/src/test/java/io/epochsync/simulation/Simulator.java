@@ -16,12 +16,14 @@ import io.epochsync.simulation.check.Statistics;
 import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
+import io.epochsync.simulation.drill.RecoveryDrill;
 import io.epochsync.simulation.workload.Administrator;
-import io.epochsync.simulation.workload.BackupReader;
 import io.epochsync.simulation.workload.DirectReader;
 import io.epochsync.simulation.workload.ErasureAuditor;
+import io.epochsync.simulation.workload.SimulatedBackup;
 import io.epochsync.simulation.workload.Tablet;
 import io.epochsync.simulation.workload.Workload;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +51,10 @@ final class Simulator {
 
   record Result(long traceHash, Statistics statistics) {}
 
+  private interface Program {
+    Statistics run(Scheduler scheduler) throws IOException;
+  }
+
   private Simulator(Scheduler scheduler) {
     this.scheduler = scheduler;
     cluster = new SimulatedCluster(scheduler, ClusterShape.createRandom(scheduler.createRandom()));
@@ -59,16 +65,30 @@ final class Simulator {
 
   /** Throws an {@link AssertionError} that names the reproduction command if a check fails. */
   static Result runSeed(long seed) {
+    return runProgram(
+        seed,
+        "",
+        scheduler -> {
+          Simulator simulator = new Simulator(scheduler);
+          // The other seeds keep the paths that run while nobody exports.
+          SimulatedBackup backup = seed % 4 == 3 ? new SimulatedBackup(simulator.cluster) : null;
+          simulator.runFaultPhase(backup);
+          simulator.checkConvergence(backup);
+          return simulator.checkers.statistics();
+        });
+  }
+
+  /** As {@link #runSeed}, for a {@link RecoveryDrill}. */
+  static Result runDrill(long seed) {
+    return runProgram(seed, " --drill", scheduler -> new RecoveryDrill(scheduler).run());
+  }
+
+  private static Result runProgram(long seed, String options, Program program) {
     Scheduler scheduler = new Scheduler(seed);
     try {
-      Simulator simulator = new Simulator(scheduler);
-      // The other seeds keep the paths that run while nobody exports.
-      BackupReader backup =
-          seed % 4 == 3 ? new BackupReader(simulator.cluster, simulator.administrator) : null;
-      simulator.runFaultPhase(backup);
-      simulator.checkConvergence(backup);
-      return new Result(scheduler.getTraceHash(), simulator.checkers.statistics());
-    } catch (RuntimeException | AssertionError failure) {
+      Statistics statistics = program.run(scheduler);
+      return new Result(scheduler.getTraceHash(), statistics);
+    } catch (IOException | RuntimeException | AssertionError failure) {
       throw new AssertionError(
           "seed "
               + seed
@@ -78,12 +98,13 @@ final class Simulator {
               + failure.getMessage()
               + "\nReproduce it with: simulation/run "
               + seed
+              + options
               + " --verbose",
           failure);
     }
   }
 
-  private void runFaultPhase(BackupReader backup) {
+  private void runFaultPhase(SimulatedBackup backup) {
     LOGGER.debug("{}", cluster.getShape());
     workload.startSetup();
     waitUntil("the setup finishes", administrator::isIdle);
@@ -99,7 +120,7 @@ final class Simulator {
     workload.stopTraffic();
   }
 
-  private void checkConvergence(BackupReader backup) {
+  private void checkConvergence(SimulatedBackup backup) {
     waitUntil("every access change finishes", administrator::isIdle);
     syncTablets();
     scheduler.runFor(REQUEST_LIFETIME_MILLIS);

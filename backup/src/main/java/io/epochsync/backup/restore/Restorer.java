@@ -28,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class Restorer {
   private final BackupState backup;
   private final RestoreTarget target;
   private final Consumer<String> log;
+  private final IntFunction<ExecutorService> poolFactory;
   private final Hashes hashes;
   private final String source;
   private final int subjectPartCount;
@@ -63,6 +65,17 @@ public final class Restorer {
   public record Result(long repeatSinceMillis, long lostWriteCount) {}
 
   public Restorer(Archive archive, BackupState backup, RestoreTarget target, Consumer<String> log) {
+    this(archive, backup, target, log, Executors::newFixedThreadPool);
+  }
+
+  /** {@code poolFactory} returns a new executor for a number of threads. */
+  public Restorer(
+      Archive archive,
+      BackupState backup,
+      RestoreTarget target,
+      Consumer<String> log,
+      IntFunction<ExecutorService> poolFactory) {
+    this.poolFactory = poolFactory;
     this.archive = archive;
     this.backup = backup;
     this.target = target;
@@ -159,9 +172,9 @@ public final class Restorer {
   private long writeParts(SpillFile spill, ClusterManifest cluster, int firstPart, int partCount)
       throws IOException {
     ExecutorService planners =
-        Executors.newFixedThreadPool(
+        poolFactory.apply(
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_PLANNER_COUNT));
-    ExecutorService writers = Executors.newFixedThreadPool(MAX_RUNNING_BATCHES);
+    ExecutorService writers = poolFactory.apply(MAX_RUNNING_BATCHES);
     try {
       List<Future<Integer>> parts =
           IntStream.range(firstPart, partCount)

@@ -53,7 +53,7 @@ public final class BackupRunner {
    */
   public record Policy(Duration interval, Duration retention, boolean isContinuous) {}
 
-  private record Running(BackupWriter writer, Future<?> task) {}
+  private record Running(BackupWriter writer, Future<List<String>> task) {}
 
   public BackupRunner(Archive archive, ExportSource source, Policy policy, Consumer<String> log) {
     this.archive = archive;
@@ -105,6 +105,8 @@ public final class BackupRunner {
           : state.id().equals(backups.lastKey())) {
         log.accept("Resuming backup " + state.id());
         startWriter(state);
+      } else if (state.id().equals(newestComplete)) {
+        checkHistory(state, state.streams().stream().map(BackupState.Position::cursor).toList());
       }
     }
   }
@@ -145,7 +147,7 @@ public final class BackupRunner {
         hasCompleted = true;
       }
       if (hasEnded) {
-        Tasks.awaitResult(running.task);
+        checkHistory(state, Tasks.awaitResult(running.task));
         log.accept(
             "Backup " + state.id() + " has ended, because the cluster cannot continue its export");
         writers.remove(state.id());
@@ -187,15 +189,13 @@ public final class BackupRunner {
     }
   }
 
+  private void checkHistory(BackupState state, List<String> cursors) throws IOException {
+    new RestoreDetector(source, log).checkCursors(backups.headMap(state.id(), true), cursors);
+  }
+
   private void startWriter(BackupState state) {
     BackupWriter writer = new BackupWriter(archive, source, state);
-    Future<?> task =
-        threads.submit(
-            () -> {
-              writer.run();
-              return true;
-            });
-    writers.put(state.id(), new Running(writer, task));
+    writers.put(state.id(), new Running(writer, threads.submit(writer::run)));
   }
 
   private void deleteExpiredBackups(String newestComplete) {

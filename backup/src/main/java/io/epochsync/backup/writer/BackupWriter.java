@@ -1,7 +1,5 @@
 package io.epochsync.backup.writer;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupState;
 import io.epochsync.backup.archive.Tasks;
@@ -9,14 +7,9 @@ import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.core.recovery.ExportPage;
-import io.epochsync.protocol.ByteWriter;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
@@ -26,18 +19,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Archives one backup: the snapshot of every stream, the patients that those have missed, and then
- * the changes. It reads in rounds, and ends each round with a segment. A stream that does not
- * answer delays no other. One thread runs it, and any thread may call {@link #getState}.
+ * Runs a {@link SegmentBuilder} in real time, and its reads on pools of threads. One thread runs
+ * it, and any thread may call {@link #getState}.
  */
-final class BackupWriter {
-  private static final long ROUND_MILLIS = 500;
-  private static final long IDLE_SEGMENT_MILLIS = 2_000;
-  private static final int SEGMENT_BYTES = 8 << 20;
-
+final class BackupWriter implements SegmentBuilder.Reader {
   /** Snapshots are bulk reads, which must leave the nodes' workers to the tablets. */
   private static final int MAX_SNAPSHOT_READS = 6;
 
@@ -45,47 +34,19 @@ final class BackupWriter {
 
   private final Archive archive;
   private final ExportSource source;
-  private final List<BackupState.Position> positions;
-  private final BitSet snapshotStreams = new BitSet();
-  private final BitSet readingStreams = new BitSet();
-
-  /** The streams whose last heartbeat may precede a part of the snapshot. */
-  private final BitSet laggingStreams = new BitSet();
-
   private final ExecutorService snapshotReaders = Executors.newFixedThreadPool(MAX_SNAPSHOT_READS);
   private final ExecutorService changeReaders = Executors.newFixedThreadPool(MAX_CHANGE_READS);
-  private final BlockingQueue<Future<Completion>> completions = new LinkedBlockingQueue<>();
-  private final ByteWriter records = new ByteWriter(SEGMENT_BYTES);
+
+  /** The result of each read passes its response to its handler. */
+  private final BlockingQueue<Future<Runnable>> completions = new LinkedBlockingQueue<>();
+
   private volatile BackupState state;
-
-  /** Null once the snapshots have ended. */
-  private @Nullable MissingPatients missingPatients;
-
-  private @Nullable ClusterManifest changedManifest;
-  private byte[] encodedManifest = {};
-  private long manifestMillis;
-  private long segmentMillis;
-  private int patientReadCount;
   private int runningReadCount;
-  private boolean isReadingManifest;
-  private boolean isExpired;
 
-  /** Handles the result of a read on the writer's thread. */
-  private interface Completion {
-    void handleResult() throws IOException;
-  }
-
-  /** Continues the backup at {@code state}, which has no segment if the backup is new. */
   BackupWriter(Archive archive, ExportSource source, BackupState state) {
     this.archive = archive;
     this.source = source;
     this.state = state;
-    positions = new ArrayList<>(state.streams());
-    manifestMillis = state.manifestMillis();
-    for (int stream = 0; stream < positions.size(); stream++) {
-      snapshotStreams.set(
-          stream, ExportCursor.decode(positions.get(stream).cursor()).isInSnapshot());
-    }
   }
 
   /** Returns the state of the last segment. */
@@ -93,169 +54,74 @@ final class BackupWriter {
     return state;
   }
 
-  /** Archives until the thread is interrupted, or returns when a cursor has expired. */
-  void run() throws IOException {
+  /** Archives until the thread is interrupted, or returns the cursors when the backup has ended. */
+  List<String> run() throws IOException {
     try {
-      if (state.segmentCount() > 0) {
-        archive.repairHead(state);
+      SegmentBuilder builder = new SegmentBuilder(archive, state, this, System::currentTimeMillis);
+      while (!builder.hasEnded()) {
+        runRound(builder);
       }
-      if (!state.isComplete()) {
-        MissingPatients missing = new MissingPatients();
-        archive.readSegments(state, segment -> segment.records().forEach(missing::addRecord));
-        missingPatients = missing;
-        laggingStreams.set(0, positions.size());
-      }
-      while (!isExpired) {
-        runRound();
-      }
+      return builder.listCursors();
     } finally {
       snapshotReaders.shutdownNow();
       changeReaders.shutdownNow();
     }
   }
 
-  private void runRound() throws IOException {
-    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ROUND_MILLIS);
-    if (missingPatients != null && snapshotStreams.isEmpty()) {
-      missingPatients.listPatients().forEach(this::readPatient);
-      missingPatients = null;
-    }
-    readManifest();
-    for (int stream = 0; stream < positions.size(); stream++) {
-      if (!readingStreams.get(stream)) {
-        readStream(stream);
-      }
-    }
-    while (runningReadCount > 0 && System.nanoTime() < endNanos) {
-      Future<Completion> read = pollCompletion(endNanos);
-      if (read != null) {
-        runningReadCount--;
-        Tasks.awaitResult(read).handleResult();
-      }
-      // After a restore from copies of disks, other streams' pages can be from the new history.
-      if (isExpired) {
-        return;
-      }
-      if (records.size() >= SEGMENT_BYTES) {
-        writeSegment();
-      }
-    }
-    if (records.size() > 0
-        || changedManifest != null
-        || isComplete() != state.isComplete()
-        || System.currentTimeMillis() - segmentMillis >= IDLE_SEGMENT_MILLIS) {
-      writeSegment();
-    }
-    Tasks.sleepMillis(TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime()));
-  }
-
-  private void readStream(int stream) {
-    readingStreams.set(stream);
-    BackupState.Position position = positions.get(stream);
-    boolean followsSnapshot = missingPatients == null && patientReadCount == 0;
+  @Override
+  public void readPage(int stream, String cursor, Consumer<@Nullable ExportPage> handler) {
     startRead(
-        snapshotStreams.get(stream) ? snapshotReaders : changeReaders,
+        ExportCursor.decode(cursor).isInSnapshot() ? snapshotReaders : changeReaders,
         () -> {
-          ExportPage page = source.readPage(stream, position.cursor());
-          return () -> handlePage(stream, page, followsSnapshot);
+          ExportPage page = source.readPage(stream, cursor);
+          return () -> handler.accept(page);
         });
   }
 
-  private void handlePage(int stream, @Nullable ExportPage page, boolean followsSnapshot) {
-    if (page == null) {
-      isExpired = true;
-      return;
-    }
-    addRecords(page.records());
-    String cursor = requireNonNull(page.cursor());
-    Long heartbeatMillis = page.heartbeatMillis();
-    positions.set(
-        stream,
-        new BackupState.Position(
-            cursor,
-            Objects.requireNonNullElse(heartbeatMillis, positions.get(stream).heartbeatMillis())));
-    snapshotStreams.set(stream, ExportCursor.decode(cursor).isInSnapshot());
-    if (heartbeatMillis == null) {
-      readStream(stream);
-    } else {
-      readingStreams.clear(stream);
-      laggingStreams.set(stream, laggingStreams.get(stream) && !followsSnapshot);
-    }
-  }
-
-  private void readPatient(String patient) {
-    patientReadCount++;
+  @Override
+  public void readPatient(String patient, Consumer<List<ExportRecord>> handler) {
     startRead(
         snapshotReaders,
         () -> {
-          List<ExportRecord> result = source.readPatient(patient);
-          return () -> {
-            patientReadCount--;
-            addRecords(result);
-          };
+          List<ExportRecord> records = source.readPatient(patient);
+          return () -> handler.accept(records);
         });
   }
 
-  private void readManifest() {
-    if (isReadingManifest) {
-      return;
-    }
-    isReadingManifest = true;
+  @Override
+  public void readManifest(Consumer<ClusterManifest> handler) {
     startRead(
         changeReaders,
         () -> {
-          long startMillis = System.currentTimeMillis();
           ClusterManifest manifest = source.readManifest();
-          return () -> handleManifest(manifest, startMillis);
+          return () -> handler.accept(manifest);
         });
   }
 
-  private void handleManifest(ClusterManifest manifest, long startMillis) {
-    isReadingManifest = false;
-    byte[] encoded = ClusterManifest.CODEC.encode(manifest);
-    // The manifest of another cluster or history must not enter this backup.
-    if (manifest.dataId() != state.dataId()
-        || manifest.getHistoryId() != state.historyId()
-        || manifest.isAwaitingRestore()) {
-      isExpired = true;
-      return;
-    }
-    manifestMillis = startMillis;
-    if (!Arrays.equals(encoded, encodedManifest)) {
-      encodedManifest = encoded;
-      changedManifest = manifest;
-    }
-  }
-
-  private void addRecords(List<ExportRecord> newRecords) {
-    for (ExportRecord record : newRecords) {
-      ExportRecord.CODEC.write(record, records);
-      if (missingPatients != null) {
-        missingPatients.addRecord(record);
+  private void runRound(SegmentBuilder builder) throws IOException {
+    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(SegmentBuilder.ROUND_MILLIS);
+    builder.startRound();
+    while (runningReadCount > 0 && !builder.hasEnded() && System.nanoTime() < endNanos) {
+      Future<Runnable> read = pollCompletion(endNanos);
+      if (read != null) {
+        runningReadCount--;
+        Tasks.awaitResult(read).run();
+        builder.continueRound();
       }
     }
+    builder.finishRound();
+    state = builder.getState();
+    if (!builder.hasEnded()) {
+      Tasks.sleepMillis(TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime()));
+    }
   }
 
-  private boolean isComplete() {
-    return laggingStreams.isEmpty() && manifestMillis > 0;
-  }
-
-  private void writeSegment() throws IOException {
-    BackupState next =
-        state.advance(records.size(), isComplete(), manifestMillis, List.copyOf(positions));
-    archive.appendSegment(next, changedManifest, records);
-    state = next;
-    records.clear();
-    changedManifest = null;
-    segmentMillis = System.currentTimeMillis();
-  }
-
-  private void startRead(Executor readers, Callable<Completion> read) {
+  private void startRead(Executor readers, Callable<Runnable> read) {
     runningReadCount++;
     new ExecutorCompletionService<>(readers, completions).submit(read);
   }
 
-  private @Nullable Future<Completion> pollCompletion(long endNanos) throws InterruptedIOException {
+  private @Nullable Future<Runnable> pollCompletion(long endNanos) throws InterruptedIOException {
     try {
       return completions.poll(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {

@@ -21,6 +21,12 @@ public interface ExportSource {
   /** Returns the page after {@code cursor}, or null if the cursor has expired. */
   @Nullable ExportPage readPage(int stream, String cursor) throws IOException;
 
+  /** Returns whether {@code cursor} is from a history that the cluster does not have. */
+  boolean isHistoryLost(int stream, String cursor) throws IOException;
+
+  /** Declares a restore from copies of disks, which closes the cluster to tablets. */
+  void declareRestore(String name) throws IOException;
+
   /** Returns the state of {@code patient}, or nothing if it was purged. */
   List<ExportRecord> readPatient(String patient) throws IOException;
 

@@ -6,8 +6,13 @@ import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupKey;
 import io.epochsync.backup.archive.BackupState;
 import io.epochsync.backup.archive.DamagedBackupException;
+import io.epochsync.backup.restore.Restorer;
 import io.epochsync.backup.writer.BackupRunner;
+import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.export.ExportEvent;
+import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.recovery.ClusterManifest;
+import io.epochsync.server.json.AuditDocuments;
 import io.epochsync.server.json.Documents;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,8 +20,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -90,6 +98,46 @@ public final class BackupCommand {
   @Command(name = "verify", description = "Read, decrypt and decode every file of every backup.")
   int verifyBackups(@Mixin ArchiveOptions archiveOptions) throws IOException {
     return printBackups(archiveOptions, true);
+  }
+
+  @Command(
+      name = "audit",
+      description = "List the access changes and purges in a backup, oldest first.")
+  void listAuditEvents(
+      @Mixin ArchiveOptions archiveOptions,
+      @Option(
+              names = "--backup",
+              paramLabel = "ID",
+              description = "The backup to read. Default: the newest complete one.")
+          @Nullable String backupId,
+      @Option(
+              names = "--since",
+              required = true,
+              paramLabel = "TIME",
+              description = "Start at this RFC 3339 time.")
+          OffsetDateTime since)
+      throws IOException {
+    long sinceMillis = since.toInstant().toEpochMilli();
+    List<AuditEvent> events = new ArrayList<>();
+    try (Archive archive = archiveOptions.openArchive()) {
+      archive.readSegments(
+          Restorer.selectBackup(archive, backupId),
+          segment -> {
+            for (ExportRecord record : segment.records()) {
+              if (record.event() instanceof ExportEvent.Audit(AuditEvent event)
+                  && event.timeMillis() >= sinceMillis) {
+                events.add(event);
+              }
+            }
+          });
+    }
+    events.sort(Comparator.comparingLong(AuditEvent::timeMillis));
+
+    Output.Listing listing = createOutput().beginListing("events");
+    listing.printRows(
+        Json.MAPPER.readTree(
+            Documents.encode(events.stream().map(AuditDocuments::describeEvent).toList())));
+    listing.finish();
   }
 
   /** Returns 1 if a backup is damaged, or if {@code mustVerify} and none is complete. */

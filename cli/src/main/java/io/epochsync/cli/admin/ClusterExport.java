@@ -57,10 +57,33 @@ final class ClusterExport implements ExportMerger.Source, ExportSource, RestoreT
       replicasByStream.put(stream, page.replicas());
       return page;
     } catch (AdminClient.RequestException e) {
-      if (e.problem.hasCode(ErrorCode.EXPORT_CURSOR_EXPIRED)) {
-        return null;
-      }
-      throw e;
+      requireExpiry(e);
+      return null;
+    }
+  }
+
+  @Override
+  public boolean isHistoryLost(int stream, String cursor) throws IOException {
+    try {
+      requestPage(stream, cursor, 0, ExportPage.MEDIA_TYPE);
+      return false;
+    } catch (AdminClient.RequestException e) {
+      requireExpiry(e);
+      return e.problem.hasCode(ErrorCode.HISTORY_CHANGED);
+    }
+  }
+
+  @Override
+  public void declareRestore(String name) throws IOException {
+    byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("name", name));
+    try {
+      sendRequest("POST", "/cluster/restores", JSON, JSON, body, List.of());
+    } catch (AdminClient.RequestException e) {
+      throw new IOException(
+          "the cluster can be serving purged or revoked data; close it with 'epochsync admin restore"
+              + " declare NAME', because "
+              + e.getMessage(),
+          e);
     }
   }
 
@@ -110,6 +133,14 @@ final class ClusterExport implements ExportMerger.Source, ExportSource, RestoreT
   public @Nullable JsonPage readJsonPatient(String patient) throws IOException {
     byte[] page = requestPatient(patient, JSON);
     return page == null ? null : JsonPage.parse(page);
+  }
+
+  /** Throws {@code refusal} unless it says that the cluster cannot continue a cursor. */
+  private static void requireExpiry(AdminClient.RequestException refusal) throws IOException {
+    if (!refusal.problem.hasCode(ErrorCode.EXPORT_CURSOR_EXPIRED)
+        && !refusal.problem.hasCode(ErrorCode.HISTORY_CHANGED)) {
+      throw refusal;
+    }
   }
 
   private byte[] requestPage(int stream, String cursor, int waitSeconds, String mediaType)

@@ -82,7 +82,7 @@ public record ExportCursor(
   public void checkAgainst(Partition state) {
     if (!state.hasInHistory(timeline) || offset > state.getExportLog().getHead()) {
       throw new ApiException(
-          ErrorCode.EXPORT_CURSOR_EXPIRED,
+          ErrorCode.HISTORY_CHANGED,
           "the cursor of stream "
               + stream
               + " is from another cluster, or from a history that a restore has lost");

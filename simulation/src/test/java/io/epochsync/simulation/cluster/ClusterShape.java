@@ -71,7 +71,7 @@ public record ClusterShape(
         random.nextInt(1, 4));
   }
 
-  ClusterNodeConfig createNodeConfig(int node) {
+  ClusterNodeConfig createNodeConfig(int node, long restoreDataId) {
     return new ClusterNodeConfig(
         node,
         getPeerAddress(node),
@@ -81,7 +81,7 @@ public record ClusterShape(
         IntStream.range(0, nodeCount).mapToObj(ClusterShape::getPeerAddress).toList(),
         partitionCount,
         replicationFactor,
-        0,
+        restoreDataId,
         ControlConfig.DEFAULT.withReplacementTimeoutMillis(replacementTimeoutMillis),
         new ConsensusConfig(
             ConsensusConfig.DEFAULT.heartbeatMillis(),

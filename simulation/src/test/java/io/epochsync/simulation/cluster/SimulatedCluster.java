@@ -43,21 +43,31 @@ public final class SimulatedCluster {
   private static final long CALL_TIMEOUT_MILLIS = 20_000;
 
   private final Scheduler scheduler;
-  private final ClusterShape shape;
-  private final SimulatedNetwork network;
   private final Checkers checkers;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private ClusterShape shape;
+  private SimulatedNetwork network;
   private long skippedMillis;
 
   /** Starts the nodes and waits until they are ready. */
   public SimulatedCluster(Scheduler scheduler, ClusterShape shape) {
     SimulationLog.attachScheduler(scheduler);
     this.scheduler = scheduler;
-    this.shape = shape;
-    network = new SimulatedNetwork(scheduler);
     checkers = new Checkers(scheduler);
+    replaceNodes(shape, 0);
+  }
+
+  /**
+   * Destroys every node, and starts a cluster of {@code newShape} under the same URLs. It awaits
+   * the restore of a backup unless {@code restoreDataId} is 0.
+   */
+  public void replaceNodes(ClusterShape newShape, long restoreDataId) {
+    nodes.forEach(SimulatedNode::wipeDisks);
+    nodes.clear();
+    shape = newShape;
+    network = new SimulatedNetwork(scheduler);
     for (int node = 0; node < shape.nodeCount(); node++) {
-      ClusterNodeConfig config = shape.createNodeConfig(node);
+      ClusterNodeConfig config = shape.createNodeConfig(node, restoreDataId);
       nodes.add(
           new SimulatedNode(config, shape, network.addMachine(config.peerAddress()), checkers));
     }

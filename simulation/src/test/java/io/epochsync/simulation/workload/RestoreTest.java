@@ -2,57 +2,42 @@ package io.epochsync.simulation.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.client.ClientConfig;
-import io.epochsync.client.ClientRuntime;
 import io.epochsync.client.Edit;
 import io.epochsync.client.PatientView;
 import io.epochsync.client.SyncClient;
 import io.epochsync.client.store.MemoryStorage;
 import io.epochsync.cluster.api.AdminService;
-import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.model.Author;
-import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Operation;
-import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Copies the disks of a running cluster, and later restores them with clocks that are set back by
- * different times. Java clients write throughout, on faulty links. Each write creates a note, which
- * records the dose on its author's screen if the write replaces that dose.
+ * different times. Java clients write throughout, on faulty links.
  */
 final class RestoreTest {
   private static final long TIMEOUT_MILLIS = 120_000;
   private static final List<String> PATIENTS = List.of("single", "shared", "purged");
   private static final String ADMITTED_PATIENT = "admitted";
-  private static final String FIRST_DOSE = "0";
   private static final Author REVOKED_DEVICE = new Author("nurse-2", "tablet");
 
   private final List<SyncClient> clients = new ArrayList<>();
-  private final Map<String, Set<String>> notesByPatient = new TreeMap<>();
-  private final Map<String, String> notesByKey = new HashMap<>();
   private Scheduler scheduler;
   private SimulatedCluster cluster;
   private Administrator administrator;
   private Choices choices;
-  private boolean isLinkFaulty = true;
+  private NoteWriter notes;
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("restore.seedCount", 12));
@@ -92,7 +77,7 @@ final class RestoreTest {
             "open", (process, call) -> process.getClusterService().openCluster(call), _ -> {}));
     writeNotes(30);
 
-    isLinkFaulty = false;
+    notes.repairLinks();
     for (int round = 0; round < 2; round++) {
       clients.forEach(client -> awaitResult(client.sync(Duration.ofMillis(TIMEOUT_MILLIS))));
     }
@@ -101,8 +86,8 @@ final class RestoreTest {
       assertThat(client.getPatient("purged")).isEmpty();
       assertThat(client.getPatient(ADMITTED_PATIENT)).isEmpty();
     }
-    Set<String> heldNotes = listHeldNotes();
-    List.of("single", "shared").forEach(patient -> checkChart(patient, heldNotes));
+    Set<String> heldKeys = awaitResult(NoteWriter.listHeldKeys(administrator));
+    List.of("single", "shared").forEach(patient -> checkChart(patient, heldKeys));
   }
 
   private void startCluster(long seed) {
@@ -112,21 +97,15 @@ final class RestoreTest {
     administrator = new Administrator(cluster, cluster.getNodes());
     awaitResult(administrator.createTeam("north"));
     awaitResult(administrator.createTeam("south"));
-    Operations chart = Operations.of(Operation.create("chart", Field.of("dose", FIRST_DOSE)));
+    notes = new NoteWriter(cluster, choices);
     for (String patient : PATIENTS) {
       List<String> teams = patient.equals("single") ? List.of("north") : List.of("south", "north");
-      awaitResult(administrator.importPatient(patient, teams, chart));
+      awaitResult(administrator.importPatient(patient, teams, NoteWriter.NEW_CHART));
     }
     for (String team : List.of("north", "south", "north")) {
       Author author = new Author("nurse-" + clients.size(), "tablet");
       awaitResult(administrator.setMembership(team, author.user(), true));
-      TabletRuntime runtime = new TabletRuntime(cluster, author, choices, () -> isLinkFaulty, 0);
-      List<String> urls = cluster.getNodes().stream().map(SimulatedNode::getClientUrl).toList();
-      clients.add(
-          SyncClient.open(
-              ClientConfig.of(urls, () -> "token"),
-              new MemoryStorage(),
-              new ClientRuntime(runtime, runtime, new Random(choices.random().nextLong()))));
+      clients.add(notes.openClient(author, new MemoryStorage()));
     }
     cluster.getCheckers().disableChecks();
     cluster.getNodes().forEach(SimulatedNode::killProcess);
@@ -141,23 +120,9 @@ final class RestoreTest {
     for (int index = 0; index < noteCount; index++) {
       SyncClient client = choices.selectElement(clients);
       String patient = choices.selectElement(PATIENTS);
-      client.getPatient(patient).ifPresent(view -> writeNote(client, view));
+      client.getPatient(patient).ifPresent(view -> notes.writeNote(client, view));
       scheduler.runFor(choices.drawLogUniform(1, 1000));
     }
-  }
-
-  private void writeNote(SyncClient client, PatientView view) {
-    String note = Integer.toString(notesByKey.size() + 1);
-    Edit edit =
-        choices.drawBoolean(0.5)
-            ? Edit.of(view.patient(), Operation.create(note))
-            : Edit.of(
-                view.patient(),
-                Operation.create(
-                    note, Field.of("replaces", view.records().get("chart").get("dose"))),
-                Operation.update("chart", Field.of("dose", note)));
-    notesByKey.put(client.write(edit.withBaseVersion(view.version())), note);
-    notesByPatient.computeIfAbsent(view.patient(), _ -> new TreeSet<>()).add(note);
   }
 
   private void removeData() {
@@ -192,36 +157,16 @@ final class RestoreTest {
         () -> cluster.getNodes().stream().allMatch(SimulatedNode::isReady));
   }
 
-  private Set<String> listHeldNotes() {
-    var filter = new HeldWriteService.Filter(null, null, null, false, null, null);
-    var listing =
-        awaitResult(
-            administrator.repeatCall(
-                "list held writes",
-                process -> process.getHeldWriteService().listHeldWrites(filter, null, null, 1000),
-                _ -> {}));
-    return listing.items().stream()
-        .map(write -> notesByKey.get(write.key()))
-        .collect(Collectors.toSet());
-  }
-
-  private void checkChart(String patient, Set<String> heldNotes) {
+  private void checkChart(String patient, Set<String> heldKeys) {
     PatientView view = clients.getFirst().getPatient(patient).orElseThrow();
-    Map<String, Map<String, String>> notes = new HashMap<>(view.records());
-    String finalDose = notes.remove("chart").get("dose");
-    assertThat(view.version().getNumber()).as("versions of %s", patient).isEqualTo(notes.size());
-    assertThat(notesByPatient.get(patient))
+    assertThat(view.version().getNumber())
+        .as("versions of %s", patient)
+        .isEqualTo(view.records().size() - 1);
+    assertThat(notes.listNotes(patient))
         .as("notes of %s", patient)
-        .allMatch(note -> notes.containsKey(note) != heldNotes.contains(note));
-
-    // Each dose has replaced the one that its author saw, so all lead back to the first.
-    notes.values().removeIf(Map::isEmpty);
-    for (String dose = finalDose;
-        !dose.equals(FIRST_DOSE);
-        dose = notes.remove(dose).get("replaces")) {
-      assertThat(notes).as("doses of %s", patient).containsKey(dose);
-    }
-    assertThat(notes).as("doses of %s that were replaced unseen", patient).isEmpty();
+        .isNotEmpty()
+        .allMatch(note -> view.records().containsKey(note.name()) != heldKeys.contains(note.key()));
+    NoteWriter.checkDoses(view);
   }
 
   private <T> T awaitResult(CompletableFuture<T> future) {

@@ -88,7 +88,10 @@ final class TabletRuntime implements Transport, Scheduler {
             : cluster.getNodes().stream()
                 .filter(candidate -> candidate.getClientUrl().equals(request.baseUrl()))
                 .findFirst()
-                .orElseThrow();
+                .orElse(null);
+    if (node == null) {
+      return schedule(1, () -> clientHandler.onFailure("the restored cluster lacks the node"));
+    }
     ResponseHandler handler = new HistoryHeader(node, clientHandler);
     String history = node.getProcess().findOpenHistoryId();
     if (request.path().startsWith(RequestEncoder.PEER_PATH_PREFIX)) {

@@ -147,7 +147,7 @@ public final class ExportRead implements GatedTransmission.Sender {
       ExportCursor cursor, int maxBytes, long deadlineMillis) {
     if (cursor.stream() >= view.getPartitionCount()) {
       throw new ApiException(
-          ErrorCode.EXPORT_CURSOR_EXPIRED,
+          ErrorCode.HISTORY_CHANGED,
           "the cursor of stream " + cursor.stream() + " is from another cluster");
     }
     PartitionReplica replica = router.getReadableReplica(cursor.stream());
