@@ -24,8 +24,11 @@ export function listFiles(path) {
   return readdirSync(dirname(path)).map((name) => join(dirname(path), name));
 }
 
+/** The reserve has only random bytes, which contain any text of three characters in 3% of runs. */
 function hasText(path, text) {
-  return listFiles(path).some((file) => readFileSync(file).includes(text));
+  return listFiles(path).some(
+    (file) => file !== `${path}-reserve` && readFileSync(file).includes(text),
+  );
 }
 
 export function createBatch(keys, value) {
