@@ -158,6 +158,10 @@ Two platforms have no call that syncs a truncation.
 | WebKitGTK | Set a flag in `localStorage` | It is neither synced nor writable on a full disk. |
 | | Commit a session ID at the start, and record a clean end in `localStorage` | Chosen: losing that item hides the data. A page cannot tell a crash from a power loss, so a crash hides it too. |
 
+Both need one write when the store opens. The first version refused to open if that failed, which kept queued notes from being
+pushed and protected nothing: a store that was refused shows its old data at the next start too. It now opens with the markers set, and
+stores that without a sync. A power loss that reverts this leaves the store as if that session had never run.
+
 ## Forms and dependencies
 
 A view's `version` holds, for each record, the last own write of each field and of its deletion, and the writes on which

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
-import { readFileSync, writeFileSync } from 'node:fs';
+import { existsSync, readFileSync, writeFileSync } from 'node:fs';
 import { basename, dirname, join } from 'node:path';
 import { after, before, describe, it } from 'node:test';
 import { fileURLToPath, pathToFileURL } from 'node:url';
@@ -128,35 +128,44 @@ describe('expo-sqlite', () => {
     await store.close();
   });
 
-  it('does not open while a clear marker could not be set, and keeps a set one set', async (context) => {
-    const path = createPath();
-    let store = await openStore(path);
-    await store.removalMarker.write(true);
-    await store.close();
+  /** Makes each write to a marker's journal fail while `isDiskFull()`. */
+  const failJournalWrites = (context, isDiskFull) => {
     const { prototype } = NATIVE_MODULES.ExpoSQLite.NativeDatabase;
     const { execSync } = prototype;
-    const failJournalWrites = () =>
-      context.mock.method(prototype, 'execSync', function (sql) {
-        const [before, after] = sql.split(/(?<=user_version = 2)/);
-        execSync.call(this, before);
-        assert.equal(after, undefined, 'Error code 13: database or disk is full');
-      }).mock;
+    return context.mock.method(prototype, 'execSync', function (sql) {
+      const [before, after] = isDiskFull() ? sql.split(/(?<=user_version = 2)/) : [sql];
+      execSync.call(this, before);
+      assert.equal(after, undefined, 'Error code 13: database or disk is full');
+    }).mock;
+  };
+  const readMarkers = async (path) => {
+    const store = await openStore(path);
+    const values = [await store.removalMarker.read(), await store.identityMarker.read()];
+    await store.close();
+    return values;
+  };
 
-    let fault = failJournalWrites();
-    await assert.rejects(openStore(path), /disk is full/);
-    fault.restore();
-    store = await openStore(path);
-    fault = failJournalWrites();
+  it('gives up the reserve to open with clear markers on a full disk', async (context) => {
+    const path = createPath();
+    await readMarkers(path);
+    writeFileSync(`${path}-reserve`, 'reserve');
+    failJournalWrites(context, () => existsSync(`${path}-reserve`));
+
+    assert.deepEqual(await readMarkers(path), [false, false]);
+  });
+
+  it('opens with set markers if they could not be set later, and keeps them set', async (context) => {
+    const path = createPath();
+    await readMarkers(path);
+    const fault = failJournalWrites(context, () => true);
+
+    const store = await openStore(path);
+    assert.equal(await store.removalMarker.read(), true);
     await assert.rejects(store.removalMarker.write(false), /disk is full/);
+    await store.close();
     fault.restore();
-    await store.close();
 
-    store = await openStore(path);
-    assert.deepEqual(
-      [await store.removalMarker.read(), await store.identityMarker.read()],
-      [true, false],
-    );
-    await store.close();
+    assert.deepEqual(await readMarkers(path), [true, true]);
   });
 
   defineSqliteTests(openStore);

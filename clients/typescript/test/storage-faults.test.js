@@ -219,6 +219,28 @@ describe('IndexedDB in Chromium', () => {
     assert.deepEqual(calls, ['truncate', 'flush']);
   });
 
+  it('opens with a set marker on a full disk without the origin private file system', async () => {
+    const values = await page.evaluate(async () => {
+      const readMarker = async () => {
+        const store = await globalThis.bundle.openIndexedDbStore('sessions');
+        return store.removalMarker.read().finally(() => store.close());
+      };
+      navigator.storage.getDirectory = undefined;
+      await readMarker();
+      const before = await readMarker();
+      const { put } = IDBObjectStore.prototype;
+      IDBObjectStore.prototype.put = function () {
+        queueMicrotask(() => this.transaction.abort());
+      };
+      const onFullDisk = await readMarker();
+      IDBObjectStore.prototype.put = put;
+      const after = await readMarker();
+      delete navigator.storage.getDirectory;
+      return { before, onFullDisk, after };
+    });
+    assert.deepEqual(values, { before: false, onFullDisk: true, after: true });
+  });
+
   it('asks the browser not to evict the store', async () => {
     const requestCount = await page.evaluate(async () => {
       let count = 0;

@@ -93,10 +93,14 @@ function createSiblingFiles(name: string, modules: ExpoModules): SiblingFiles {
     getFreeBytes: () => Paths.availableDiskSpace,
     getLength: (suffix) => findFile(suffix)?.size,
     // expo-file-system cannot sync a file.
-    openMarker: (suffix) =>
+    openMarker: (suffix, releaseReserve) =>
       new JournalMarker(
-        () => openDriver(`${name}-${suffix}`, modules),
-        (ending) => findFile(suffix + ending)?.size,
+        {
+          openDriver: () => openDriver(`${name}-${suffix}`, modules),
+          getLength: (ending) => findFile(suffix + ending)?.size,
+          truncateFile: (ending) => getFile(suffix + ending).writeSync(new Uint8Array()),
+        },
+        releaseReserve,
       ),
     writeFile: (suffix, content) => getFile(suffix).writeSync(content),
     deleteFile: (suffix) => findFile(suffix)?.delete(),

@@ -39,15 +39,22 @@ export async function openIndexedDbStore(name: string): Promise<Store> {
   }
 }
 
-/** Fails on a full disk, where no later session could learn of this one's removals. */
 async function startSession(database: IDBDatabase): Promise<BrowserMarkers> {
+  const session = crypto.randomUUID();
   const transaction = database.transaction('segments', 'readwrite', { durability: 'strict' });
   const table = transaction.objectStore('segments');
-  const previousSession = table.get(SESSION_KEY);
-  const session = crypto.randomUUID();
+  const request = table.get(SESSION_KEY);
   table.put(session, SESSION_KEY);
-  await awaitResource(awaitCompletion(transaction), `store ${database.name}`, () => undefined);
-  return new SessionMarkers(session, previousSession.result as string | undefined);
+  const previousSession = await awaitResource(
+    awaitCompletion(transaction),
+    `store ${database.name}`,
+    () => undefined,
+  ).then(
+    () => request.result as string | undefined,
+    // No item has the new ID, so on a full disk the markers are set until a commit stores it.
+    () => session,
+  );
+  return new SessionMarkers(session, previousSession);
 }
 
 class IndexedDbStore implements Store {

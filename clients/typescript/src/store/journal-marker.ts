@@ -1,5 +1,13 @@
 import type { MarkerFile, SqliteDriver } from './sqlite-driver.js';
 
+/** The database of a marker. An `ending` follows its name in that of a file. */
+interface MarkerDatabase {
+  openDriver(): SqliteDriver;
+  getLength(ending: string): number | undefined;
+  /** It does not sync the file. */
+  truncateFile(ending: string): void;
+}
+
 /**
  * A marker for a platform on which only SQLite can sync a file. It is set while the rollback journal
  * of an otherwise unused database is empty.
@@ -9,30 +17,25 @@ import type { MarkerFile, SqliteDriver } from './sqlite-driver.js';
  * the journal keeps its length, so neither a crash nor closing the connection sets the marker.
  */
 export class JournalMarker implements MarkerFile {
-  private readonly driver: SqliteDriver;
+  private driver: SqliteDriver | undefined;
   private isSet: boolean | undefined;
   private isInTransaction = false;
 
-  /**
-   * Throws if the marker is clear and its journal cannot be written, because it could then not be set.
-   *
-   * @param getLength returns the length of the file with the database's name and `ending`
-   */
+  /** Sets the marker if its journal cannot be written, because it could not be set later. */
   constructor(
-    openDriver: () => SqliteDriver,
-    private readonly getLength: (ending: string) => number | undefined,
+    private readonly files: MarkerDatabase,
+    releaseReserve: () => void,
   ) {
     // An earlier build kept the marker in the length of the database's own file.
-    const length = getLength('-journal') ?? getLength('');
+    const getEnding = (): string => (files.getLength('-journal') === undefined ? '' : '-journal');
+    const length = files.getLength(getEnding());
     this.isSet = length === undefined ? undefined : length === 0;
-    this.driver = openDriver();
-    try {
-      if (!this.isSet) {
-        this.beginTransaction();
+    if (!this.isSet && !tryAction(() => this.beginTransaction())) {
+      releaseReserve();
+      if (!tryAction(() => this.beginTransaction())) {
+        this.isSet = true;
+        tryAction(() => files.truncateFile(getEnding()));
       }
-    } catch (error) {
-      this.driver.close();
-      throw error;
     }
   }
 
@@ -43,7 +46,7 @@ export class JournalMarker implements MarkerFile {
   write(isSet: boolean): void {
     if (isSet && this.isInTransaction) {
       this.isInTransaction = false;
-      this.driver.executeScript('PRAGMA journal_size_limit = 0; ROLLBACK');
+      this.driver?.executeScript('PRAGMA journal_size_limit = 0; ROLLBACK');
     } else if (!isSet && !this.isInTransaction) {
       this.beginTransaction();
     }
@@ -51,34 +54,42 @@ export class JournalMarker implements MarkerFile {
   }
 
   close(): void {
-    this.driver.close();
+    this.driver?.close();
   }
 
   /** A failure leaves a set marker set. */
   private beginTransaction(): void {
-    this.driver.executeScript(`
+    const driver = (this.driver ??= this.files.openDriver());
+    driver.executeScript(`
       PRAGMA journal_mode = PERSIST;
       PRAGMA journal_size_limit = ${this.isSet ? 0 : -1};
       PRAGMA synchronous = FULL;
       PRAGMA fullfsync = ON;`);
     // SQLite deletes the journal of a database that has no page, which it assumes for one byte too.
-    if ((this.getLength('') ?? 0) <= 1) {
-      this.driver.executeScript('PRAGMA user_version = 1');
+    if ((this.files.getLength('') ?? 0) <= 1) {
+      driver.executeScript('PRAGMA user_version = 1');
     }
-    this.driver.executeScript('BEGIN');
+    driver.executeScript('BEGIN');
     try {
-      this.driver.executeScript('PRAGMA user_version = 2; PRAGMA journal_size_limit = -1');
-      if (!this.getLength('-journal')) {
+      driver.executeScript('PRAGMA user_version = 2; PRAGMA journal_size_limit = -1');
+      if (!this.files.getLength('-journal')) {
         throw new Error('SQLite has not written the rollback journal of the marker');
       }
     } catch (error) {
-      try {
-        this.driver.executeScript('ROLLBACK');
-      } catch {
-        // SQLite has already rolled back the transaction.
-      }
+      // SQLite may have rolled back the transaction already.
+      tryAction(() => driver.executeScript('ROLLBACK'));
       throw error;
     }
     this.isInTransaction = true;
+  }
+}
+
+/** Returns whether `action` did not throw. */
+function tryAction(action: () => void): boolean {
+  try {
+    action();
+    return true;
+  } catch {
+    return false;
   }
 }

@@ -27,7 +27,9 @@ export class SessionMarkers implements BrowserMarkers {
       this.previousSession === undefined
         ? localStorage.getItem(name) !== null || undefined
         : localStorage.getItem(getItemName(name)) !== this.previousSession;
-    if (!isSet) {
+    if (isSet) {
+      localStorage.removeItem(getItemName(name));
+    } else {
       this.clearNames.add(name);
     }
     return {

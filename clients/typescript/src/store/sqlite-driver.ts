@@ -22,8 +22,8 @@ export interface SiblingFiles {
   getFreeBytes(): number;
   /** Returns undefined if the file is missing. */
   getLength(suffix: string): number | undefined;
-  /** The caller must hold the database's lock. */
-  openMarker(suffix: string): MarkerFile;
+  /** The caller must hold the database's lock. `releaseReserve` frees space on a full disk. */
+  openMarker(suffix: string, releaseReserve: () => void): MarkerFile;
   writeFile(suffix: string, content: Uint8Array): void;
   /** Does nothing if the file is missing. */
   deleteFile(suffix: string): void;

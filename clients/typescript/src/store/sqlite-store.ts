@@ -96,27 +96,18 @@ class SqliteStore implements Store {
 
   close(): Promise<void> {
     return runAsPromise(() => {
-      this.closeMarkers();
+      this.markerFiles.splice(0).forEach((file) => file.close?.());
       this.driver.close();
     });
   }
 
   private openMarker(files: SiblingFiles, suffix: string): Marker {
-    try {
-      const file = files.openMarker(suffix);
-      this.markerFiles.push(file);
-      return {
-        read: () => runAsPromise(() => file.read()),
-        write: (isSet) => runAsPromise(() => file.write(isSet)),
-      };
-    } catch (error) {
-      this.closeMarkers();
-      throw error;
-    }
-  }
-
-  private closeMarkers(): void {
-    this.markerFiles.splice(0).forEach((file) => file.close?.());
+    const file = files.openMarker(suffix, () => this.disk?.releaseReserve());
+    this.markerFiles.push(file);
+    return {
+      read: () => runAsPromise(() => file.read()),
+      write: (isSet) => runAsPromise(() => file.write(isSet)),
+    };
   }
 
   /**
