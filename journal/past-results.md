@@ -103,3 +103,20 @@ machine. The peers are PostgreSQL 18.6 and nginx 1.22.1. Each ratio uses the pee
 epochsync runs with TLS, tokens and 3 fsynced replicas, whose CPU time all counts. Each run checked 1.18 billion
 delivered changes and found no violation. PostgreSQL has no TLS, replica or application server, and nginx checks no
 access. [The journal](peers.md) has the profiles of the misses.
+
+## Interfaces of 0.1.0
+
+`InterfaceBenchmark` on 5 cores of a busy machine. [The figures of 0.3.0](../docs/interfaces.md) are from `c3de6833` on 3 cores, so the two are not comparable.
+
+| Milliseconds: median (worst) | `small` | `team` | `many-patients` | `large-patient` |
+| --- | --- | --- | --- | --- |
+| `admin import` | 2,686 (3,700) | 4,459 (6,749) | 4,707 (4,952) | 3,055 (3,134) |
+| First sync, JSON | 24 (24) | 742 (1,088) | 1,063 (1,138) | 230 (245) |
+| First sync, Java client | 37 (61) | 660 (711) | 650 (738) | 109 (143) |
+| Pushing the changes as JSON, 1,000 at a time | 9 (11) | 1,764 (2,040) | 510 (707) | 476 (663) |
+| Pulling the changes, JSON | 6 (6) | 404 (570) | 139 (152) | 124 (340) |
+| Pulling the changes, Java client | 16 (18) | 321 (327) | 275 (298) | 61 (224) |
+| Uploading queued writes, Java client | 25 (30) | 197 (217) | 255 (293) | 153 (209) |
+| `admin batch`, reassigning every patient | 2,106 (2,439) | 4,620 (4,687) | 10,096 (11,016) | 2,830 (3,216) |
+| Pulling the gained patients, JSON | 10 (12) | 739 (772) | 1,490 (1,652) | 162 (175) |
+| Removing and erasing the lost patients, Java client | 21 (34) | 467 (560) | 560 (631) | 77 (111) |
