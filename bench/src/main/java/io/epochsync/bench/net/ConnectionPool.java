@@ -33,7 +33,8 @@ public final class ConnectionPool implements AutoCloseable {
       URI url,
       Semaphore permits,
       Queue<Connection> idleConnections,
-      AtomicLong connectFailureMicros) {}
+      AtomicLong connectFailureMicros,
+      AtomicLong unreachableMicros) {}
 
   public ConnectionPool(Connector connector, Link link, int maxConnectionsPerNode) {
     this.connector = connector;
@@ -69,15 +70,32 @@ public final class ConnectionPool implements AutoCloseable {
   public Response exchange(
       String baseUrl, Request request, List<String> nodes, long silenceMillis) {
     return exchange(
-        baseUrl,
-        request,
-        new NodeWatch(silenceMillis, () -> peerWatcher.watchNode(baseUrl, nodes)));
+        baseUrl, request, new NodeWatch(silenceMillis, () -> watchNode(baseUrl, nodes)));
+  }
+
+  private CompletableFuture<Boolean> watchNode(String baseUrl, List<String> nodes) {
+    return peerWatcher
+        .watchNode(baseUrl, nodes)
+        .thenApply(
+            isUnreachable -> {
+              if (isUnreachable) {
+                getNode(baseUrl).unreachableMicros.set(clock.getMicros());
+              }
+              return isUnreachable;
+            });
   }
 
   private Response exchange(String baseUrl, Request request, NodeWatch watch) {
     Node node = getNode(baseUrl);
-    long connectDeadlineMicros = clock.getMicros() + 1000L * Connector.CONNECT_TIMEOUT_MILLIS;
+    long startMicros = clock.getMicros();
+    long connectDeadlineMicros = startMicros + 1000L * Connector.CONNECT_TIMEOUT_MILLIS;
     node.permits.acquireUninterruptibly();
+    if (!watch.equals(NodeWatch.NONE) && node.unreachableMicros.get() > startMicros) {
+      // A real client would have had its own connection, and have learned this after one silence.
+      node.permits.release();
+      clock.sleepUntil(startMicros + 1000 * watch.silenceMillis());
+      return Response.createFailure("the cluster cannot reach the node", clock.getMicros());
+    }
     try {
       // Real clients share no connections, so their attempts on a lost node time out concurrently.
       if (node.connectFailureMicros.get() > connectDeadlineMicros) {
@@ -124,7 +142,8 @@ public final class ConnectionPool implements AutoCloseable {
                 URI.create(baseUrl),
                 new Semaphore(maxConnectionsPerNode, true),
                 new ConcurrentLinkedQueue<>(),
-                new AtomicLong()));
+                new AtomicLong(),
+                new AtomicLong(Long.MIN_VALUE)));
   }
 
   /** A watch takes no permit, because it must not delay the pool's other requests. */
