@@ -18,7 +18,6 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ErrorCode;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -40,7 +39,7 @@ public final class PartitionRouter {
   private final ClusterView view;
   private final DataPlaneConfig config;
   private final PartitionTable<PartitionReplica> replicas;
-  private final int[] leaderHints;
+  private final LeaderHints hints;
 
   /** The order of the constants is part of the peer protocol. */
   private enum Status {
@@ -61,12 +60,11 @@ public final class PartitionRouter {
     this.view = view;
     this.config = config;
     this.replicas = replicas;
-    leaderHints = new int[view.getPartitionCount()];
-    Arrays.fill(leaderHints, RaftGroup.NO_LEADER);
+    hints = new LeaderHints(loop, view);
   }
 
   public List<Integer> listPartitions() {
-    return IntStream.range(0, leaderHints.length).boxed().toList();
+    return IntStream.range(0, view.getPartitionCount()).boxed().toList();
   }
 
   /** Serves {@code call} for other nodes. */
@@ -182,7 +180,7 @@ public final class PartitionRouter {
   private int guessLeader(int partition) {
     PartitionReplica replica = replicas.get(partition);
     int leader = replica == null ? RaftGroup.NO_LEADER : replica.getLeaderNode();
-    return leader == RaftGroup.NO_LEADER ? leaderHints[partition] : leader;
+    return leader == RaftGroup.NO_LEADER ? hints.getLeader(partition) : leader;
   }
 
   /** One request and its attempts. */
@@ -223,7 +221,7 @@ public final class PartitionRouter {
       }
       int leader = guessLeader(partition);
       List<Integer> nodes =
-          leader == RaftGroup.NO_LEADER ? view.getReplicaNodes(partition) : List.of(leader);
+          leader == RaftGroup.NO_LEADER ? hints.listCandidates(partition) : List.of(leader);
       sendTo(nodes.get(attemptCount % nodes.size()), request);
     }
 
@@ -236,9 +234,7 @@ public final class PartitionRouter {
           rpc.call(node, partition, call.type(), writer.toByteArray(), timeoutMillis),
           bytes -> receiveResponse(node, new ByteReader(bytes)),
           failure -> {
-            if (leaderHints[partition] == node) {
-              leaderHints[partition] = RaftGroup.NO_LEADER;
-            }
+            hints.recordFailure(node);
             retryUnknownOutcome(failure);
           });
     }
@@ -246,13 +242,13 @@ public final class PartitionRouter {
     private void receiveResponse(int node, ByteReader reader) {
       Status status = reader.readEnum(STATUSES);
       if (status == Status.OK) {
-        leaderHints[partition] = node;
+        hints.recordResponse(partition, node, node);
         result.complete(call.responseCodec().read(reader));
       } else if (status == Status.OVERLOADED) {
         retryUnknownOutcome(
             ApiException.createOverload(reader.readString(), 1_000 * reader.readVarint()));
       } else {
-        leaderHints[partition] = (int) reader.readSignedVarint();
+        hints.recordResponse(partition, node, (int) reader.readSignedVarint());
         retry(new UnavailableException("partition " + partition + " has no reachable leader"));
       }
     }

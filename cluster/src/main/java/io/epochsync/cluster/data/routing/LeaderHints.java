@@ -1,0 +1,71 @@
+package io.epochsync.cluster.data.routing;
+
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.runtime.EventLoop;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a shard's own calls have shown about the leaders of partitions. A call to a machine that has
+ * vanished costs a whole timeout, so a failed call discards all hints that name its node. Owned by
+ * the event loop.
+ */
+final class LeaderHints {
+  /** Longer than the controller needs to report the successors of a failed node. */
+  private static final long FAILURE_RETENTION_MILLIS = 5_000;
+
+  /** After this time, the controller's table in the view is at least as current as a hint. */
+  private static final long HINT_LIFETIME_MILLIS = 1_500;
+
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final int[] leaders;
+
+  private final long[] responseMillis;
+
+  private final Map<Integer, Long> failureMillisByNode = new HashMap<>();
+
+  LeaderHints(EventLoop loop, ClusterView view) {
+    this.loop = loop;
+    this.view = view;
+    leaders = new int[view.getPartitionCount()];
+    responseMillis = new long[leaders.length];
+    Arrays.fill(leaders, RaftGroup.NO_LEADER);
+  }
+
+  /** Returns {@link RaftGroup#NO_LEADER} without a current hint. */
+  int getLeader(int partition) {
+    return loop.getMonotonicMillis() - responseMillis[partition] < HINT_LIFETIME_MILLIS
+        ? leaders[partition]
+        : RaftGroup.NO_LEADER;
+  }
+
+  /** Returns the replicas that have not failed a call recently, or else all. */
+  List<Integer> listCandidates(int partition) {
+    List<Integer> nodes = view.getReplicaNodes(partition);
+    long expiryMillis = loop.getMonotonicMillis() - FAILURE_RETENTION_MILLIS;
+    failureMillisByNode.values().removeIf(failureMillis -> failureMillis < expiryMillis);
+    List<Integer> candidates =
+        nodes.stream().filter(node -> !failureMillisByNode.containsKey(node)).toList();
+    return candidates.isEmpty() ? nodes : candidates;
+  }
+
+  /** Records that {@code node} has responded, and has named {@code leader}. */
+  void recordResponse(int partition, int node, int leader) {
+    failureMillisByNode.remove(node);
+    leaders[partition] = leader;
+    responseMillis[partition] = loop.getMonotonicMillis();
+  }
+
+  void recordFailure(int node) {
+    failureMillisByNode.put(node, loop.getMonotonicMillis());
+    for (int partition = 0; partition < leaders.length; partition++) {
+      if (leaders[partition] == node) {
+        leaders[partition] = RaftGroup.NO_LEADER;
+      }
+    }
+  }
+}
