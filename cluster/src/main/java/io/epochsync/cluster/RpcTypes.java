@@ -8,7 +8,7 @@ public final class RpcTypes {
   /** Succeeds if the receiver leads the group in the request, and a majority confirms that. */
   public static final int CONFIRM_LEADER = 17;
 
-  /** Succeeds unless the receiver is stopping. */
+  /** Returns how long the receiver has been running, and fails if it is stopping. */
   public static final int CHECK_RUNNING = 18;
 
   /** Returns the receiver's replicas and their conditions. It needs no controller. */

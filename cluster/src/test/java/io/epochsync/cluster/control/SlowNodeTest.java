@@ -95,6 +95,31 @@ final class SlowNodeTest {
   }
 
   @Test
+  void restartedNodeGetsItsLeadersGraduallyAndNoneWhileItIsSlow() {
+    cluster.getNodes().forEach(node -> setSlowdown(node, 1));
+    cluster.runFor(60_000);
+    TestNode restartedNode = cluster.getNode(2);
+    cluster.stopNode(restartedNode);
+    setSlowdown(restartedNode, 8);
+    restartedNode.startProcess(false);
+    cluster.waitUntilSettled();
+    cluster.runFor(10_000);
+    assertThat(countLeaders(restartedNode)).isZero();
+
+    cluster.stopNode(cluster.getNode(3));
+    assertThat(countLeaders(restartedNode)).isZero();
+
+    setSlowdown(restartedNode, 1);
+    cluster
+        .getScheduler()
+        .runUntil("the node leads", 10_000, () -> countLeaders(restartedNode) > 0);
+    cluster.runFor(1_500);
+    assertThat(countLeaders(restartedNode)).isOne();
+    cluster.runFor(15_000);
+    assertThat(countLeaders(restartedNode)).isBetween(6, 7);
+  }
+
+  @Test
   void followerWithASlowDiskDelaysNoCommit() {
     TestNode slowNode = cluster.getNode(2);
     setSyncMillis(slowNode, 400);

@@ -29,7 +29,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -159,18 +158,18 @@ final class Balancer {
     if (round < nextTransferRound) {
       return moves.placements();
     }
-    IntUnaryOperator offsets = slowNodes::getLeaderCountOffset;
-    List<LeaderTransfer> transfers = LeaderPlanner.planTransfers(state, observation, offsets);
+
+    List<LeaderTransfer> transfers = LeaderPlanner.planTransfers(state, observation, slowNodes);
     if (transfers.isEmpty()
         && moves.isSettled()
         && state.getPlacements().stream().allMatch(observation::isHealthy)) {
       List<LeaderTransfer> shardTransfers =
-          ShardLeaderPlanner.planTransfers(state, observation, offsets);
+          ShardLeaderPlanner.planTransfers(state, observation, slowNodes);
       if (!shardTransfers.isEmpty()) {
         issueTransfers(shardTransfers, "the leader counts of shards");
         return moves.placements();
       }
-      LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation, offsets);
+      LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation, slowNodes);
       issueTransfers(swaps.transfers(), "load");
       return swaps.placements();
     }

@@ -2,6 +2,7 @@ package io.epochsync.cluster.control.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.cluster.control.planning.LeaderCapacity;
 import io.epochsync.cluster.control.state.LeaderPenalty;
 import io.epochsync.cluster.control.state.NodePressure;
 import io.epochsync.cluster.control.state.NodeReport;
@@ -18,9 +19,11 @@ import org.slf4j.LoggerFactory;
  * <p>Each node is compared with the median, so an overload of all nodes changes nothing. A node
  * that serves more than the median may need proportionally more, so a burst on some teams changes
  * nothing either. A penalty rises and falls at different thresholds, and each relapse doubles the
- * time that it takes to fall. Durations are in planning rounds. Runs on the event loop.
+ * time that it takes to fall. Under load, a node that lacks leaders gets them gradually, and none
+ * while it is slow, because a restarted one has yet to compile its code. Durations are in planning
+ * rounds. Runs on the event loop.
  */
-final class SlowNodeDetector {
+final class SlowNodeDetector implements LeaderCapacity {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlowNodeDetector.class);
 
   /** Below this pressure, a node has too little work to show its speed. */
@@ -57,13 +60,19 @@ final class SlowNodeDetector {
     return node == null ? report.penalty() : node.penalty;
   }
 
-  /** Returns the number that the planners add to the leader count of {@code nodeId}. */
-  int getLeaderCountOffset(int nodeId) {
+  @Override
+  public int getCountOffset(int nodeId) {
     TrackedNode node = nodes.get(nodeId);
     if (node == null) {
       return 0;
     }
     return node.penalty.hasSlowDisk() ? getMaxOffset() : node.penalty.leaderCount();
+  }
+
+  @Override
+  public int getIntakeLimit(int nodeId) {
+    TrackedNode node = nodes.get(nodeId);
+    return node == null ? 0 : node.intakeLimit;
   }
 
   /** Call it once per round, with the latest reports of the active nodes that are up. */
@@ -77,12 +86,18 @@ final class SlowNodeDetector {
     }
     NodePressure median =
         new NodePressure(
-            computeMedian(reports, NodePressure::cpuPermille),
-            computeMedian(reports, NodePressure::syncMicros),
-            computeMedian(reports, NodePressure::load));
+            computeMedian(reports, report -> report.pressure().cpuPermille()),
+            computeMedian(reports, report -> report.pressure().syncMicros()),
+            computeMedian(reports, report -> report.pressure().load()));
+    long medianCount = computeMedian(reports, this::countLeadersWithOffset);
     for (NodeReport report : reports) {
-      requireNonNull(nodes.get(report.descriptor().id())).updatePenalty(report, median);
+      requireNonNull(nodes.get(report.descriptor().id()))
+          .updatePenalty(report, median, countLeadersWithOffset(report) - medianCount);
     }
+  }
+
+  private long countLeadersWithOffset(NodeReport report) {
+    return (long) report.countPartitionLeaders() + getCountOffset(report.descriptor().id());
   }
 
   /** A node with this offset leads nothing, because the others can lead all partitions. */
@@ -90,9 +105,8 @@ final class SlowNodeDetector {
     return 2 * Math.ceilDiv(partitionCount, nodes.size()) + 2;
   }
 
-  private static long computeMedian(List<NodeReport> reports, ToLongFunction<NodePressure> metric) {
+  private static long computeMedian(List<NodeReport> reports, ToLongFunction<NodeReport> metric) {
     return reports.stream()
-        .map(NodeReport::pressure)
         .mapToLong(metric)
         .sorted()
         .skip(reports.size() / 2)
@@ -112,7 +126,7 @@ final class SlowNodeDetector {
 
   private final class TrackedNode {
     LeaderPenalty penalty;
-
+    int intakeLimit;
     private final RoundCounter spareCpu = new RoundCounter();
     private final RoundCounter slowDisk = new RoundCounter();
     private final RoundCounter fastDisk = new RoundCounter();
@@ -131,7 +145,8 @@ final class SlowNodeDetector {
       this.penalty = penalty;
     }
 
-    void updatePenalty(NodeReport report, NodePressure median) {
+    /** {@code surplusCount} is how many more partitions the node leads than it should. */
+    void updatePenalty(NodeReport report, NodePressure median, long surplusCount) {
       NodePressure pressure = report.pressure();
       double loadRatio = Math.max(1, (pressure.load() + 1.0) / (median.load() + 1));
       double cpuRatio = (pressure.cpuPermille() + 1.0) / (median.cpuPermille() + 1);
@@ -139,10 +154,19 @@ final class SlowNodeDetector {
       int leaderCount = report.countPartitionLeaders();
       remainingSettlingRounds = Math.max(0, remainingSettlingRounds - 1);
       boolean isSettled = remainingSettlingRounds == 0;
-      boolean isBusy = isSettled && leaderCount > 0 && pressure.cpuPermille() >= MIN_CPU_PERMILLE;
+      boolean hasItsShare = surplusCount >= -1 && (surplusCount <= 1 || penalty.leaderCount() == 0);
+      boolean isBusy = pressure.cpuPermille() >= MIN_CPU_PERMILLE;
       double slowdown = cpuRatio / loadRatio;
+      if (isBusy && slowdown >= TOLERATED_CPU_RATIO + MAX_EXCESS_PER_ROUND) {
+        intakeLimit = 0;
+      } else {
+        intakeLimit =
+            median.cpuPermille() < MIN_CPU_PERMILLE / 2
+                ? Integer.MAX_VALUE
+                : Math.max(1, leaderCount / 2);
+      }
       cpuExcess =
-          isBusy
+          isBusy && isSettled && hasItsShare && leaderCount > 0
               ? Math.max(
                   0, cpuExcess + Math.min(MAX_EXCESS_PER_ROUND, slowdown - TOLERATED_CPU_RATIO))
               : 0;

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 
 /**
  * Plans one round of transfers that even out the number of partitions that each node leads.
@@ -32,14 +31,17 @@ public final class LeaderPlanner {
   private final Map<Integer, Integer> transferCounts = new HashMap<>();
   private final Set<Integer> transferredGroups = new HashSet<>();
   private final List<LeaderTransfer> transfers = new ArrayList<>();
+  private final Map<Integer, Integer> intakeCounts = new HashMap<>();
+  private final LeaderCapacity capacity;
   private final int tolerance;
 
-  private LeaderPlanner(ClusterState state, Observation observation, IntUnaryOperator offsets) {
+  private LeaderPlanner(ClusterState state, Observation observation, LeaderCapacity capacity) {
+    this.capacity = capacity;
     List<Integer> activeNodes =
         state.getNodes().stream().filter(NodeRecord::isActive).map(NodeRecord::getId).toList();
     activeNodes.stream()
         .filter(observation::isUp)
-        .forEach(node -> leaderCounts.put(node, offsets.applyAsInt(node)));
+        .forEach(node -> leaderCounts.put(node, capacity.getCountOffset(node)));
     for (Placement placement : state.getPartitionPlacements()) {
       int group = placement.group();
       int leader = observation.getLeaderNode(group);
@@ -69,10 +71,9 @@ public final class LeaderPlanner {
         isDegraded ? Math.max(1, state.getSettings().partitionCount() / activeNodes.size() / 4) : 1;
   }
 
-  /** {@code offsets} gives the number that is added to the leader count of a slow node. */
   public static List<LeaderTransfer> planTransfers(
-      ClusterState state, Observation observation, IntUnaryOperator offsets) {
-    LeaderPlanner planner = new LeaderPlanner(state, observation, offsets);
+      ClusterState state, Observation observation, LeaderCapacity capacity) {
+    LeaderPlanner planner = new LeaderPlanner(state, observation, capacity);
     planner.planRound();
     return planner.transfers;
   }
@@ -108,6 +109,7 @@ public final class LeaderPlanner {
         int destination = option.destinationNode();
         if (transferredGroups.contains(option.group())
             || getLeaderCount(destination) > sourceCount
+            || intakeCounts.getOrDefault(destination, 0) >= capacity.getIntakeLimit(destination)
             || !visited.add(destination)) {
           continue;
         }
@@ -128,6 +130,7 @@ public final class LeaderPlanner {
     transfers.add(transfer);
     transferredGroups.add(transfer.group());
     transferCounts.merge(transfer.sourceNode(), 1, Integer::sum);
+    intakeCounts.merge(transfer.destinationNode(), 1, Integer::sum);
     leaderCounts.merge(transfer.sourceNode(), -1, Integer::sum);
     leaderCounts.merge(transfer.destinationNode(), 1, Integer::sum);
   }

@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -61,14 +60,14 @@ public final class LoadPlanner {
 
   /** Call it only while every group is healthy and the other planners have nothing to do. */
   public static Plan planSwaps(
-      ClusterState state, Observation observation, IntUnaryOperator offsets) {
+      ClusterState state, Observation observation, LeaderCapacity capacity) {
     LoadPlanner planner = new LoadPlanner(state, observation);
-    planner.planRound(offsets);
+    planner.planRound(capacity);
     return planner.plan;
   }
 
   /** A slow node has little load because of its offset, and must not take more. */
-  private void planRound(IntUnaryOperator offsets) {
+  private void planRound(LeaderCapacity capacity) {
     List<NodeLoad> nodes = new ArrayList<>();
     for (NodeRecord node : state.getNodes()) {
       List<ReplicaReport> replicas =
@@ -79,7 +78,7 @@ public final class LoadPlanner {
                           && state.getPlacement(replica.group()).findMember(node.getId()) != null)
               .toList();
       if (!replicas.isEmpty()
-          && offsets.applyAsInt(node.getId()) == 0
+          && capacity.hasSpareCapacity(node.getId())
           && replicas.stream()
               .allMatch(replica -> replica.load().sustained() != ReplicaReport.Load.UNKNOWN)) {
         nodes.add(

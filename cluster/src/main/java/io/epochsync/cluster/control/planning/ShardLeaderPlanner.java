@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.IntUnaryOperator;
 
 /**
  * Plans one round of transfers that even out the number of partitions that each shard leads.
@@ -27,13 +26,12 @@ public final class ShardLeaderPlanner {
   private static final int MAX_TRANSFERS_PER_ROUND = 16;
 
   private final ShardLeaderCounts counts;
-  private final IntUnaryOperator offsets;
+  private final LeaderCapacity capacity;
   private final Map<ShardId, List<LeaderTransfer>> optionsBySource = new HashMap<>();
   private final List<LeaderTransfer> transfers = new ArrayList<>();
 
-  private ShardLeaderPlanner(
-      ClusterState state, Observation observation, IntUnaryOperator offsets) {
-    this.offsets = offsets;
+  private ShardLeaderPlanner(ClusterState state, Observation observation, LeaderCapacity capacity) {
+    this.capacity = capacity;
     counts = new ShardLeaderCounts(state, observation);
     for (Placement placement : state.getPartitionPlacements()) {
       int group = placement.group();
@@ -48,8 +46,8 @@ public final class ShardLeaderPlanner {
 
   /** Call it only while every group is healthy and {@link LeaderPlanner} has nothing to do. */
   public static List<LeaderTransfer> planTransfers(
-      ClusterState state, Observation observation, IntUnaryOperator offsets) {
-    ShardLeaderPlanner planner = new ShardLeaderPlanner(state, observation, offsets);
+      ClusterState state, Observation observation, LeaderCapacity capacity) {
+    ShardLeaderPlanner planner = new ShardLeaderPlanner(state, observation, capacity);
     for (ShardId shard : planner.counts.listShards()) {
       if (planner.transfers.size() < MAX_TRANSFERS_PER_ROUND
           && planner.counts.getCount(shard) > 1) {
@@ -83,7 +81,7 @@ public final class ShardLeaderPlanner {
   private boolean isImprovement(ShardId origin, ShardId destination) {
     return counts.getCount(destination) < counts.getCount(origin) - 1
         && (destination.node() == origin.node()
-            || (offsets.applyAsInt(destination.node()) == 0
+            || (capacity.hasSpareCapacity(destination.node())
                 && counts.getNodeCount(destination.node()) < counts.getNodeCount(origin.node())));
   }
 

@@ -5,13 +5,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.ReplicaStatus;
+import io.epochsync.consensus.Succession;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,11 +23,15 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Moves the leaders of a stopping node's shard to its peers, without the controller. Peers that are
  * stopping too are skipped, so a cluster that stops as a whole does not pass leaders back and
- * forth. Runs on the event loop.
+ * forth. A partition goes to the next node of its succession, which clients try next and which has
+ * its patients in memory, unless that node has just started. Runs on the event loop.
  */
 public final class LeadershipHandover {
   private static final long PROBE_TIMEOUT_MILLIS = 500;
   private static final long RETRY_MILLIS = 50;
+
+  /** After this time, a node has compiled its code and filled its caches. */
+  private static final long WARM_UPTIME_MILLIS = 60_000;
 
   private final EventLoop loop;
   private final PeerRpc rpc;
@@ -36,12 +43,16 @@ public final class LeadershipHandover {
     this.loop = loop;
     this.rpc = rpc;
     this.replicas = replicas;
+    long startMillis = loop.getMonotonicMillis();
     rpc.registerHandler(
         RpcTypes.CHECK_RUNNING,
         (_, _) ->
             isStarted
                 ? Failures.createUnavailable("the node is stopping")
-                : completedFuture(new byte[0]));
+                : completedFuture(
+                    new ByteWriter()
+                        .writeVarint(loop.getMonotonicMillis() - startMillis)
+                        .toByteArray()));
   }
 
   /** Completes when no leader is left that could move, or after {@code timeoutMillis}. */
@@ -62,7 +73,7 @@ public final class LeadershipHandover {
     if (completion.isDone()) {
       return;
     }
-    Set<Integer> runningNodes = new HashSet<>();
+    Map<Integer, Long> uptimesByNode = new HashMap<>();
     continueAfterAll(
         getLeaders().stream()
             .flatMap(leader -> leader.getRaft().getMemberNodes().stream())
@@ -75,12 +86,15 @@ public final class LeadershipHandover {
                             RpcTypes.CHECK_RUNNING,
                             new byte[0],
                             PROBE_TIMEOUT_MILLIS)
-                        .thenRun(() -> runningNodes.add(node)))
+                        .thenAccept(
+                            response ->
+                                uptimesByNode.put(node, new ByteReader(response).readVarint())))
             .toList(),
-        () -> startTransfers(runningNodes));
+        () -> startTransfers(uptimesByNode));
   }
 
-  private void startTransfers(Set<Integer> runningNodes) {
+  private void startTransfers(Map<Integer, Long> uptimesByNode) {
+    Set<Integer> runningNodes = uptimesByNode.keySet();
     List<RunningReplica> leaders =
         getLeaders().stream()
             .filter(
@@ -90,17 +104,19 @@ public final class LeadershipHandover {
       completion.complete(null);
       return;
     }
-    Map<Integer, Integer> transferCounts = new HashMap<>();
+
     List<CompletableFuture<Void>> transfers = new ArrayList<>();
     for (RunningReplica leader : leaders) {
+      ReplicaStatus status = leader.getRaft().getStatus();
       leader.getSuccessorNodes().stream()
           .filter(runningNodes::contains)
-          .min(Comparator.comparingInt(node -> transferCounts.getOrDefault(node, 0)))
-          .ifPresent(
-              node -> {
-                transferCounts.merge(node, 1, Integer::sum);
-                transfers.add(leader.getRaft().transferLeadership(node));
-              });
+          .min(
+              Comparator.comparingLong(
+                      (Integer node) ->
+                          -Math.min(WARM_UPTIME_MILLIS, uptimesByNode.getOrDefault(node, 0L)))
+                  .thenComparingInt(
+                      node -> Succession.getRank(status.group(), status.voters(), node)))
+          .ifPresent(node -> transfers.add(leader.getRaft().transferLeadership(node)));
     }
     continueAfterAll(transfers, () -> loop.schedule(RETRY_MILLIS, this::startRound));
   }
