@@ -145,7 +145,8 @@ but blocked until the timeout. Chromium does not sync the deletion, so a power l
 can undo it. A copy of the block device of a full ext4 file system, taken right after setting both kinds of marker, had the
 cache entry again, while a file of the origin private file system stayed empty. That file has replaced the entry. It needs a
 worker, because only a synchronous access handle truncates in place and syncs. Chromium cannot open the file on a disk that is full
-at the start, but it could not open IndexedDB there either.
+at the start, but it could not open IndexedDB there either. With this file and a three-node cluster, the same four restarts showed no removed patient:
+the store did not open while the disk was full, and afterwards hid its team until a pull.
 
 Two platforms have no call that syncs a truncation.
 
