@@ -31,7 +31,10 @@ public final class CursorFile {
       List<String> lines = Files.readAllLines(path);
       if (lines.size() % 2 == 0 || !lines.getFirst().equals(header)) {
         throw new IOException(
-            path + " does not have the cursors of this workload, generator count and index");
+            path
+                + " does not have the cursors of this workload, generator count and index: its first line must be '"
+                + header
+                + "'");
       }
       for (int index = 1; index < lines.size(); index += 2) {
         cursors.put(lines.get(index), lines.get(index + 1));

@@ -222,11 +222,12 @@ public final class MeasuredLoad {
         }
         tally.recordValue(
             Metrics.RUN_LATENCY + latency.operation, latency.answeredMicros - latency.dueMicros);
-        if (latency.dueMicros <= stormEndMicros) {
-          tally.recordValue(
-              Metrics.STORM_LATENCY + latency.operation,
-              latency.answeredMicros - latency.dueMicros);
-        }
+        tally.recordValue(
+            (latency.dueMicros <= stormEndMicros
+                    ? Metrics.STORM_LATENCY
+                    : Metrics.AFTER_STORM_LATENCY)
+                + latency.operation,
+            latency.answeredMicros - latency.dueMicros);
       }
     }
   }

@@ -11,6 +11,9 @@ public final class Metrics {
   /** The prefix of the acknowledgement latencies, by operation, from time 0 until the load ends. */
   public static final String RUN_LATENCY = "runLatency.";
 
+  /** The prefix of the acknowledgement latencies, by operation, after the last catch-up. */
+  public static final String AFTER_STORM_LATENCY = "afterStormLatency.";
+
   /** The prefix of the live writes' latencies, by the first second of their interval. */
   public static final String LIVE_WRITE_TIMELINE = "liveWriteTimeline.";
 

@@ -189,27 +189,26 @@ public final class Report {
     addDistribution(steps, "list", Metrics.LIST_STEP, SECOND);
     addDistribution(steps, "push", Metrics.PUSH_STEP, SECOND);
     addDistribution(steps, "pull", Metrics.PULL_STEP, SECOND);
-    ObjectNode storm = root.putObject("stormLatencyMillis");
-    ObjectNode run = root.putObject("runLatencyMillis");
+    addLatencies("stormLatencyMillis", Metrics.STORM_LATENCY);
+    addLatencies("afterStormLatencyMillis", Metrics.AFTER_STORM_LATENCY);
+    addLatencies("runLatencyMillis", Metrics.RUN_LATENCY);
+    ObjectNode propagation = root.putObject("propagationMillis");
+    addDistribution(propagation, "change", Metrics.CHANGE_PROPAGATION, MILLISECOND);
+    addDistribution(propagation, "removal", Metrics.REMOVAL_PROPAGATION, MILLISECOND);
+  }
+
+  private void addLatencies(String key, String metricPrefix) {
+    ObjectNode latencies = root.putObject(key);
     Stream.concat(
             Stream.of(Metrics.LIVE_WRITE),
             Arrays.stream(Workload.AccessAction.values()).map(Enum::name))
         .forEach(
-            operation -> {
-              addDistribution(
-                  storm,
-                  operation.toLowerCase(Locale.ROOT),
-                  Metrics.STORM_LATENCY + operation,
-                  MILLISECOND);
-              addDistribution(
-                  run,
-                  operation.toLowerCase(Locale.ROOT),
-                  Metrics.RUN_LATENCY + operation,
-                  MILLISECOND);
-            });
-    ObjectNode propagation = root.putObject("propagationMillis");
-    addDistribution(propagation, "change", Metrics.CHANGE_PROPAGATION, MILLISECOND);
-    addDistribution(propagation, "removal", Metrics.REMOVAL_PROPAGATION, MILLISECOND);
+            operation ->
+                addDistribution(
+                    latencies,
+                    operation.toLowerCase(Locale.ROOT),
+                    metricPrefix + operation,
+                    MILLISECOND));
   }
 
   private void addTimeline() {
