@@ -86,6 +86,11 @@ final class ExportLoad {
           Map.of("cursor", stream.cursor, "maxBytes", ClusterCaller.drawElement(PAGE_SIZES));
       Answer answer = readPage(HttpMethod.POST, "export/pages", body, 409);
       if (answer.isRefusal()) {
+        // A backup closes the cluster after history_changed, which no fault of a minority
+        // justifies.
+        if (!answer.body().path("code").asText().equals("export_cursor_expired")) {
+          throw new IllegalStateException("a page of the export got " + answer.body());
+        }
         isExpired = true;
         return;
       }
