@@ -1,23 +1,15 @@
 package io.epochsync.cluster.data;
 
-import io.epochsync.cluster.SchedulingDecision;
 import io.epochsync.cluster.data.sync.ReaderBalancer;
-import java.util.Map;
 
 /**
- * Tells other work whether it should wait for the bulk work of its shard, and counts what that work
- * decides. Runs on the event loop.
+ * Tells other work whether it should wait for the bulk work of its shard. Runs on the event loop.
  */
 public record BulkLoad(
     BulkWriteScheduler bulkWrites,
     AdmissionQueue changePages,
     AdmissionQueue resyncPages,
-    ReaderBalancer readers,
-    Map<SchedulingDecision, Long> decisionCounts) {
-  public void countDecision(SchedulingDecision decision) {
-    decisionCounts.merge(decision, 1L, Long::sum);
-  }
-
+    ReaderBalancer readers) {
   /** Returns whether bulk writes or pages have recently had to wait, so that other work should. */
   public boolean isUnderBulkLoad() {
     return hasWaitingCatchUps()

@@ -75,7 +75,6 @@ import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.store.Store;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -146,6 +145,7 @@ final class ShardDataPlane implements DataPlane {
   private final StateCaches caches;
   private final PageMemory pageMemory;
   private final BulkLoad bulkLoad;
+  private final DecisionCounter decisions = new DecisionCounter();
   private final ShortageGuard shortages;
   private final DeviceConfirmations devices;
   private final ShardEraser eraser;
@@ -207,13 +207,7 @@ final class ShardDataPlane implements DataPlane {
     balancer =
         new ReaderBalancer(
             loop, rpc, view, replicas, builds, queues.bulkWrites, queues.changePages);
-    bulkLoad =
-        new BulkLoad(
-            queues.bulkWrites,
-            queues.changePages,
-            queues.resyncPages,
-            balancer,
-            new EnumMap<>(SchedulingDecision.class));
+    bulkLoad = new BulkLoad(queues.bulkWrites, queues.changePages, queues.resyncPages, balancer);
     shortages = new ShortageGuard(shard, loop, host, rpc, view, config, replicas);
     devices = new DeviceConfirmations(loop, router);
     eraser = new ShardEraser(shard, loop, host, rpc, view, replicas, builds, bulkLoad);
@@ -271,8 +265,7 @@ final class ShardDataPlane implements DataPlane {
   private void startTasks() {
     CALLS.forEach(router::register);
     GateRequest.registerHandler(rpc, replicas);
-    new CheckpointScheduler(loop, host, config, replicas, caches, bulkLoad, queues.bulkWrites)
-        .schedule();
+    new CheckpointScheduler(loop, host, config, replicas, caches, bulkLoad, decisions).schedule();
     new StateWarmer(loop, host, view, replicas, router, caches, bulkLoad).schedule();
     new CacheWarmer(loop, host, replicas, builds, bulkLoad).schedule();
     new MemoryMonitor(
@@ -306,6 +299,7 @@ final class ShardDataPlane implements DataPlane {
             builds,
             caches,
             bulkLoad,
+            decisions,
             eraser,
             shardWaiters,
             this::createLeader,
@@ -371,7 +365,7 @@ final class ShardDataPlane implements DataPlane {
 
   @Override
   public Map<SchedulingDecision, Long> getDecisionCounts() {
-    return new EnumMap<>(bulkLoad.decisionCounts());
+    return decisions.copyCounts();
   }
 
   @Override

@@ -2,8 +2,8 @@ package io.epochsync.cluster.data.maintenance;
 
 import io.epochsync.cluster.SchedulingDecision;
 import io.epochsync.cluster.data.BulkLoad;
-import io.epochsync.cluster.data.BulkWriteScheduler;
 import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.DecisionCounter;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
 import io.epochsync.consensus.RaftHost;
@@ -44,7 +44,7 @@ public final class CheckpointScheduler {
   private final PartitionTable<PartitionReplica> replicas;
   private final StateCaches caches;
   private final BulkLoad bulkLoad;
-  private final BulkWriteScheduler bulkWrites;
+  private final DecisionCounter decisions;
   private final BurstDetector bursts = new BurstDetector();
   private int runningCount;
   private boolean isSaving;
@@ -64,14 +64,14 @@ public final class CheckpointScheduler {
       PartitionTable<PartitionReplica> replicas,
       StateCaches caches,
       BulkLoad bulkLoad,
-      BulkWriteScheduler bulkWrites) {
+      DecisionCounter decisions) {
     this.loop = loop;
     this.host = host;
     this.config = config;
     this.replicas = replicas;
     this.caches = caches;
     this.bulkLoad = bulkLoad;
-    this.bulkWrites = bulkWrites;
+    this.decisions = decisions;
   }
 
   public void schedule() {
@@ -98,10 +98,12 @@ public final class CheckpointScheduler {
         pages.getUsedBytes() > pages.getBudgetBytes() * 15 / 16
             && sumValues(machines, CheckpointScheduler::getChangedPageBytes)
                 > pages.getBudgetBytes() * 2 / 3;
-    bulkWrites.setPaused(
-        usedBytes + sumValues(machines, PartitionStateMachine::getCheckpointingBytes)
-                > budgetBytes * 3 / 2
-            || (lacksPages && pages.getUsedBytes() > pages.getBudgetBytes() * 5 / 4));
+    bulkLoad
+        .bulkWrites()
+        .setPaused(
+            usedBytes + sumValues(machines, PartitionStateMachine::getCheckpointingBytes)
+                    > budgetBytes * 3 / 2
+                || (lacksPages && pages.getUsedBytes() > pages.getBudgetBytes() * 5 / 4));
     // On a full disk a checkpoint blocks its thread, which long reads also need.
     boolean isUrgent = (usedBytes > budgetBytes || lacksPages) && !host.getLogStatus().isDiskFull();
     if (runningCount >= (isUrgent ? MAX_RUNNING_CHECKPOINTS : 1)) {
@@ -123,7 +125,7 @@ public final class CheckpointScheduler {
       case NONE -> {
         if (selectAction(usedBytes - bufferedBytes, bufferedBytes, budgetBytes, false)
             != Action.NONE) {
-          bulkLoad.countDecision(SchedulingDecision.POSTPONE_CHECKPOINT);
+          decisions.countDecision(SchedulingDecision.POSTPONE_CHECKPOINT);
         }
       }
     }
@@ -151,19 +153,19 @@ public final class CheckpointScheduler {
 
   private void releasePages(PartitionStateMachine machine) {
     machine.getState().getSegments().requestFlush();
-    bulkLoad.countDecision(SchedulingDecision.FLUSH);
+    decisions.countDecision(SchedulingDecision.FLUSH);
     runCheckpoint(machine);
   }
 
   private void releaseSegments(PartitionStateMachine machine) {
     TeamSegments segments = machine.getState().getSegments();
     segments.releaseMemory(Math.min(MAX_FLUSH_BYTES, segments.getMemoryBytes() / 2));
-    bulkLoad.countDecision(SchedulingDecision.FLUSH);
+    decisions.countDecision(SchedulingDecision.FLUSH);
     runCheckpoint(machine);
   }
 
   private void runCheckpoint(PartitionStateMachine machine) {
-    bulkLoad.countDecision(SchedulingDecision.CHECKPOINT);
+    decisions.countDecision(SchedulingDecision.CHECKPOINT);
     runningCount++;
     Futures.onComplete(
         loop,
@@ -188,7 +190,7 @@ public final class CheckpointScheduler {
         || sumValues(machines, PartitionStateMachine::getReplayCost) < maxCost * 7 / 8) {
       return;
     }
-    bulkLoad.countDecision(SchedulingDecision.CHECKPOINT);
+    decisions.countDecision(SchedulingDecision.CHECKPOINT);
     isSaving = true;
     List<PartitionStateMachine> changed =
         machines.stream().filter(machine -> machine.getReplayCost() > 0).toList();

@@ -6,6 +6,7 @@ import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.data.BulkLoad;
 import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.DecisionCounter;
 import io.epochsync.cluster.data.erasure.ShardEraser;
 import io.epochsync.cluster.data.fence.LeaseHolder;
 import io.epochsync.cluster.data.fence.SendGate;
@@ -65,6 +66,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
       SharedBuilds builds,
       StateCaches caches,
       BulkLoad bulkLoad,
+      DecisionCounter decisions,
       ShardEraser eraser,
       TeamWatchers.WaiterTotal shardWaiters,
       Function<PartitionReplica, PartitionLeader> leaderFactory,
@@ -84,7 +86,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     loader = new StateLoader(loop, caches, this);
     stateMachine =
         new PartitionStateMachine(
-            loop, view, config, hashes, builds, caches, bulkLoad, eraser, this, store);
+            loop, view, config, hashes, builds, caches, bulkLoad, decisions, eraser, this, store);
   }
 
   @Override

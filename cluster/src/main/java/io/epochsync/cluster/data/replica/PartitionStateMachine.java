@@ -7,6 +7,7 @@ import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.SchedulingDecision;
 import io.epochsync.cluster.data.BulkLoad;
 import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.DecisionCounter;
 import io.epochsync.cluster.data.erasure.ShardEraser;
 import io.epochsync.cluster.data.sync.SharedBuilds;
 import io.epochsync.consensus.ReplicatedStateMachine;
@@ -49,6 +50,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   private final SharedBuilds builds;
   private final StateCaches caches;
   private final BulkLoad bulkLoad;
+  private final DecisionCounter decisions;
   private final ShardEraser eraser;
   private final PartitionReplica replica;
   private final StoreJobs store;
@@ -81,6 +83,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
       SharedBuilds builds,
       StateCaches caches,
       BulkLoad bulkLoad,
+      DecisionCounter decisions,
       ShardEraser eraser,
       PartitionReplica replica,
       StoreJobs store) {
@@ -91,6 +94,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     this.builds = builds;
     this.caches = caches;
     this.bulkLoad = bulkLoad;
+    this.decisions = decisions;
     this.eraser = eraser;
     this.replica = replica;
     this.store = store;
@@ -247,7 +251,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     if (!bulkLoad.hasWaitingCatchUps()) {
       return ApplyUrgency.BATCHED;
     }
-    bulkLoad.countDecision(SchedulingDecision.POSTPONE_ENTRIES);
+    decisions.countDecision(SchedulingDecision.POSTPONE_ENTRIES);
     return ApplyUrgency.POSTPONED;
   }
 
