@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongConsumer;
 
 /**
  * A shard's warm-up, storm and final pull. The load is open-loop: every operation starts at its
@@ -38,13 +39,17 @@ import java.util.concurrent.atomic.LongAccumulator;
  * methods, in the order of their declaration.
  */
 public final class MeasuredLoad {
-  /** The most connections that live tablets share for their pushes and polls. */
+  /**
+   * The most connections that live tablets share for their pushes, and as many for their polls. In
+   * one pool, a push would wait for the polls of other tablets, which no real client does.
+   */
   private static final int LIVE_CONNECTION_COUNT = 1536;
 
   private static final int ADMIN_CONNECTION_COUNT = 192;
 
   /** The connections that a process opens besides those of storm tablets and of streams. */
-  public static final int SHARED_CONNECTION_COUNT = LIVE_CONNECTION_COUNT + ADMIN_CONNECTION_COUNT;
+  public static final int SHARED_CONNECTION_COUNT =
+      2 * LIVE_CONNECTION_COUNT + ADMIN_CONNECTION_COUNT;
 
   /** Live writes wait for no handshake as long as their latency is below this. */
   private static final double PRECONNECTED_WRITE_SECONDS = 0.5;
@@ -66,6 +71,7 @@ public final class MeasuredLoad {
   private final Connector bulkConnector;
   private final Connector liveConnector;
   private final ConnectionPool livePool;
+  private final ConnectionPool pollPool;
   private final ConnectionPool adminPool;
   private final ConnectionPool streamPool;
   private final Administrator administrator;
@@ -109,12 +115,12 @@ public final class MeasuredLoad {
                       tablet.encodeQueue());
                 })
             .toList();
-    livePool =
-        context.createSharedPool(
-            liveConnector,
-            Math.min(
-                LIVE_CONNECTION_COUNT,
-                context.plan.getFleet().getTabletCount() / context.plan.getShard().count()));
+    int liveConnectionCount =
+        Math.min(
+            LIVE_CONNECTION_COUNT,
+            context.plan.getFleet().getTabletCount() / context.plan.getShard().count());
+    livePool = context.createSharedPool(liveConnector, liveConnectionCount);
+    pollPool = context.createSharedPool(bulkConnector, liveConnectionCount);
     adminPool = context.createSharedPool(liveConnector, ADMIN_CONNECTION_COUNT);
     streamPool = context.createSharedPool(bulkConnector, Integer.MAX_VALUE);
     administrator = new Administrator(context, adminPool);
@@ -164,7 +170,7 @@ public final class MeasuredLoad {
     scheduleRepeatedly(
         startMicros,
         LAG_PROBE_INTERVAL_MICROS,
-        () -> {
+        _ -> {
           if (context.clock.getMicros() < stormEndMicros) {
             bulkConnector.measureLag(micros -> tally.recordValue(Metrics.BULK_LOOP_LAG, micros));
             liveConnector.measureLag(micros -> tally.recordValue(Metrics.LIVE_LOOP_LAG, micros));
@@ -205,6 +211,7 @@ public final class MeasuredLoad {
     tasks.awaitTasks();
     stormTablets.forEach(storm -> storm.pool.close());
     livePool.close();
+    pollPool.close();
     adminPool.close();
     for (Latency latency : latencies) {
       if (latency.operation.equals(Metrics.LIVE_WRITE)) {
@@ -303,23 +310,29 @@ public final class MeasuredLoad {
     long firstMicros = toRunMicros(tablet.plan.delaySeconds() - workload.warmupSeconds());
     if (workload.livePollSeconds() == 0) {
       scheduleRepeatedly(
-          firstMicros, TEAM_LIST_INTERVAL_MICROS, () -> tablet.followTeams(livePool, streamPool));
+          firstMicros, TEAM_LIST_INTERVAL_MICROS, _ -> tablet.followTeams(pollPool, streamPool));
     } else {
       scheduleRepeatedly(
           firstMicros,
           RunClock.toMicros(workload.livePollSeconds()),
-          () -> tablet.synchronize(livePool, List.of(), false));
+          dueMicros ->
+              latencies.add(
+                  new Latency(
+                      Metrics.LIVE_POLL,
+                      dueMicros,
+                      tablet.synchronize(pollPool, List.of(), false).endMicros())));
     }
   }
 
   /**
-   * Runs {@code task} at a fixed rate. A run that is late delays the next, so that none overlap.
+   * Runs {@code task} at a fixed rate, with its due time. A run that is late delays the next, so
+   * that none overlap.
    */
-  private void scheduleRepeatedly(long dueMicros, long intervalMicros, Runnable task) {
+  private void scheduleRepeatedly(long dueMicros, long intervalMicros, LongConsumer task) {
     tasks.scheduleTask(
         dueMicros,
         () -> {
-          task.run();
+          task.accept(dueMicros);
           scheduleRepeatedly(dueMicros + intervalMicros, intervalMicros, task);
         });
   }

@@ -30,6 +30,8 @@ public final class Metrics {
   /** The operation name of live writes. Access operations are named after their actions. */
   public static final String LIVE_WRITE = "LIVE_WRITE";
 
+  public static final String LIVE_POLL = "LIVE_POLL";
+
   public static final String CHANGE_PROPAGATION = "changePropagation";
   public static final String REMOVAL_PROPAGATION = "removalPropagation";
   public static final String SCHEDULER_LAG = "schedulerLag";

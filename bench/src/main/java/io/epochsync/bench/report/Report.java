@@ -200,7 +200,7 @@ public final class Report {
   private void addLatencies(String key, String metricPrefix) {
     ObjectNode latencies = root.putObject(key);
     Stream.concat(
-            Stream.of(Metrics.LIVE_WRITE),
+            Stream.of(Metrics.LIVE_WRITE, Metrics.LIVE_POLL),
             Arrays.stream(Workload.AccessAction.values()).map(Enum::name))
         .forEach(
             operation ->
