@@ -74,6 +74,10 @@ A further build postponed the background merges from the first rewritten partiti
 its store grew from 3.1 to 6.5 GB without shrinking in between, and ended at 2.8 GB. It thus wrote about 1.1 times the initial size; the directory was sampled every 2 s.
 That needs free space for the whole store, and has no pauses between partitions during a storm. It was not run on a cluster.
 
+Postponing the background merges alone, without that merge of all files, gained nothing. With the warm-up of 90 s, the store of 3.08 GB had no merge left to do, and both
+builds wrote 4.04 GB, which is 1.31 times its size: 0.57 GB in flushes, as much in splits, and the remaining 2.85 GB once. The peak with it was 4.0 GB. Getting under 1.2 needs
+rewritten blocks that bypass level 0.
+
 Rewriting only the files with purged data would gain nothing. The batch purges 0.8% of the patients, a file has about 2,600, and nearly every block has a change of one.
 
 ## What the disk holds
