@@ -403,7 +403,8 @@ public final class Partition {
     return inbox == null ? 0 : inbox.getReportSequence();
   }
 
-  long getAppliedSequence(int source) {
+  /** Returns the sequence of the last applied message from the partition {@code source}. */
+  public long getAppliedSequence(int source) {
     Inbox inbox = inboxes.get(source);
     return inbox == null ? 0 : inbox.getAppliedSequence();
   }

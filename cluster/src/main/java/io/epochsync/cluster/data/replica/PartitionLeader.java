@@ -117,13 +117,17 @@ public final class PartitionLeader {
 
   /**
    * Commits {@code push}, unless this team only mirrors its patients. A mirror checks the author's
-   * membership, for which a lease or else a current state is enough.
+   * membership, for which a lease or else a current state is enough. The result waits for all
+   * mirrors but those in {@code senderPartition}.
    */
   public CompletableFuture<CommandResult> executePush(
-      Command.Push push, long bulkWeight, RequestDeadline deadline) {
+      Command.Push push,
+      long bulkWeight,
+      RequestDeadline deadline,
+      @Nullable Integer senderPartition) {
     CommandResult forwards = replica.getState().previewForwards(push);
     if (forwards == null) {
-      return awaitMirrors(commands.commitPush(push, bulkWeight, deadline));
+      return awaitMirrors(commands.commitPush(push, bulkWeight, deadline), senderPartition);
     }
     if (replica.leases.checkAndRenew()) {
       return completedFuture(forwards);
@@ -135,20 +139,26 @@ public final class PartitionLeader {
             _ -> {
               CommandResult result = replica.getState().previewForwards(push);
               return result == null
-                  ? awaitMirrors(commands.commitPush(push, bulkWeight, deadline))
+                  ? awaitMirrors(commands.commitPush(push, bulkWeight, deadline), senderPartition)
                   : completedFuture(result);
             });
   }
 
   private CompletableFuture<CommandResult> execute(Command command, CommandDeadline deadline) {
-    return awaitMirrors(commands.commit(command, deadline));
+    return awaitMirrors(commands.commit(command, deadline), null);
   }
 
-  private CompletableFuture<CommandResult> awaitMirrors(CompletableFuture<CommandResult> commit) {
+  private CompletableFuture<CommandResult> awaitMirrors(
+      CompletableFuture<CommandResult> commit, @Nullable Integer senderPartition) {
     return commit.thenCompose(
         result ->
             result instanceof CommandResult.Written written && !written.dependencies().isEmpty()
-                ? Futures.callAll(written.dependencies(), shipper::awaitDelivery)
+                ? Futures.callAll(
+                        written.dependencies(),
+                        position ->
+                            senderPartition != null && senderPartition == position.destination()
+                                ? completedFuture(position.sequence())
+                                : shipper.awaitDelivery(position))
                     .thenApply(_ -> result)
                 : completedFuture(result));
   }

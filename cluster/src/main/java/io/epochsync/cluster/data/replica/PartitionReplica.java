@@ -40,6 +40,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   public final StoreJobs store;
   public final StateLoader loader;
   public final AppliedIndexWaiters appliedIndex;
+  public final InboxWaiters inboxWaiters;
   public final LeaseHolder leases;
   public final SendGate gate;
   public final TeamWatchers watchers;
@@ -80,6 +81,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     this.partition = partition;
     this.store = store;
     appliedIndex = new AppliedIndexWaiters(loop);
+    inboxWaiters = new InboxWaiters(loop, this::getState);
     leases = new LeaseHolder(loop, view, config, router, partition, appliedIndex);
     gate = new SendGate(loop, config, leases, appliedIndex);
     watchers = new TeamWatchers(loop, shardWaiters);

@@ -237,6 +237,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     entryPrefetch.releaseItems();
     caches.trimAll();
     replica.appliedIndex.advance(index);
+    replica.inboxWaiters.completeWaiters();
     return results;
   }
 

@@ -34,7 +34,10 @@ public final class RunningPushes {
   /** Commits a command. */
   interface Executor {
     CompletableFuture<CommandResult> executePush(
-        Command.Push push, long bulkWeight, RequestDeadline deadline);
+        Command.Push push,
+        long bulkWeight,
+        RequestDeadline deadline,
+        @Nullable Integer senderPartition);
   }
 
   /** A request about the command {@code id}. */
@@ -42,9 +45,18 @@ public final class RunningPushes {
     long id();
   }
 
-  /** The command of a push that arrived {@code ageMillis} ago. */
+  /**
+   * The command of a push that arrived {@code ageMillis} ago.
+   *
+   * @param senderPartition a mirror's partition for which the sender waits itself, or null
+   */
   public record Start(
-      long id, long ageMillis, long remainingMillis, long bulkWeight, Command.Push push)
+      long id,
+      long ageMillis,
+      long remainingMillis,
+      long bulkWeight,
+      Command.Push push,
+      @Nullable Integer senderPartition)
       implements Request {}
 
   /** The sender still waits. */
@@ -53,7 +65,7 @@ public final class RunningPushes {
   /** The state of a command. */
   public sealed interface Response {}
 
-  /** The command has committed, and its mirrors have it. */
+  /** The command has committed, and its mirrors have it, except in the sender's partition. */
   public record Finished(CommandResult result) implements Response {}
 
   /** The command waits or runs. */
@@ -103,7 +115,7 @@ public final class RunningPushes {
             () -> isAbandoned(entry));
     Futures.onComplete(
         loop,
-        executor.executePush(start.push, start.bulkWeight, deadline),
+        executor.executePush(start.push, start.bulkWeight, deadline, start.senderPartition),
         result -> {
           if (!entry.isRetained) {
             entries.remove(id);

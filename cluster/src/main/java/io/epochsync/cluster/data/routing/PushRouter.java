@@ -12,8 +12,10 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.protocol.ApiException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the commands of pushes to their leaders, with their deadlines. A command that waits at a
@@ -69,12 +71,15 @@ public final class PushRouter {
    * taken effect.
    *
    * @param bulkWeight 0 unless the command waits for admission
+   * @param mirror the local leader of the mirror that has forwarded {@code push}, or null. It sees
+   *     the write arrive one round trip before the home could report that.
    */
   public CompletableFuture<CommandResult> executePush(
       int partition,
       Command.Push push,
       long bulkWeight,
       RequestDeadline deadline,
+      @Nullable PartitionReplica mirror,
       Runnable onUnknownOutcome) {
     long nowMillis = loop.getMonotonicMillis();
     if (pendingWeights[partition] == 0) {
@@ -90,7 +95,7 @@ public final class PushRouter {
                   + partition,
               0));
     }
-    Call call = new Call(partition, push, bulkWeight, deadline, onUnknownOutcome);
+    Call call = new Call(partition, push, bulkWeight, deadline, mirror, onUnknownOutcome);
     pendingWeights[partition] += bulkWeight;
     call.start();
     return call.result;
@@ -104,15 +109,18 @@ public final class PushRouter {
     private final long bulkWeight;
     private final RequestDeadline deadline;
     private final Runnable onUnknownOutcome;
-    private final long id = nextCallId++;
     private final long startMillis = loop.getMonotonicMillis();
+    private long id = nextCallId++;
+    private @Nullable PartitionReplica mirror;
 
     Call(
         int partition,
         Command.Push push,
         long bulkWeight,
         RequestDeadline deadline,
+        @Nullable PartitionReplica mirror,
         Runnable onUnknownOutcome) {
+      this.mirror = mirror;
       this.partition = partition;
       this.push = push;
       this.bulkWeight = bulkWeight;
@@ -127,7 +135,7 @@ public final class PushRouter {
       } else {
         Futures.onComplete(
             loop,
-            leader.getLeadership().executePush(push, bulkWeight, deadline),
+            leader.getLeadership().executePush(push, bulkWeight, deadline, null),
             this::complete,
             this::sendAgain);
       }
@@ -140,7 +148,7 @@ public final class PushRouter {
               partition, EXECUTE, () -> createRequest(includesCommand), onUnknownOutcome),
           response -> {
             switch (response) {
-              case RunningPushes.Finished finished -> complete(finished.result());
+              case RunningPushes.Finished finished -> awaitMirror(finished.result());
               case RunningPushes.Running _ -> sendRequest(false);
               case RunningPushes.Unknown _ ->
                   sendAgain(
@@ -166,8 +174,30 @@ public final class PushRouter {
                   nowMillis - deadline.arrivalMillis(),
                   deadline.expiryMillis() - nowMillis,
                   bulkWeight,
-                  push)
+                  push,
+                  mirror == null ? null : mirror.partition)
               : new RunningPushes.Poll(id));
+    }
+
+    private void awaitMirror(CommandResult commandResult) {
+      if (mirror != null && commandResult instanceof CommandResult.Written written) {
+        for (OutboxPosition position : written.dependencies()) {
+          if (position.destination() == mirror.partition) {
+            Futures.onComplete(
+                loop,
+                mirror.inboxWaiters.awaitMessage(partition, position.sequence()),
+                _ -> complete(commandResult),
+                failure -> {
+                  // A repeat with the same ID could get the result that has not awaited the mirror.
+                  id = nextCallId++;
+                  mirror = null;
+                  sendAgain(failure);
+                });
+            return;
+          }
+        }
+      }
+      complete(commandResult);
     }
 
     private void sendAgain(Throwable failure) {

@@ -10,6 +10,7 @@ import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.routing.PushRouter;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
@@ -226,6 +227,7 @@ final class PushJob {
             push,
             cost.isBulk() ? cost.getEquivalentBytes() : 0,
             deadline,
+            findLocalMirror(route),
             () -> sent.forEach(queue -> queue.hasUnknownOutcome = true)),
         result -> {
           Iterator<WriteOutcome> outcomes = ((CommandResult.Written) result).outcomes().iterator();
@@ -233,6 +235,15 @@ final class PushJob {
           dispatch(sent);
         });
     return end;
+  }
+
+  /** Returns this shard's leader of the mirror that has forwarded to {@code route}, or null. */
+  private @Nullable PartitionReplica findLocalMirror(WriteRoute.ToTeam route) {
+    TeamRef mirror =
+        route.authority() instanceof Authority.ViaMirror(String team)
+            ? view.findCachedTeam(team)
+            : null;
+    return mirror == null ? null : router.findLocalLeader(mirror.partition());
   }
 
   /**

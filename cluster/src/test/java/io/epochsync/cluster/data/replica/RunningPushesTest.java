@@ -25,7 +25,8 @@ final class RunningPushesTest {
           18_000,
           1,
           new Command.Push(
-              "north", new Author("nurse", "tablet"), new Authority.AsMember(), List.of()));
+              "north", new Author("nurse", "tablet"), new Authority.AsMember(), List.of()),
+          null);
 
   private final Scheduler scheduler = new Scheduler(1);
   private final EventLoop loop = TestLoops.startLoop(scheduler);
@@ -34,7 +35,7 @@ final class RunningPushesTest {
   private final RunningPushes pushes =
       new RunningPushes(
           loop,
-          (_, _, deadline) -> {
+          (_, _, deadline, _) -> {
             executions.add(deadline);
             return commit;
           });
