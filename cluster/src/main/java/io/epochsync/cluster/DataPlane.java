@@ -75,6 +75,11 @@ public interface DataPlane {
   /** Any thread may call this method. */
   ExportService getExportService();
 
+  /** Returns whether catch-ups or imports wait, or a reassignment wave is running. */
+  default boolean hasBulkLoad() {
+    return false;
+  }
+
   default boolean leadsPartition(int partition) {
     return false;
   }

@@ -69,16 +69,17 @@ final class HeartbeatSender {
         node.shards()
             .createReports()
             .thenCombine(
-                node.shards().queryAll(JoinedShard::sumLoadCounters, Long::sum),
-                (replicas, loadCounter) ->
+                node.shards().queryAll(JoinedShard::getLoad, JoinedShard.ShardLoad::combineWith),
+                (replicas, load) ->
                     new NodeReport(
                         NodeDescriptor.fromConfig(config),
                         node.cache().getSupportedLevels(),
                         NodeRuntime.RELEASE_VERSION,
                         isStopping,
+                        load.isBulk(),
                         durableVersion,
                         node.pressureMeter()
-                            .measurePressure(loadCounter, loop.getMonotonicMillis()),
+                            .measurePressure(load.counter(), loop.getMonotonicMillis()),
                         penalty,
                         replicas)),
         this::sendReport,

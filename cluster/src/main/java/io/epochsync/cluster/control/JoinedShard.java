@@ -27,6 +27,12 @@ final class JoinedShard {
   private final CachedClusterView view;
   private final DataPlane dataPlane;
 
+  record ShardLoad(long counter, boolean isBulk) {
+    ShardLoad combineWith(ShardLoad other) {
+      return new ShardLoad(counter + other.counter, isBulk || other.isBulk);
+    }
+  }
+
   /** {@code controller} and {@code controllerHost} belong to the main shard. */
   JoinedShard(
       JoinedNode.Context context,
@@ -70,8 +76,8 @@ final class JoinedShard {
     return replicas.createReports();
   }
 
-  long sumLoadCounters() {
-    return replicas.sumLoadCounters();
+  ShardLoad getLoad() {
+    return new ShardLoad(replicas.sumLoadCounters(), dataPlane.hasBulkLoad());
   }
 
   /**

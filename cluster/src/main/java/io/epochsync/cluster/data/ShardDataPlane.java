@@ -145,6 +145,7 @@ final class ShardDataPlane implements DataPlane {
   private final StateCaches caches;
   private final PageMemory pageMemory;
   private final BulkLoad bulkLoad;
+  private final CacheWarmer cacheWarmer;
   private final DecisionCounter decisions = new DecisionCounter();
   private final ShortageGuard shortages;
   private final DeviceConfirmations devices;
@@ -208,6 +209,7 @@ final class ShardDataPlane implements DataPlane {
         new ReaderBalancer(
             loop, rpc, view, replicas, builds, queues.bulkWrites, queues.changePages);
     bulkLoad = new BulkLoad(queues.bulkWrites, queues.changePages, queues.resyncPages, balancer);
+    cacheWarmer = new CacheWarmer(loop, host, replicas, builds, bulkLoad);
     shortages = new ShortageGuard(shard, loop, host, rpc, view, config, replicas);
     devices = new DeviceConfirmations(loop, router);
     eraser = new ShardEraser(shard, loop, host, rpc, view, replicas, builds, bulkLoad);
@@ -267,7 +269,7 @@ final class ShardDataPlane implements DataPlane {
     GateRequest.registerHandler(rpc, replicas);
     new CheckpointScheduler(loop, host, config, replicas, caches, bulkLoad, decisions).schedule();
     new StateWarmer(loop, host, view, replicas, router, caches, bulkLoad).schedule();
-    new CacheWarmer(loop, host, replicas, builds, bulkLoad).schedule();
+    cacheWarmer.schedule();
     new MemoryMonitor(
             loop,
             host,
@@ -350,6 +352,11 @@ final class ShardDataPlane implements DataPlane {
     return replica == null || !replica.isLeader()
         ? 0
         : replica.getState().getBackups().computeLagMillis(loop.getWallMillis());
+  }
+
+  @Override
+  public boolean hasBulkLoad() {
+    return bulkLoad.isUnderBulkLoad() || cacheWarmer.isInWave();
   }
 
   @Override

@@ -21,15 +21,17 @@ final class SlowNodeTest {
     cluster.getNodes().forEach(node -> setSlowdown(node, 1));
     TestNode slowNode = cluster.getNode(2);
     setSlowdown(slowNode, 2);
-    cluster.runFor(12_000);
+    cluster.runFor(55_000);
+    assertThat(countLeaders(slowNode)).isBetween(5, 6);
+    cluster.runFor(20_000);
     assertThat(countLeaders(slowNode)).isLessThanOrEqualTo(3);
 
-    cluster.runFor(100_000);
-    assertThat(countLeaders(slowNode)).isBetween(1, 2);
+    cluster.runFor(300_000);
+    assertThat(countLeaders(slowNode)).isBetween(2, 3);
     assertThat(observeLeaders(60_000)).hasSize(1);
 
     setSlowdown(slowNode, 1);
-    cluster.runFor(120_000);
+    cluster.runFor(250_000);
     assertThat(countLeaders(slowNode)).isBetween(4, 6);
   }
 
@@ -39,14 +41,14 @@ final class SlowNodeTest {
     List<TestNode> slowNodes =
         cluster.getNodes().stream().filter(node -> countLeaders(node) == 6).toList();
     assertThat(slowNodes).hasSize(2);
-    cluster.getNodes().forEach(node -> setSlowdown(node, slowNodes.contains(node) ? 1.1 : 1));
-    cluster.runFor(45_000);
+    cluster.getNodes().forEach(node -> setSlowdown(node, slowNodes.contains(node) ? 1.25 : 1));
+    cluster.runFor(200_000);
     assertThat(slowNodes).allMatch(node -> countLeaders(node) == 5);
     assertThat(observeLeaders(60_000)).hasSize(1);
   }
 
   @Test
-  void overloadOfAllNodesAndShortStallsMoveNoLeader() {
+  void overloadOfAllNodesAndShortSlowdownsMoveNoLeader() {
     cluster.runFor(10_000);
     cluster.getNodes().forEach(node -> node.setCpuPressure(() -> 900 + 20 * node.getId()));
     cluster.getNodes().forEach(node -> setSyncMillis(node, 60));
@@ -55,7 +57,7 @@ final class SlowNodeTest {
     cluster.getNodes().forEach(node -> setSyncMillis(node, 1));
     assignments.addAll(observeLeaders(10_000));
     cluster.getNode(1).setCpuPressure(() -> 1_000);
-    assignments.addAll(observeLeaders(1_000));
+    assignments.addAll(observeLeaders(50_000));
     cluster.getNode(1).setCpuPressure(() -> 300);
     assignments.addAll(observeLeaders(20_000));
     assertThat(assignments).hasSize(1);
@@ -67,8 +69,11 @@ final class SlowNodeTest {
     TestNode busyNode = cluster.getNode(1);
     List<Integer> leaders = listLeaders();
     cluster.getNodes().forEach(node -> node.setCpuPressure(() -> node == busyNode ? 900 : 300));
-    for (long elapsedMillis = 0; elapsedMillis < 9_000; elapsedMillis += STEP_MILLIS) {
-      busyNode.getReplica(leaders.indexOf(busyNode.getId())).addLoad(100);
+    for (long elapsedMillis = 0; elapsedMillis < 80_000; elapsedMillis += STEP_MILLIS) {
+      // The pauses keep the sustained load at 0, so that the load planner moves nothing.
+      busyNode
+          .getReplica(leaders.indexOf(busyNode.getId()))
+          .addLoad(elapsedMillis % 5_000 < 2_700 ? 100 : 0);
       cluster.runFor(STEP_MILLIS);
     }
     assertThat(listLeaders()).isEqualTo(leaders);
@@ -79,7 +84,7 @@ final class SlowNodeTest {
     TestNode controller = cluster.getNode(cluster.getStatus().controller().leader());
     TestNode slowNode = cluster.getNode((controller.getId() + 1) % 6);
     setSyncMillis(slowNode, 100);
-    cluster.runFor(15_000);
+    cluster.runFor(30_000);
     assertThat(countLeaders(slowNode)).isZero();
 
     cluster.stopNode(controller);
@@ -89,7 +94,7 @@ final class SlowNodeTest {
     assertThat(observeLeaders(20_000)).allMatch(leaders -> !leaders.contains(slowNode.getId()));
 
     setSyncMillis(slowNode, 1);
-    cluster.runFor(40_000);
+    cluster.runFor(80_000);
     assertThat(countLeaders(slowNode)).isBetween(5, 6);
     cluster.assertFullyReplicated();
   }
@@ -120,10 +125,28 @@ final class SlowNodeTest {
   }
 
   @Test
+  void bulkLoadIsNoEvidenceAndPostponesTransfers() {
+    cluster.runFor(10_000);
+    cluster.getNodes().forEach(node -> setSlowdown(node, node.getId() == 1 ? 3 : 1));
+    TestNode restartedNode = cluster.getNode(2);
+    cluster.getNodes().forEach(node -> node.setBulkLoad(true));
+    cluster.runFor(2_000);
+    cluster.stopNode(restartedNode);
+    restartedNode.startProcess(false);
+    cluster.waitUntilSettled();
+    assertThat(observeLeaders(120_000)).hasSize(1);
+    assertThat(countLeaders(restartedNode)).isZero();
+
+    cluster.getNodes().forEach(node -> node.setBulkLoad(false));
+    cluster.runFor(55_000);
+    assertThat(cluster.getNodes()).allMatch(node -> countLeaders(node) >= 5);
+  }
+
+  @Test
   void followerWithASlowDiskDelaysNoCommit() {
     TestNode slowNode = cluster.getNode(2);
     setSyncMillis(slowNode, 400);
-    cluster.runFor(20_000);
+    cluster.runFor(40_000);
     long startMillis = cluster.getScheduler().getTimeMillis();
     for (int round = 0; round < 10; round++) {
       cluster.assertWritable();

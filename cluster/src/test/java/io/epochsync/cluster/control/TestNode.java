@@ -51,6 +51,7 @@ final class TestNode implements DataPlane {
   private LevelRange supportedLevels = NodeRuntime.RELEASE_LEVELS;
   private IntSupplier cpuPressurePermille = () -> 0;
   private int shardCount;
+  private boolean hasBulkLoad;
   private boolean usesProductionDataPlane;
   private @Nullable DataPlane productionDataPlane;
 
@@ -108,6 +109,15 @@ final class TestNode implements DataPlane {
 
   void setCpuPressure(IntSupplier permille) {
     cpuPressurePermille = permille;
+  }
+
+  void setBulkLoad(boolean isPresent) {
+    hasBulkLoad = isPresent;
+  }
+
+  @Override
+  public boolean hasBulkLoad() {
+    return hasBulkLoad;
   }
 
   void useProductionDataPlane() {

@@ -43,10 +43,14 @@ final class Balancer {
   /** The rounds until transfers have been delivered, carried out and reported by both nodes. */
   private static final int TRANSFER_ROUNDS = 4;
 
+  /** Under load, the finer planners wait this long for the leader counts to stop changing. */
+  private static final int STABLE_COUNT_ROUNDS = 120;
+
   private final ClusterState state;
   private final ControlConfig config;
   private final FailureDetector detector;
   private final SlowNodeDetector slowNodes;
+  private final BulkPeriod bulkPeriod = new BulkPeriod();
   private final Map<Integer, List<LeaderTransfer>> transfersBySource = new HashMap<>();
   private Observation observation = new Observation(List.of());
   private LeaderTable leaderTable = LeaderTable.EMPTY;
@@ -55,6 +59,7 @@ final class Balancer {
   private long settledTopologyVersion = -1;
 
   private long round;
+  private long lastCountTransferRound;
   private long nextTransferRound = TRANSFER_ROUNDS;
 
   Balancer(ClusterState state, ControlConfig config, FailureDetector detector) {
@@ -88,13 +93,15 @@ final class Balancer {
   List<StateRecord> planRound(long nowMillis) {
     round++;
     updateObservation(nowMillis);
-    slowNodes.updatePenalties(
+    List<NodeReport> reports =
         state.getNodes().stream()
             .filter(NodeRecord::isActive)
             .map(NodeRecord::getId)
             .filter(observation::isUp)
             .map(detector::getReport)
-            .toList());
+            .toList();
+    bulkPeriod.recordReports(reports);
+    slowNodes.updatePenalties(reports, bulkPeriod.isActive());
     List<StateRecord> records = NodePlanner.registerNodes(state, detector.getDescriptors());
     if (records.isEmpty()) {
       records = NodePlanner.planModes(state, observation);
@@ -155,12 +162,16 @@ final class Balancer {
 
   private List<StateRecord> planGroups() {
     ReplicaPlanner.Plan moves = planMoves();
-    if (round < nextTransferRound) {
+    if (round < nextTransferRound || bulkPeriod.postponesTransfers()) {
       return moves.placements();
     }
 
     List<LeaderTransfer> transfers = LeaderPlanner.planTransfers(state, observation, slowNodes);
+    if (!transfers.isEmpty()) {
+      lastCountTransferRound = round;
+    }
     if (transfers.isEmpty()
+        && (slowNodes.isClusterIdle() || round - lastCountTransferRound >= STABLE_COUNT_ROUNDS)
         && moves.isSettled()
         && state.getPlacements().stream().allMatch(observation::isHealthy)) {
       List<LeaderTransfer> shardTransfers =

@@ -29,7 +29,7 @@ final class SlowNodeDetector implements LeaderCapacity {
   /** Below this pressure, a node has too little work to show its speed. */
   private static final long MIN_CPU_PERMILLE = 200;
 
-  private static final double TOLERATED_CPU_RATIO = 1.15;
+  private static final double TOLERATED_CPU_RATIO = 1.3;
 
   /** The most that one round adds to a node's excess, so that a short stall has no effect. */
   private static final double MAX_EXCESS_PER_ROUND = 0.25;
@@ -40,8 +40,12 @@ final class SlowNodeDetector implements LeaderCapacity {
   private static final long MIN_SLOW_SYNC_MICROS = 25_000;
 
   private static final double SLOW_SYNC_RATIO = 4;
-  private static final int MIN_SLOW_ROUNDS = 8;
-  private static final int FIRST_RECOVERY_ROUNDS = 40;
+
+  /** A virtual machine's speed can halve for tens of seconds, and a transfer empties caches. */
+  private static final int MIN_SLOW_CPU_ROUNDS = 120;
+
+  private static final int MIN_SLOW_DISK_ROUNDS = 40;
+  private static final int FIRST_RECOVERY_ROUNDS = 120;
   private static final int MAX_RECOVERY_ROUNDS = 3_600;
 
   /** The time until the transfers after a change have run, and the reports show their effect. */
@@ -49,6 +53,7 @@ final class SlowNodeDetector implements LeaderCapacity {
 
   private final int partitionCount;
   private Map<Integer, TrackedNode> nodes = Map.of();
+  private boolean isClusterIdle;
 
   SlowNodeDetector(int partitionCount) {
     this.partitionCount = partitionCount;
@@ -75,8 +80,15 @@ final class SlowNodeDetector implements LeaderCapacity {
     return node == null ? 0 : node.intakeLimit;
   }
 
-  /** Call it once per round, with the latest reports of the active nodes that are up. */
-  void updatePenalties(List<NodeReport> reports) {
+  boolean isClusterIdle() {
+    return isClusterIdle;
+  }
+
+  /**
+   * Call it once per round, with the latest reports of the active nodes that are up. Rounds in a
+   * {@link BulkPeriod} are no evidence.
+   */
+  void updatePenalties(List<NodeReport> reports, boolean isBulkPeriod) {
     Map<Integer, TrackedNode> previous = nodes;
     nodes = new HashMap<>();
     for (NodeReport report : reports) {
@@ -89,10 +101,14 @@ final class SlowNodeDetector implements LeaderCapacity {
             computeMedian(reports, report -> report.pressure().cpuPermille()),
             computeMedian(reports, report -> report.pressure().syncMicros()),
             computeMedian(reports, report -> report.pressure().load()));
+    isClusterIdle = median.cpuPermille() < MIN_CPU_PERMILLE / 2;
     long medianCount = computeMedian(reports, this::countLeadersWithOffset);
     for (NodeReport report : reports) {
-      requireNonNull(nodes.get(report.descriptor().id()))
-          .updatePenalty(report, median, countLeadersWithOffset(report) - medianCount);
+      TrackedNode node = requireNonNull(nodes.get(report.descriptor().id()));
+      node.updateIntakeLimit(report, median);
+      if (!isBulkPeriod) {
+        node.updatePenalty(report, median, countLeadersWithOffset(report) - medianCount);
+      }
     }
   }
 
@@ -103,6 +119,14 @@ final class SlowNodeDetector implements LeaderCapacity {
   /** A node with this offset leads nothing, because the others can lead all partitions. */
   private int getMaxOffset() {
     return 2 * Math.ceilDiv(partitionCount, nodes.size()) + 2;
+  }
+
+  private static double computeLoadRatio(NodePressure pressure, NodePressure median) {
+    return Math.max(1, (pressure.load() + 1.0) / (median.load() + 1));
+  }
+
+  private static double computeCpuRatio(NodePressure pressure, NodePressure median) {
+    return (pressure.cpuPermille() + 1.0) / (median.cpuPermille() + 1);
   }
 
   private static long computeMedian(List<NodeReport> reports, ToLongFunction<NodeReport> metric) {
@@ -145,11 +169,23 @@ final class SlowNodeDetector implements LeaderCapacity {
       this.penalty = penalty;
     }
 
+    void updateIntakeLimit(NodeReport report, NodePressure median) {
+      NodePressure pressure = report.pressure();
+      double slowdown = computeCpuRatio(pressure, median) / computeLoadRatio(pressure, median);
+      if (pressure.cpuPermille() >= MIN_CPU_PERMILLE
+          && slowdown >= TOLERATED_CPU_RATIO + MAX_EXCESS_PER_ROUND) {
+        intakeLimit = 0;
+      } else {
+        intakeLimit =
+            isClusterIdle ? Integer.MAX_VALUE : Math.max(1, report.countPartitionLeaders() / 2);
+      }
+    }
+
     /** {@code surplusCount} is how many more partitions the node leads than it should. */
     void updatePenalty(NodeReport report, NodePressure median, long surplusCount) {
       NodePressure pressure = report.pressure();
-      double loadRatio = Math.max(1, (pressure.load() + 1.0) / (median.load() + 1));
-      double cpuRatio = (pressure.cpuPermille() + 1.0) / (median.cpuPermille() + 1);
+      double loadRatio = computeLoadRatio(pressure, median);
+      double cpuRatio = computeCpuRatio(pressure, median);
       double syncRatio = (pressure.syncMicros() + 1.0) / (median.syncMicros() + 1);
       int leaderCount = report.countPartitionLeaders();
       remainingSettlingRounds = Math.max(0, remainingSettlingRounds - 1);
@@ -157,14 +193,6 @@ final class SlowNodeDetector implements LeaderCapacity {
       boolean hasItsShare = surplusCount >= -1 && (surplusCount <= 1 || penalty.leaderCount() == 0);
       boolean isBusy = pressure.cpuPermille() >= MIN_CPU_PERMILLE;
       double slowdown = cpuRatio / loadRatio;
-      if (isBusy && slowdown >= TOLERATED_CPU_RATIO + MAX_EXCESS_PER_ROUND) {
-        intakeLimit = 0;
-      } else {
-        intakeLimit =
-            median.cpuPermille() < MIN_CPU_PERMILLE / 2
-                ? Integer.MAX_VALUE
-                : Math.max(1, leaderCount / 2);
-      }
       cpuExcess =
           isBusy && isSettled && hasItsShare && leaderCount > 0
               ? Math.max(
@@ -173,7 +201,7 @@ final class SlowNodeDetector implements LeaderCapacity {
       boolean hasSpareCpu =
           spareCpu.hasHeld(isSettled && cpuRatio <= SPARE_CPU_RATIO, recoveryRounds);
       int change = 0;
-      if (cpuExcess >= MIN_SLOW_ROUNDS * MAX_EXCESS_PER_ROUND) {
+      if (cpuExcess >= MIN_SLOW_CPU_ROUNDS * MAX_EXCESS_PER_ROUND) {
         // Followers and batching make the pressure grow as about the square root of the leader
         // count.
 
@@ -186,7 +214,7 @@ final class SlowNodeDetector implements LeaderCapacity {
       double diskSlowdown =
           Math.min(
               (double) pressure.syncMicros() / MIN_SLOW_SYNC_MICROS, syncRatio / SLOW_SYNC_RATIO);
-      boolean isDiskSlow = slowDisk.hasHeld(diskSlowdown / loadRatio >= 1, MIN_SLOW_ROUNDS);
+      boolean isDiskSlow = slowDisk.hasHeld(diskSlowdown / loadRatio >= 1, MIN_SLOW_DISK_ROUNDS);
       boolean isDiskFast =
           fastDisk.hasHeld(pressure.syncMicros() > 0 && diskSlowdown < 0.5, recoveryRounds);
       LeaderPenalty next =

@@ -9,6 +9,7 @@ import java.util.List;
 /**
  * The content of a heartbeat. The controller's leader keeps the latest one of each node in memory.
  *
+ * @param hasBulkLoad see {@link io.epochsync.cluster.DataPlane#hasBulkLoad}
  * @param durableVersion the version of the {@link ClusterState} on the node's disk
  */
 public record NodeReport(
@@ -16,6 +17,7 @@ public record NodeReport(
     LevelRange supportedLevels,
     String release,
     boolean isStopping,
+    boolean hasBulkLoad,
     long durableVersion,
     NodePressure pressure,
     LeaderPenalty penalty,
@@ -25,6 +27,7 @@ public record NodeReport(
         NodeDescriptor.read(reader),
         new LevelRange(reader.readVarintAsInt(), reader.readVarintAsInt()),
         reader.readString(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readVarint(),
         NodePressure.read(reader),
@@ -39,6 +42,7 @@ public record NodeReport(
         .writeVarint(supportedLevels.maximum())
         .writeString(release)
         .writeBoolean(isStopping)
+        .writeBoolean(hasBulkLoad)
         .writeVarint(durableVersion);
     pressure.write(writer);
     penalty.write(writer);

@@ -107,6 +107,10 @@ public final class CacheWarmer {
     this.bulkLoad = bulkLoad;
   }
 
+  public boolean isInWave() {
+    return isInWave;
+  }
+
   public void schedule() {
     loop.schedule(CHECK_INTERVAL_MILLIS, this::checkTeams);
   }
