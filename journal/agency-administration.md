@@ -9,6 +9,8 @@ Keycloak gave `admin` to any account that asked. The rejected options below were
 | Shared device | A directory operation tells every partition, and fences all of them. Each keeps a sorted list of interned IDs. | Revoking it for the users in the device registries misses a user who has a token on the tablet and has not pulled yet. A list in the controller reaches nodes by heartbeat, so it has no fence. |
 | Legal hold | A field of the patient's directory entry, where purges are already ordered. It has its own scope, so a purge job cannot release it. | A check before the purge is submitted races with the hold. |
 | Role claim | No default with a JWKS. | `scope` as the default keeps the escalation. `roles` as the default takes away administrators' rights silently at an upgrade. |
+| A suspended reviewer | Each of a reviewer's calls first reads the user's directory entry. A response that has passed this check is not fenced. | Applying it to `admin` scopes lets one call lock out every administrator. |
+| Devices in the purge of a write | The key's outcome keeps the author's hash, which selects its stores. They are pending until they confirm the loss of the patient. | A removal event in the feed would let a cursor confirm it, but takes a version and a new event. |
 | Wider IDs | Only for users and devices. | Released clients refuse a team list with other characters. |
 
 The revoked devices stay in memory: a reference for each device and replica, and one string for each device and node. A check is a binary search.

@@ -51,6 +51,29 @@ in milliseconds, of 200 requests for a listing, 100 for one team's count and 5 f
 
 In each run, the slowest whole listing was the first request.
 
+### The first listing after a start
+
+The guess was that asking 64 partitions is slow. A log of class loading showed otherwise: a node loaded 316 classes during its first
+listing, which took 341 ms. About 145 ms passed in the JWT library, and most of the rest was linking and interpreted code. `WarmUp` now runs that code in the background.
+
+Three nodes shared four cores of a host with up to 14% steal. A tenth of the patients had two teams, so each listing had 550 writes.
+The table has the first request in ms, 10 to 15 s after a restart of all nodes. Each pair ran alternately.
+
+| Change | Without | With |
+| --- | --- | --- |
+| Verify a token, and list 10 writes of all teams | 288, 253, 499 | 118, 118, 138 |
+| Also list the first 4 teams | 161, 82, 112 | 61, 73, 46 |
+
+With both, the 200 listings of a run had a median of 15 to 27 ms and a p99 of 72 to 74 ms. Two of the 600 took longer than 100 ms: 118 and 157.
+The nodes were then still loading their indexes and compiling. With only the first change, one node on the four cores had maxima of 46 to 76 ms, and three
+nodes with compiled code a median of 10 ms and a maximum of 57 in 1,000 listings. In the seconds right after readiness, 22 of 200 took up to 325 ms.
+
+### The cost in a storm
+
+A write that is applied touches neither map of the listing. In four profiles of the full-size storm, the listing's frames were 0.04 to 1.2% of the
+samples, including the map by patient that release 0.2.0 already had. Policies and late notes were under 0.1%, and that workload sets none.
+On one node, alternating rounds of 180,000 writes took 13 to 21 µs of CPU for each without policies, and 21 to 23 µs with both kinds.
+
 The test of ten days has 240 visits, all of which reach the chart without a review, 15 as late notes. `lastVisit` had
 been changed by a colleague in at least 95 of them. It holds 36 writes for real conflicts and 29 for lost access.
 

@@ -3,23 +3,31 @@ package io.epochsync.server;
 import com.nimbusds.jose.JOSEException;
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.api.HeldWriteService;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.ApiException;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.http.Response;
 import io.epochsync.server.json.HeldDocuments;
 import java.text.ParseException;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies one token and lists one page of held writes in the background, once for each start. The
- * JVM otherwise loads and links about 300 classes during a user's first request, partly on the HTTP
- * and state threads (journal/team-reviews.md). Neither readiness nor any request waits for it.
+ * Verifies one token and lists a few pages of held writes in the background, once for each start.
+ * The JVM otherwise loads and links about 300 classes during a user's first request, partly on the
+ * HTTP and state threads (journal/team-reviews.md). Neither readiness nor any request waits for it.
  */
 final class WarmUp implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
   private static final long READINESS_POLL_MILLIS = 100;
-  private static final int LISTING_LIMIT = 10;
+
+  /** A listing of all teams reads this many writes in each partition. */
+  private static final int MIXED_PAGE_LIMIT = 10;
+
+  private static final int TEAM_COUNT = 4;
+  private static final int TEAM_PAGE_LIMIT = 1000;
 
   private final Thread thread;
 
@@ -38,14 +46,21 @@ final class WarmUp implements AutoCloseable {
       while (!node.getReadiness().isReady()) {
         Thread.sleep(READINESS_POLL_MILLIS);
       }
-      var filter = new HeldWriteService.Filter(null, null, null, false, null, null);
-      var listing =
-          node.getHeldWriteService().listHeldWrites(filter, null, null, LISTING_LIMIT).get();
-      var _ = Response.createListing("held", listing, HeldDocuments::describeWrite).body().get();
+      listHeldWrites(node, null, MIXED_PAGE_LIMIT);
+      for (TeamRef team : node.getClusterService().listTeams(null, TEAM_COUNT).get().items()) {
+        listHeldWrites(node, team.name(), TEAM_PAGE_LIMIT);
+      }
     } catch (InterruptedException stop) {
       Thread.currentThread().interrupt();
-    } catch (ExecutionException | JOSEException | ParseException error) {
+    } catch (ApiException | ExecutionException | JOSEException | ParseException error) {
       LOGGER.info("the warm-up failed, so the first requests are slower: {}", error.toString());
     }
+  }
+
+  private static void listHeldWrites(ClusterNode node, @Nullable String team, int limit)
+      throws ExecutionException, InterruptedException {
+    var filter = new HeldWriteService.Filter(team, null, null, false, null, null);
+    var listing = node.getHeldWriteService().listHeldWrites(filter, null, null, limit).get();
+    var _ = Response.createListing("held", listing, HeldDocuments::describeWrite).body().get();
   }
 }
