@@ -130,7 +130,7 @@ final class SlowNodeTest {
     cluster.getNodes().forEach(node -> setSlowdown(node, node.getId() == 1 ? 3 : 1));
     TestNode restartedNode = cluster.getNode(2);
     cluster.getNodes().forEach(node -> node.setBulkLoad(true));
-    cluster.runFor(2_000);
+    cluster.runFor(400_000);
     cluster.stopNode(restartedNode);
     restartedNode.startProcess(false);
     cluster.waitUntilSettled();
@@ -140,6 +140,17 @@ final class SlowNodeTest {
     cluster.getNodes().forEach(node -> node.setBulkLoad(false));
     cluster.runFor(55_000);
     assertThat(cluster.getNodes()).allMatch(node -> countLeaders(node) >= 5);
+  }
+
+  @Test
+  void endlessBulkLoadPostponesTransfersForFiveMinutes() {
+    cluster.getNodes().forEach(node -> node.setBulkLoad(true));
+    cluster.runFor(2_000);
+    TestNode restartedNode = cluster.getNode(2);
+    cluster.stopNode(restartedNode);
+    restartedNode.startProcess(false);
+    cluster.runFor(320_000);
+    assertThat(countLeaders(restartedNode)).isBetween(5, 6);
   }
 
   @Test

@@ -46,6 +46,9 @@ final class Balancer {
   /** Under load, the finer planners wait this long for the leader counts to stop changing. */
   private static final int STABLE_COUNT_ROUNDS = 120;
 
+  private record Rebalancing(
+      String balancedQuantity, List<LeaderTransfer> transfers, List<StateRecord> swaps) {}
+
   private final ClusterState state;
   private final ControlConfig config;
   private final FailureDetector detector;
@@ -162,43 +165,49 @@ final class Balancer {
 
   private List<StateRecord> planGroups() {
     ReplicaPlanner.Plan moves = planMoves();
-    if (round < nextTransferRound || bulkPeriod.postponesTransfers()) {
+    if (round < nextTransferRound) {
       return moves.placements();
     }
+    nextTransferRound = round + TRANSFER_ROUNDS;
+    transfersBySource.clear();
+    Rebalancing plan = planRebalancing(moves.isSettled());
+    if (!bulkPeriod.permitsRebalancing(
+        !plan.transfers().isEmpty() || !plan.swaps().isEmpty(), round)) {
+      return moves.placements();
+    }
+    for (LeaderTransfer transfer : plan.transfers()) {
+      transfersBySource
+          .computeIfAbsent(transfer.sourceNode(), _ -> new ArrayList<>())
+          .add(transfer);
+    }
+    if (!plan.transfers().isEmpty()) {
+      LOGGER.info(
+          "Transferring {} leaders to balance {}",
+          plan.transfers().size(),
+          plan.balancedQuantity());
+    }
+    return plan.swaps().isEmpty() ? moves.placements() : plan.swaps();
+  }
 
+  private Rebalancing planRebalancing(boolean areReplicasSettled) {
     List<LeaderTransfer> transfers = LeaderPlanner.planTransfers(state, observation, slowNodes);
     if (!transfers.isEmpty()) {
       lastCountTransferRound = round;
     }
-    if (transfers.isEmpty()
-        && (slowNodes.isClusterIdle() || round - lastCountTransferRound >= STABLE_COUNT_ROUNDS)
-        && moves.isSettled()
-        && state.getPlacements().stream().allMatch(observation::isHealthy)) {
-      List<LeaderTransfer> shardTransfers =
-          ShardLeaderPlanner.planTransfers(state, observation, slowNodes);
-      if (!shardTransfers.isEmpty()) {
-        issueTransfers(shardTransfers, "the leader counts of shards");
-        return moves.placements();
-      }
-      LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation, slowNodes);
-      issueTransfers(swaps.transfers(), "load");
-      return swaps.placements();
+    boolean areCountsStable =
+        transfers.isEmpty()
+            && (slowNodes.isClusterIdle() || round - lastCountTransferRound >= STABLE_COUNT_ROUNDS);
+    if (!areCountsStable
+        || !areReplicasSettled
+        || !state.getPlacements().stream().allMatch(observation::isHealthy)) {
+      return new Rebalancing("leader counts", transfers, List.of());
     }
-    issueTransfers(transfers, "leader counts");
-    return moves.placements();
-  }
-
-  private void issueTransfers(List<LeaderTransfer> transfers, String balancedQuantity) {
-    transfersBySource.clear();
-    transfers.forEach(
-        transfer ->
-            transfersBySource
-                .computeIfAbsent(transfer.sourceNode(), _ -> new ArrayList<>())
-                .add(transfer));
+    transfers = ShardLeaderPlanner.planTransfers(state, observation, slowNodes);
     if (!transfers.isEmpty()) {
-      LOGGER.info("Transferring {} leaders to balance {}", transfers.size(), balancedQuantity);
+      return new Rebalancing("the leader counts of shards", transfers, List.of());
     }
-    nextTransferRound = round + TRANSFER_ROUNDS;
+    LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation, slowNodes);
+    return new Rebalancing("load", swaps.transfers(), swaps.placements());
   }
 
   private static void logRecord(StateRecord record) {

@@ -2,6 +2,8 @@ package io.epochsync.cluster.control.controller;
 
 import io.epochsync.cluster.control.state.NodeReport;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tracks whether the cluster is in a storm, an import or a reassignment wave, or has just left one.
@@ -10,28 +12,38 @@ import java.util.List;
  * on the event loop.
  */
 final class BulkPeriod {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BulkPeriod.class);
+
   /** A storm follows its wave after a pause. */
   private static final int TRAILING_ROUNDS = 60;
 
-  /** A load that lasts longer needs every node's share of the leaders. */
+  /** A load that outlasts this postponement needs every node's share of the leaders. */
   private static final int MAX_POSTPONED_ROUNDS = 600;
 
   private int remainingRounds;
-  private int elapsedRounds;
+  private long firstDueRound = Long.MAX_VALUE;
 
   /** Call it once per round. The bulk load of a few nodes can be the effect of their slowness. */
   void recordReports(List<NodeReport> reports) {
     boolean isLoaded =
         3 * reports.stream().filter(NodeReport::hasBulkLoad).count() > reports.size();
     remainingRounds = isLoaded ? TRAILING_ROUNDS : Math.max(0, remainingRounds - 1);
-    elapsedRounds = isActive() ? Math.min(MAX_POSTPONED_ROUNDS, elapsedRounds + 1) : 0;
   }
 
   boolean isActive() {
     return remainingRounds > 0;
   }
 
-  boolean postponesTransfers() {
-    return isActive() && elapsedRounds < MAX_POSTPONED_ROUNDS;
+  /** Call it for each plan. {@code isDue} is whether the plan of {@code round} changes anything. */
+  boolean permitsRebalancing(boolean isDue, long round) {
+    if (!isDue || !isActive()) {
+      firstDueRound = Long.MAX_VALUE;
+      return isDue;
+    }
+    if (firstDueRound > round) {
+      firstDueRound = round;
+      LOGGER.info("Rebalancing waits for the end of the cluster's bulk load");
+    }
+    return round - firstDueRound >= MAX_POSTPONED_ROUNDS;
   }
 }
