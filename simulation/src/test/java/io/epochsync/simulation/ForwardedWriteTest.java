@@ -54,6 +54,26 @@ final class ForwardedWriteTest {
     }
   }
 
+  /**
+   * The second write's message is queued while the first one's delivery is in flight. Waiting for
+   * that would make it 1.6 times as long.
+   */
+  @Test
+  void deliveryDoesNotWaitForAnEarlierOne() {
+    SimulatedNode home = findLeader("south");
+    long totalMicros = 0;
+    for (int index = 0; index < WRITE_COUNT; index++) {
+      CompletableFuture<?> first = pushRecord(home, "south");
+      scenario.scheduler.runFor(25);
+      long startMicros = scenario.scheduler.getTimeMicros();
+      scenario.awaitResult(pushRecord(home, "south"));
+      totalMicros += scenario.scheduler.getTimeMicros() - startMicros;
+      scenario.awaitResult(first);
+    }
+
+    assertThat(totalMicros / measureWrites("south")).isLessThan(1.2);
+  }
+
   private double measureWrites(String team) {
     SimulatedNode leader = findLeader(team);
     long startMicros = scenario.scheduler.getTimeMicros();

@@ -81,6 +81,17 @@ public final class Outbox extends Persistent {
     return List.copyOf(fragments.subList(start, end));
   }
 
+  /** Returns whether the fragments after {@code sequence} have at most {@code maxBytes}. */
+  public boolean fitsAfter(long sequence, int maxBytes) {
+    long total = 0;
+    for (int index = (int) (sequence - trimmedSequence);
+        index < fragments.size() && total <= maxBytes;
+        index++) {
+      total += fragments.get(index).length;
+    }
+    return total <= maxBytes;
+  }
+
   public void append(Message message) {
     // A write sends a message to each mirror, so its fragments are the only copy that is allocated.
     ByteWriter encoded = ENCODING.acquireWriter(Limits.MAX_MUTATION_BYTES);

@@ -24,11 +24,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delivers a leader's outboxes, with one batch in flight for each destination, and trims them in
- * bulk. Owned by the event loop.
+ * Delivers a leader's outboxes, and trims them in bulk. Each batch starts at the first message that
+ * is not known to be delivered, so batches can arrive in any order. Owned by the event loop.
  */
 public final class OutboxShipper {
   private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** With only one, a message would wait for the round trip and the commit of an earlier one. */
+  private static final int MAX_BATCHES_IN_FLIGHT = 2;
+
+  /** A second batch repeats the messages of the first, so it is sent only if it is this small. */
+  private static final int MAX_OVERLAPPING_BYTES = 2 << 10;
 
   /** The time for which a large batch to a stalled destination can delay one to another. */
   private static final long MAX_HOLD_MILLIS = 200;
@@ -62,11 +68,24 @@ public final class OutboxShipper {
     final Queue<Waiter> waiters =
         new PriorityQueue<>(2, Comparator.comparingLong(Waiter::sequence));
     long deliveredSequence;
-    boolean isBusy;
+
+    /** The end of the batches in flight. */
+    long sentSequence;
+
+    int batchCount;
+    boolean isScheduled;
 
     Link(Outbox outbox) {
       this.outbox = outbox;
       deliveredSequence = outbox.getTrimmedSequence();
+    }
+
+    boolean maySend() {
+      return batchCount == 0
+          ? deliveredSequence < outbox.getLastSequence()
+          : batchCount < MAX_BATCHES_IN_FLIGHT
+              && Math.max(sentSequence, deliveredSequence) < outbox.getLastSequence()
+              && outbox.fitsAfter(deliveredSequence, MAX_OVERLAPPING_BYTES);
     }
   }
 
@@ -83,8 +102,9 @@ public final class OutboxShipper {
 
   void scheduleDelivery(Outbox outbox) {
     Link link = links.computeIfAbsent(outbox.getDestination(), _ -> new Link(outbox));
-    if (!link.isBusy && link.deliveredSequence < outbox.getLastSequence()) {
-      link.isBusy = true;
+    // After this term, another leader can have trimmed the outbox beyond deliveredSequence.
+    if (closure == null && !link.isScheduled && link.maySend()) {
+      link.isScheduled = true;
       loop.executeAfterBatch(() -> deliverBatch(link));
     }
   }
@@ -110,7 +130,8 @@ public final class OutboxShipper {
   }
 
   private void deliverBatch(Link link) {
-    if (closure != null) {
+    link.isScheduled = false;
+    if (closure != null || !link.maySend()) {
       return;
     }
     Command.Deliver batch =
@@ -118,6 +139,8 @@ public final class OutboxShipper {
             source,
             link.deliveredSequence + 1,
             link.outbox.getFragmentsAfter(link.deliveredSequence, MAX_BATCH_BYTES));
+    link.batchCount++;
+    link.sentSequence = link.deliveredSequence + batch.fragments().size();
     Supplier<CompletableFuture<CommandResult>> call =
         () ->
             closure != null
@@ -131,16 +154,20 @@ public final class OutboxShipper {
         result -> finishBatch(link, batch, ((CommandResult.Delivered) result).sequence()),
         failure -> {
           failWaiters(link, failure);
-          loop.schedule(RETRY_DELAY_MILLIS, () -> deliverBatch(link));
+          loop.schedule(RETRY_DELAY_MILLIS, () -> releaseBatch(link));
         });
+  }
+
+  private void releaseBatch(Link link) {
+    link.batchCount--;
+    scheduleDelivery(link.outbox);
   }
 
   private void finishBatch(Link link, Command.Deliver batch, long sequence) {
     // A newer leader may have delivered messages that this replica has not applied.
     link.deliveredSequence =
         Math.clamp(sequence, link.deliveredSequence, link.outbox.getLastSequence());
-    link.isBusy = false;
-    scheduleDelivery(link.outbox);
+    releaseBatch(link);
     while (!link.waiters.isEmpty() && link.waiters.element().sequence <= sequence) {
       link.waiters.remove().future.complete(sequence);
     }
