@@ -53,6 +53,8 @@ public final class ApiRoutes {
                     .admin()
                     .get()
                     .reserveKey(request.getCall())
-                    .thenComposeAsync(_ -> handler.handleRequest(request), workers));
+                    .thenComposeAsync(
+                        _ -> handler.handleRequest(request),
+                        request.hasSmallBody() ? Runnable::run : workers));
   }
 }

@@ -307,8 +307,7 @@ final class Exchange {
       }
       case Route.Handler handler -> {
         boolean isSlow =
-            receivedBytes > Admission.SMALL_BODY_BYTES
-                || route.options().contains(Route.Option.RUNS_ON_WORKER);
+            !request.hasSmallBody() || route.options().contains(Route.Option.RUNS_ON_WORKER);
         // An exception must fail the future, whose completion releases the request.
         CompletableFuture<Response> result =
             completedFuture(request)

@@ -99,4 +99,9 @@ public record Request(
   public Parameters parseBody(String... members) {
     return Parameters.parse(body, members);
   }
+
+  /** Returns whether any thread may parse the body, so that it need not wait behind bulk pushes. */
+  public boolean hasSmallBody() {
+    return body.length <= Admission.SMALL_BODY_BYTES;
+  }
 }
