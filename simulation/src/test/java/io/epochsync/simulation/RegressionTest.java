@@ -8,9 +8,11 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.SimulatedClock;
 import io.epochsync.consensus.simulated.SimulatedDisk;
+import io.epochsync.consensus.simulated.SimulatedNetwork;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.protocol.Dependency;
+import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
@@ -34,9 +36,19 @@ final class RegressionTest {
   private final DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
 
   @Test
-  void purgeListsAStoreThatHasJustMadeItsFirstPull() {
+  void purgeListsAStoreWhoseNodeLostPowerAfterItsFirstPage() {
     scenario.importPatient("p1", "north");
-    scenario.pullEvents(reader, scenario.otherNode);
+    // The page reaches its reader sooner than a message reaches the leader.
+    scenario
+        .cluster
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(100_000, 0, 0, 0, 0));
+    var end = scenario.startPull(reader, scenario.otherNode).end();
+    scenario.awaitResult(
+        end.thenRun(() -> scenario.cluster.getNodes().forEach(SimulatedNode::cutPower)));
+    assertThat(reader.takeEvents()).hasAtLeastOneElementOfType(Event.State.class);
+    scenario.cluster.getNodes().forEach(SimulatedNode::startProcess);
+    scenario.scheduler.runFor(10_000);
 
     String purge = scenario.awaitResult(scenario.administrator.purgePatient("p1", List.of()));
 

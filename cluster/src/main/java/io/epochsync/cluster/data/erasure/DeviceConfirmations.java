@@ -2,15 +2,18 @@ package io.epochsync.cluster.data.erasure;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
+import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
@@ -20,17 +23,16 @@ import io.epochsync.core.team.Team;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Records the pulls that this shard serves, and finds the devices that may still hold removed data.
- * A pull only adds to a buffer, which is committed in batches. Owned by the event loop.
+ * Pulls are committed in batches, and only one that may fill an unknown store waits for that. Owned
+ * by the event loop.
  */
 public final class DeviceConfirmations {
   public static final PartitionCall<Query, Answer> LIST_PENDING =
@@ -53,15 +55,15 @@ public final class DeviceConfirmations {
   private final PartitionRouter router;
 
   /** A partition has an entry exactly while its flush is scheduled or running. */
-  private final Map<Integer, List<DeviceSync>> buffers = new HashMap<>();
+  private final Map<Integer, List<BufferedPull>> buffers = new HashMap<>();
 
   /** The flushes that wait for {@link #FLUSH_DELAY_MILLIS}. */
   private final Map<Integer, EventLoop.Timer> delayedFlushes = new HashMap<>();
 
-  /** The partitions whose next flush directly follows the running one. */
-  private final Set<Integer> urgentPartitions = new HashSet<>();
-
   private int bufferedCount;
+
+  /** {@code registration} is complete from the start if no response waits for the commit. */
+  private record BufferedPull(DeviceSync sync, CompletableFuture<Void> registration) {}
 
   /**
    * Asks which devices after {@code after} may hold {@code records}, or the whole patient if there
@@ -77,27 +79,44 @@ public final class DeviceConfirmations {
     this.router = router;
   }
 
-  /** Notes that {@code sender} pulls from {@code position}. The replica must be current. */
-  public void recordPull(
+  /**
+   * Notes that {@code sender} pulls from {@code position}. The replica must be current. The result
+   * completes when the pull may send data and cursors, because a purge would list its store.
+   */
+  public CompletableFuture<Void> recordPull(
       PartitionReplica replica, String teamName, DeviceSync.Sender sender, StartPosition position) {
-    Team team = replica.getState().findTeam(teamName);
-    if (team == null || bufferedCount == MAX_BUFFERED_SYNCS) {
-      return;
-    }
+    Partition state = replica.getState();
+    Team team = state.findTeam(teamName);
     DeviceSync sync =
-        DeviceSync.ofPull(replica.getState(), team, sender, position, loop.getWallMillis());
+        team == null
+            ? null
+            : DeviceSync.ofPull(state, team, sender, position, loop.getWallMillis());
     // A removal can follow a first pull that the registry does not have yet.
-    if (sync != null && (!sync.hasCopy() || mayBeSignificant(replica.getState(), team, sync))) {
-      if (!buffers.containsKey(replica.partition)) {
-        delayFlush(replica.partition);
-      }
-      buffers.computeIfAbsent(replica.partition, _ -> new ArrayList<>()).add(sync);
-      bufferedCount++;
-      // Until a first pull is committed, a purge does not list the store that it has filled.
-      if (sync.hasCopy() && !position.hasCursor()) {
-        flushWithoutDelay(replica.partition);
-      }
+    if (team == null || sync == null || (sync.hasCopy() && !mayBeSignificant(state, team, sync))) {
+      return completedFuture(null);
     }
+    boolean mustWait =
+        team.findDenial(sender.reader()) == null
+            && !(position instanceof StartPosition.At(Cursor cursor)
+                && state.hasInHistory(cursor.timeline()));
+    if (bufferedCount == MAX_BUFFERED_SYNCS) {
+      return mustWait
+          ? failedFuture(
+              new UnavailableException(MAX_BUFFERED_SYNCS + " pulls wait for their registration"))
+          : completedFuture(null);
+    }
+    if (!buffers.containsKey(replica.partition)) {
+      delayFlush(replica.partition);
+    }
+    var pull = new BufferedPull(sync, mustWait ? new CompletableFuture<>() : completedFuture(null));
+    buffers.computeIfAbsent(replica.partition, _ -> new ArrayList<>()).add(pull);
+    bufferedCount++;
+    EventLoop.Timer timer = delayedFlushes.get(replica.partition);
+    if (mustWait && timer != null) {
+      timer.cancel();
+      flushBuffer(replica.partition);
+    }
+    return pull.registration;
   }
 
   /**
@@ -131,20 +150,10 @@ public final class DeviceConfirmations {
             });
   }
 
-  /** A pull never waits for the registry: a device whose page is not in memory is recorded. */
+  /** No page of the registry is loaded for this: a device whose page is missing is recorded. */
   private static boolean mayBeSignificant(Partition state, Team team, DeviceSync sync) {
     return Objects.requireNonNullElse(
         state.store.findLoaded(() -> team.getDeviceRegistry().isSignificant(sync)), true);
-  }
-
-  private void flushWithoutDelay(int partition) {
-    EventLoop.Timer timer = delayedFlushes.get(partition);
-    if (timer == null) {
-      urgentPartitions.add(partition);
-    } else {
-      timer.cancel();
-      flushBuffer(partition);
-    }
   }
 
   private void delayFlush(int partition) {
@@ -153,27 +162,31 @@ public final class DeviceConfirmations {
 
   private void flushBuffer(int partition) {
     delayedFlushes.remove(partition);
-    urgentPartitions.remove(partition);
-    List<DeviceSync> buffer = requireNonNull(buffers.get(partition));
-    int count = Math.min(buffer.size(), MAX_COMMAND_SYNCS);
+    List<BufferedPull> buffer = requireNonNull(buffers.get(partition));
+    List<BufferedPull> batch = buffer.stream().limit(MAX_COMMAND_SYNCS).toList();
     Futures.onComplete(
         loop,
         router.callLeader(
             partition,
             PartitionLeader.EXECUTE,
-            new Command.RecordPulls(List.copyOf(buffer.subList(0, count)))),
+            new Command.RecordPulls(batch.stream().map(BufferedPull::sync).toList())),
         _ -> {
-          buffer.subList(0, count).clear();
-          bufferedCount -= count;
+          buffer.subList(0, batch.size()).clear();
+          bufferedCount -= batch.size();
           if (buffer.isEmpty()) {
             buffers.remove(partition);
-          } else if (buffer.size() >= MAX_COMMAND_SYNCS || urgentPartitions.contains(partition)) {
+          } else if (buffer.size() >= MAX_COMMAND_SYNCS
+              || buffer.stream().anyMatch(pull -> !pull.registration.isDone())) {
             flushBuffer(partition);
           } else {
             delayFlush(partition);
           }
+          batch.forEach(pull -> pull.registration.complete(null));
         },
-        _ -> delayFlush(partition));
+        failure -> {
+          delayFlush(partition);
+          List.copyOf(buffer).forEach(pull -> pull.registration.completeExceptionally(failure));
+        });
   }
 
   private static CompletableFuture<Answer> listInTeam(PartitionReplica replica, Query query) {

@@ -148,21 +148,23 @@ final class PullSession implements GatedTransmission.Sender {
     }
     Futures.onComplete(
         loop,
-        replica.leases.acquire(),
-        _ -> {
-          // Without a token, the device is only a claim.
-          if (pull.caller().hasToken()) {
-            var sender =
-                new DeviceSync.Sender(
-                    reader,
-                    pull.request().store(),
-                    pull.caller().client(),
-                    pull.request().isErasurePending());
-            devices.recordPull(replica, teamName, sender, position);
-          }
-          loop.executeBulk(waiter);
-        },
+        replica.leases.acquire().thenCompose(_ -> recordPull()),
+        _ -> loop.executeBulk(waiter),
         pull::fail);
+  }
+
+  private CompletableFuture<Void> recordPull() {
+    // Without a token, the device is only a claim.
+    if (!pull.caller().hasToken()) {
+      return completedFuture(null);
+    }
+    var sender =
+        new DeviceSync.Sender(
+            reader,
+            pull.request().store(),
+            pull.caller().client(),
+            pull.request().isErasurePending());
+    return devices.recordPull(replica, teamName, sender, position);
   }
 
   boolean isOpen() {
