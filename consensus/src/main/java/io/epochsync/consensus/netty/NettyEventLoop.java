@@ -170,7 +170,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     Queue<Runnable> queue =
         switch (priority) {
           case URGENT, LOG_WRITE, LOG_READ -> urgentTasks;
-          case READ, BULK_READ, MAINTENANCE -> bulkTasks;
+          case BULK_WRITE, READ, BULK_READ, MAINTENANCE -> bulkTasks;
         };
     workers.execute(
         priority,

@@ -19,7 +19,7 @@ final class WorkerPools {
   private final ThreadPoolExecutor workers;
 
   /**
-   * Live writes, and all entries of a partition, wait for these jobs. On a saturated machine, a
+   * Writes, and all entries of a partition, wait for these jobs. On a saturated machine, a
    * low-priority thread would take hundreds of milliseconds to finish its page and start them.
    */
   private final ExecutorService urgentWorkers;
@@ -45,26 +45,18 @@ final class WorkerPools {
   }
 
   WorkerPools(int workerCount, int shardCount) {
-    urgentWorkers = createPool("urgent-worker", workerCount);
+    urgentWorkers = createRankedPool("urgent-worker", workerCount, Thread.NORM_PRIORITY);
     maintenance =
         Executors.newFixedThreadPool(
             SPARE_MAINTENANCE_THREADS + shardCount,
             new DefaultThreadFactory("maintenance", true, Thread.MIN_PRIORITY));
-    workers =
-        new ThreadPoolExecutor(
-            workerCount,
-            workerCount,
-            0,
-            TimeUnit.SECONDS,
-            new PriorityBlockingQueue<>(),
-            new DefaultThreadFactory("worker", true, Thread.MIN_PRIORITY));
+    workers = createRankedPool("worker", workerCount, Thread.MIN_PRIORITY);
   }
 
   void execute(Priority priority, Runnable job) {
     switch (priority) {
-      case URGENT -> urgentWorkers.execute(job);
-      case READ, BULK_READ ->
-          workers.execute(new RankedJob(priority, nextSequence.getAndIncrement(), job));
+      case URGENT, BULK_WRITE -> urgentWorkers.execute(rankJob(priority, job));
+      case READ, BULK_READ -> workers.execute(rankJob(priority, job));
       case MAINTENANCE -> maintenance.execute(job);
       case LOG_WRITE -> logWriter.execute(job);
       case LOG_READ -> logReader.execute(job);
@@ -83,6 +75,21 @@ final class WorkerPools {
       pool.shutdown();
       pool.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }
+  }
+
+  private RankedJob rankJob(Priority priority, Runnable job) {
+    return new RankedJob(priority, nextSequence.getAndIncrement(), job);
+  }
+
+  private static ThreadPoolExecutor createRankedPool(
+      String name, int threadCount, int threadPriority) {
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        TimeUnit.SECONDS,
+        new PriorityBlockingQueue<>(),
+        new DefaultThreadFactory(name, true, threadPriority));
   }
 
   private static ExecutorService createPool(String name, int threadCount) {

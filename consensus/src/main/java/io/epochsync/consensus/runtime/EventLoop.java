@@ -13,6 +13,8 @@ public interface EventLoop {
   enum Priority {
     /** Jobs that a live write or a removal waits for. They have their own threads. */
     URGENT,
+    /** Jobs that an admitted bulk write waits for, while it occupies the admission window. */
+    BULK_WRITE,
     /** Jobs that a page of changes waits for. */
     READ,
     /** Jobs that a resync waits for. */

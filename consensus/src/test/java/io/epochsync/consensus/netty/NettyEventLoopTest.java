@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class NettyEventLoopTest {
@@ -82,21 +84,21 @@ final class NettyEventLoopTest {
     assertThat(result.join()).startsWith("log-write");
   }
 
-  @Test
-  void workersTakeJobsByPriority() {
-    List<EventLoop.Priority> expected =
-        List.of(EventLoop.Priority.READ, EventLoop.Priority.BULK_READ);
+  @ParameterizedTest
+  @CsvSource({"READ, BULK_READ", "URGENT, BULK_WRITE"})
+  void workersTakeJobsByPriority(EventLoop.Priority higher, EventLoop.Priority lower) {
+    List<EventLoop.Priority> expected = List.of(higher, lower);
     List<EventLoop.Priority> actual = new ArrayList<>();
     CompletableFuture<Boolean> done = new CompletableFuture<>();
     loop.execute(
         () -> {
           CompletableFuture<Boolean> submitted = new CompletableFuture<>();
-          loop.runInBackground(EventLoop.Priority.READ, submitted::join, _ -> {});
+          loop.runInBackground(higher, submitted::join, _ -> {});
           expected
               .reversed()
               .forEach(
                   priority -> loop.runInBackground(priority, () -> actual.add(priority), _ -> {}));
-          loop.runInBackground(EventLoop.Priority.BULK_READ, () -> true, done::complete);
+          loop.runInBackground(lower, () -> true, done::complete);
           submitted.complete(true);
         });
     done.join();

@@ -179,7 +179,7 @@ public final class CommandQueue {
       Command command, CommandDeadline deadline, long bulkWeight) {
     Reservation reservation = new Reservation(new HeldWriteQuota(heldWriteQuota));
     return replica.loader.runOperation(
-        bulkWeight > 0 ? EventLoop.Priority.READ : EventLoop.Priority.URGENT,
+        bulkWeight > 0 ? EventLoop.Priority.BULK_WRITE : EventLoop.Priority.URGENT,
         prefetch ->
             closure == null
                 ? replica
