@@ -49,6 +49,10 @@ The proxy changed each pushed mutation of the new clients, for the seeds 1 to 12
   could release it (4 of 60 seeds), or had its only copy and could be wiped without `force` (1 of 60). Discarded writes are now replayed
   with `needsReview`. Such a replay was shown on the screen while it was queued, and is now hidden,
   which the fixture `held-write-status` also expects of a lost held write.
+- A team's resync names no purged record, so an applied write kept its purged text if the purge fell into a gap of the membership (1 of 300 seeds).
+  Such a resync now erases the applied writes to records that its states lack. That also erases those to deleted records. Pushing them again would tell the two
+  apart, but would hold a write whose key has expired.
+- The Java client took a record's purge that preceded an admitted patient's first state for the loss of that patient, and a restore then lost its other notes (1 of 300 seeds).
 - The TypeScript client's `wipe` took a write that release 0.2.0 had discarded for one that the server keeps.
 
 ## Where the oracle was wrong

@@ -147,6 +147,16 @@ export class LocalState {
     }
     const outcome = applyPage(this.replica, team, answeredCursor, page, this.policy.getNowMillis());
     this.reconcileWrites(team, outcome.notices, wasResyncing && !page.hasMore);
+    if (
+      outcome.type !== 'stale' &&
+      (wasResyncing || outcome.notices.some(({ scope }) => scope === 'team'))
+    ) {
+      for (const event of page.events) {
+        if (event.type === 'state' && event.last) {
+          this.writes.eraseRetainedOfMissingRecords(event);
+        }
+      }
+    }
     if (outcome.type === 'applied' && !page.hasMore) {
       this.writes.expireRetained(team);
     }

@@ -1,4 +1,5 @@
 import type { ClientEvents } from '../listeners.js';
+import type { StateEvent } from '../protocol/events.js';
 import type { Mutation, MutationResult, WriteStatus } from '../protocol/mutation.js';
 import type { Operation } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
@@ -208,6 +209,24 @@ export class WriteTracker {
         if (!hasCopy || this.excludePurgedData(mutation, undefined).operations.length === 0) {
           this.removeMutation(mutation);
         }
+      }
+    }
+  }
+
+  /**
+   * A team's resync does not name the records that were purged before it. Erases each retained mutation
+   * that `state`, a last chunk, includes and that sets values in a record that it may lack.
+   */
+  eraseRetainedOfMissingRecords(state: StateEvent): void {
+    let records: Set<string> | undefined;
+    for (const mutation of this.queue.listRetained(state.patient)) {
+      const liveRecords = (records ??= new Set(state.records.decode().map(({ record }) => record)));
+      if (
+        (mutation.result?.version ?? 0) <= Math.max(state.version, state.throughVersion) &&
+        mutation.operations.some(({ record, set }) => set.size > 0 && !liveRecords.has(record))
+      ) {
+        this.removeMutation(mutation);
+        this.batch.erasesData = true;
       }
     }
   }

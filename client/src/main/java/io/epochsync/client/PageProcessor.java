@@ -6,6 +6,7 @@ import io.epochsync.client.store.StorageException;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Page;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,10 +20,15 @@ final class PageProcessor {
   /**
    * What a page changes.
    *
+   * @param removedPatients those of {@code patients} that it removes from the team
    * @param notices its removals and resyncs
    * @param completesRemovals whether no later page of the same pull has an older removal
    */
-  private record Effects(Set<String> patients, List<Event> notices, boolean completesRemovals) {
+  private record Effects(
+      Set<String> patients,
+      Set<String> removedPatients,
+      List<Event> notices,
+      boolean completesRemovals) {
     boolean clearsTeam() {
       return notices.stream().anyMatch(UnsavedRemovals::clearsTeam);
     }
@@ -124,17 +130,31 @@ final class PageProcessor {
       context.store.setLastSyncMillis(team, context.runtime.scheduler().getWallClockMillis());
     }
     writeQueue.replayer.inspectPage(page.events(), effects.patients());
+    boolean isResync = effects.clearsTeam() || writeQueue.isResyncing(team);
     if (!page.hasMore()) {
       writeQueue.finishPull(team);
     } else if (effects.clearsTeam()) {
       writeQueue.beginResync(team, effects.patients());
     }
-    effects.patients().forEach(writeQueue::reconcileWrites);
+    for (String patient : effects.patients()) {
+      if (effects.removedPatients().contains(patient)
+          || !context.store.getCopies(patient).isEmpty()) {
+        writeQueue.reconcileWrites(patient);
+      } else {
+        writeQueue.erasePurgedRecords(patient);
+      }
+    }
+    for (Event event : page.events()) {
+      if (isResync && event instanceof Event.State state && state.last()) {
+        writeQueue.retainedWrites.eraseWritesToMissingRecords(state);
+      }
+    }
     return outcome;
   }
 
   private Effects collectEffects(String team, Page page) {
     Set<String> patients = new LinkedHashSet<>();
+    Set<String> removedPatients = new HashSet<>();
     List<Event> notices = new ArrayList<>();
     for (Event event : page.events()) {
       if (event instanceof Event.Change change) {
@@ -144,16 +164,20 @@ final class PageProcessor {
       } else {
         notices.add(event);
         if (event instanceof Event.RemovePatient removal) {
+          removedPatients.add(removal.patient());
           patients.add(removal.patient());
         } else if (event instanceof Event.RemoveRecord removal) {
           patients.add(removal.patient());
         }
       }
     }
-    Effects effects = new Effects(patients, notices, completesRemovals(page));
+    Effects effects = new Effects(patients, removedPatients, notices, completesRemovals(page));
     if (effects.clearsTeam()
         || (effects.completesRemovals() && !patientReader.isTeamVisible(team))) {
       patients.addAll(context.store.listPatients(team));
+    }
+    if (effects.clearsTeam()) {
+      removedPatients.addAll(patients);
     }
     return effects;
   }

@@ -2,8 +2,12 @@ package io.epochsync.client;
 
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.WriteTable;
+import io.epochsync.protocol.Event;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -36,6 +40,30 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
       LocalWrite unpurged = patientReader.excludePurgedData(write);
       if (!hasCopy || !unpurged.equals(write)) {
         retainWrite(unpurged);
+        writes.requestErasure();
+      }
+    }
+  }
+
+  /**
+   * A team's resync does not name the records that were purged before it. Erases each write that
+   * {@code state}, a last chunk, includes and that sets values in a record that it may lack.
+   */
+  void eraseWritesToMissingRecords(Event.State state) {
+    WriteTable writes = context.store.getWrites();
+    List<LocalWrite> retained = new ArrayList<>(writes.listRetainedWrites(state.patient()));
+    if (retained.isEmpty()) {
+      return;
+    }
+    Set<String> records = new HashSet<>(state.records().listRecords());
+    for (LocalWrite write : retained) {
+      if (Objects.requireNonNull(write.result()).version()
+              <= Math.max(state.version(), state.throughVersion())
+          && write.mutation().operations().decode().stream()
+              .anyMatch(
+                  operation ->
+                      !operation.set().isEmpty() && !records.contains(operation.record()))) {
+        writes.deleteWrite(write);
         writes.requestErasure();
       }
     }

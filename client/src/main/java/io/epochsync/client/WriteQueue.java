@@ -40,7 +40,7 @@ final class WriteQueue {
   final WriteReplayer replayer;
   final HistoryTracker history;
   final PushPreparer pushes;
-  private final RetainedWrites retainedWrites;
+  final RetainedWrites retainedWrites;
 
   private final SyncContext context;
   private final LocalStore store;
@@ -215,6 +215,15 @@ final class WriteQueue {
         hasUncheckedLoss |= !hasCopy(updated) && needsStatusCheck(updated);
       }
     }
+  }
+
+  /** Erases the purged records from the writes to a patient whose copy has not arrived yet. */
+  void erasePurgedRecords(String patient) {
+    store.getWrites().listWrites(patient).forEach(write -> replaceWrite(write, write));
+  }
+
+  boolean isResyncing(String team) {
+    return resyncedPatients.containsKey(team);
   }
 
   /** Keeps the held writes of {@code patients} whole until the team's resync has ended. */
