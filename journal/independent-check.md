@@ -48,3 +48,33 @@ Three of about 5,000 simulation seeds failed on `7f3591d1`, and one of 2,000 on 
 
 Seeds 1500 to 2399 then passed. A reading of the shared log writer, the shards' erasure, single-team moves, native payloads and
 the compactor found no race.
+
+## Erasure, the audit trail and the last changes of 0.3.0
+
+| Promise that no history covered | Check |
+| --- | --- |
+| Every acknowledged purge is listed, and becomes `erased` once the faults end | `complete_erasure` |
+| The audit trail has exactly one event for each purge, device revocation and decision | `complete_audit` |
+| The export reports a lost history only after a restore. A backup closes the cluster when it does. | `recovery`, which had accepted any 409 |
+
+Administrators' idempotency keys were left out. A key's lifetime follows the leader's clock, so a history could not judge a repeat after a clock jump.
+
+| Run, on three cores | Faults | Result |
+| --- | --- | --- |
+| Two histories, each beside a storm on data of 0.2.0, with ten servers | Kills of one node and of all, also during the first sweep, and a wiped disk | **One `fence` violation**. None in the storms, and no purged text in a file. |
+| A history of 330 s on four processes, at about `33f02d31` | 26 kills and pauses | None in 19,342 applied writes |
+| The same for 360 s, at `a8f2d022` | 25 kills, restarts and pauses | None in 17,237 applied writes |
+
+That page was timed 266 ms after the reassignment's acknowledgement, against a bound of 250 ms. The recorder's stall probe had measured nothing for 0.6 s
+before it, and reported a stall from 11 ms after it. So the recorder's virtual threads had probably not run, and a JSON page got its time on such a thread.
+It now gets the time at which the event loop received its last byte. The history does not say whether that page was JSON, so the cause is not proven.
+
+A reading of the changes after `f8533d50` found no violation of an invariant:
+
+| Change | Why it is safe |
+| --- | --- |
+| A fence starts beside its report, and before its leader's confirmation. | A report follows every fenced removal, so a notice with that sequence covers it. A leader serves only after applying the first entry of its term, and a deposed one fails the confirmation. |
+| A forwarding mirror acknowledges from its own inbox. | It has applied the last fragment of the message. After a timeout, the push is repeated with a new ID and waits at the home. |
+| Outbox batches overlap. | Each starts at the first undelivered message, as a retry already did. A patient has one purge at a time, so no decision can match a later one. |
+
+It found that two TypeScript stores no longer opened on a full disk, which is fixed, and that a suspension does not fence a running review, which is a documented limit.
