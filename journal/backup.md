@@ -45,8 +45,22 @@ The variant changes only `ExportRead`: pages of changes get the priority `READ` 
 while `BulkLoad.hasWaitingCatchUps`. It met the lag requirement here, but hardly lowers the cost to the storm. At scale 0.03, with the whole cluster, the generator and a build
 on 4 cores, its lag reached 11 s. The variant is now the only design.
 
-The cause of the remaining cost is unknown. Candidates are the encoding of each event on all replicas, its decoding and encoding for each page,
-and 128 requests a second that each acquire a lease.
+### Where the cost is
+
+These runs, just after `fb852f9d`, gave the backup two cores of its own and profiled the storm's first 10 s with async-profiler. Six rounds of three clusters were planned, but
+only five clusters started: one copy had the ports that all copies had stored, so their nodes met, saw two leaders in one term, and halted. Only the last two rows ran at the same time.
+
+| Backup | Catch-up p99, s | Snapshot, s | Encoding events, % of samples | Reading pages | Checkpoints | Collector | Leases |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Archiving; lag 0.2 s, at most 2.3 s | 9.7 | | 1.7 | 0.7 | 6.1 | 7.8 | 0.5 |
+| Snapshot | 9.3 | 61 | 1.9 | 0.8 | 7.4 | 7.6 | 0.5 |
+| Snapshot | 9.4 | 65 | 1.6 | 0.6 | 7.3 | 8.0 | 0.5 |
+| Snapshot | 10.8 | 84 | 1.5 | 1.0 | 3.8 | 8.3 | 0.6 |
+| None, export stopped | 10.9 | | 0.1 | 0 | 1.1 | 5.8 | 0.5 |
+
+The export adds 8 to 11% of the samples, which is too close to the limit for one pair to decide. Requests and leases, the earlier suspects, cost under 1%. Checkpoints cost the most. The likely cause is that
+unstored events count against the checkpoint budget, so a storm that otherwise fits its reserve now exceeds it, and each checkpoint also writes the segments and feed blocks.
+Not tried: keeping an event as a reference to its log entry until a reader or a checkpoint needs it, which would also move its encoding off the state thread.
 
 ## Faults found in review
 
