@@ -107,6 +107,9 @@ public interface AdminService {
 
   CompletableFuture<AccessResult> setSuspension(AdminCall call, String user, boolean isSuspended);
 
+  /** Fails with {@code FORBIDDEN} if {@code user}, an administrator or a reviewer, is suspended. */
+  CompletableFuture<Void> authorizeUser(String user);
+
   CompletableFuture<AccessResult> setLegalHold(
       AdminCall call, String patient, boolean isActive, @Nullable String reference);
 

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>{@code reviewer} is null for an administrator of all teams.
  */
 public interface HeldWriteService {
-  /** A caller who finds only the held writes of {@code teams}, and none while suspended. */
-  record Reviewer(String user, List<String> teams) {}
+  /** A caller who finds only the held writes of {@code teams}. */
+  record Reviewer(List<String> teams) {}
 
   /**
    * A held or discarded mutation without its operations.

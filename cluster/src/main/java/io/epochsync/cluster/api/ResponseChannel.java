@@ -1,6 +1,7 @@
 package io.epochsync.cluster.api;
 
 import io.epochsync.protocol.ApiException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client connection of one request that reads record data. The event loop calls these methods,
@@ -24,6 +25,9 @@ public interface ResponseChannel {
    * Sends a problem response or, if pages were sent already, ends the stream after the last one.
    */
   void fail(ApiException error);
+
+  /** Returns the user of an administrator's or a reviewer's token, or null for a tablet. */
+  @Nullable String findAdministrator();
 
   /** Returns false once the connection has closed. */
   boolean isOpen();

@@ -36,6 +36,7 @@ import io.epochsync.cluster.data.fence.FenceTracker;
 import io.epochsync.cluster.data.fence.GateRequest;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.fence.PageMemory;
+import io.epochsync.cluster.data.fence.SuspensionFence;
 import io.epochsync.cluster.data.maintenance.CacheWarmer;
 import io.epochsync.cluster.data.maintenance.CheckpointScheduler;
 import io.epochsync.cluster.data.maintenance.MemoryMonitor;
@@ -132,6 +133,7 @@ final class ShardDataPlane implements DataPlane {
   final SyncService localSyncService;
 
   private final DataPlanes dataPlanes;
+  private final SuspensionFence suspensions;
   private final EventLoop loop;
   private final RaftHost host;
   private final PeerRpc rpc;
@@ -181,6 +183,7 @@ final class ShardDataPlane implements DataPlane {
             hashes,
             view.getPartitionCount(),
             config.requestTimeoutMillis());
+    suspensions = new SuspensionFence(loop, view, router, directories, replicas);
     NativeMemory nativeMemory = new NativeMemory(memory.getGrantedBytes(MemoryGrant.CACHE));
     builds = new SharedBuilds(nativeMemory, memory.getGrantedBytes(MemoryGrant.BLOCKS));
     caches =
@@ -250,6 +253,7 @@ final class ShardDataPlane implements DataPlane {
             router,
             adminRouter,
             directories,
+            suspensions,
             queues.importedPatients,
             devices,
             this::createPatientRead);
@@ -420,6 +424,7 @@ final class ShardDataPlane implements DataPlane {
         config,
         router,
         directories,
+        suspensions,
         pageMemory,
         this::getOwnerReads,
         patient,
@@ -435,6 +440,7 @@ final class ShardDataPlane implements DataPlane {
         hashes,
         router,
         directories,
+        suspensions,
         pageMemory,
         bulkLoad,
         this::getOwnerExports,

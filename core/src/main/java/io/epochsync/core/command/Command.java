@@ -170,6 +170,9 @@ public sealed interface Command {
   /** Finishes an access operation whose fences have been awaited. */
   record CompleteFence(Directory.PendingFence fence) implements Command {}
 
+  /** Ends the reads of {@code users}, who were suspended. It changes no state. */
+  record FenceSuspensions(List<String> users) implements Command {}
+
   /** Sets whether {@code team} grants {@link Authority.LateNotes}. */
   record SetLateNotes(String team, boolean isEnabled, String actor) implements Command {}
 

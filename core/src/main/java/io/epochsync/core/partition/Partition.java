@@ -507,6 +507,7 @@ public final class Partition {
         return new CommandResult.CallRecorded(first.fingerprint(), first.value());
       }
       case Command.CompleteFence complete -> directory.completeFence(complete.fence(), timeMillis);
+      case Command.FenceSuspensions fence -> fence.users().forEach(listener::onUserSuspended);
       case Command.AdvancePurges advance ->
           directory
               .getPurgeLedger()

@@ -17,6 +17,9 @@ public interface PartitionListener extends Directory.Listener {
   /** A user or a device has lost the team. */
   void onAccessRevoked(Team team);
 
+  /** No record data may leave this node for an administrator's token of {@code user}. */
+  void onUserSuspended(String user);
+
   void onMessageQueued(Outbox outbox);
 
   /** The last message of {@code outbox} reports a removal, whose fence the directory will await. */

@@ -211,6 +211,9 @@ public final class TestReplica implements BuildCache, PartitionListener {
   public void onAccessRevoked(Team team) {}
 
   @Override
+  public void onUserSuspended(String user) {}
+
+  @Override
   public void onMessageQueued(Outbox outbox) {}
 
   @Override

@@ -1,14 +1,20 @@
 package io.epochsync.server.api;
 
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.core.model.Lists;
+import io.epochsync.protocol.ErrorCode;
 import io.epochsync.server.http.Route;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The route table. Every route except the console's is also described in {@code openapi.yaml}. */
 public final class ApiRoutes {
+  private static final long CLUSTER_CALL_CHECK_TIMEOUT_MILLIS = 1_000;
+
   private ApiRoutes() {}
 
   public static List<Route> createRoutes(
@@ -36,7 +42,26 @@ public final class ApiRoutes {
             new PublicRoutes(services.readiness(), services.cluster(), registry).getRoutes())
         .flatMap(List::stream)
         .map(route -> addKeyReservation(route, services, workers))
+        .map(route -> addSuspensionCheck(route, services))
         .toList();
+  }
+
+  /** An operator must be able to inspect and repair a cluster whose user directory is down. */
+  private static Route addSuspensionCheck(Route route, Services services) {
+    Route.UserCheck check = user -> services.admin().get().authorizeUser(user);
+    if (!route.segments().contains("cluster") && !route.segments().contains("session")) {
+      return route.withUserCheck(check);
+    }
+    return route.withUserCheck(
+        user ->
+            CompletableFuture.completedFuture(user)
+                .thenCompose(check::authorizeUser)
+                .exceptionallyCompose(
+                    failure ->
+                        ApiCalls.toApiException(failure).getCode() == ErrorCode.FORBIDDEN
+                            ? CompletableFuture.failedFuture(failure)
+                            : CompletableFuture.allOf())
+                .completeOnTimeout(null, CLUSTER_CALL_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
   }
 
   /** The controller stores the keys of cluster calls, which must work without the partitions. */

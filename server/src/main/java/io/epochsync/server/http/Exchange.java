@@ -300,9 +300,35 @@ final class Exchange {
       }
       connection.markBusy();
     }
+    String administrator = request.findAdministrator();
+    if (administrator == null || route.userCheck() == null) {
+      runAction(request);
+      return;
+    }
+    completedFuture(administrator)
+        .thenCompose(route.userCheck()::authorizeUser)
+        .whenComplete((_, failure) -> connection.execute(() -> finishUserCheck(request, failure)));
+  }
+
+  private void finishUserCheck(Request request, @Nullable Throwable failure) {
+    if (failure != null) {
+      finishHandler(Response.createProblem(failure));
+    } else if (!connection.isOpen()) {
+      releaseRequest();
+    } else {
+      try {
+        runAction(request);
+      } catch (ApiException error) {
+        finishHandler(Response.createProblem(error));
+      }
+    }
+  }
+
+  private void runAction(Request request) {
+    Route route = request.match().route();
     switch (route.action()) {
       case Route.GatedHandler handler -> {
-        gatedChannel = new GatedChannel(this, connection, server, request.acceptsFrames());
+        gatedChannel = new GatedChannel(this, connection, server, request);
         handler.handleRequest(request, gatedChannel);
       }
       case Route.Handler handler -> {

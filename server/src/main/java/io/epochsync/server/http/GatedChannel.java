@@ -38,6 +38,7 @@ final class GatedChannel implements ResponseChannel {
   private final HttpConnection connection;
   private final ServerContext server;
   private final boolean acceptsFrames;
+  private final @Nullable String administrator;
   private final long startNanos = System.nanoTime();
 
   /** The transmission that the kernel has not accepted in full. */
@@ -49,11 +50,17 @@ final class GatedChannel implements ResponseChannel {
   private @Nullable ApiException pendingError;
 
   GatedChannel(
-      Exchange exchange, HttpConnection connection, ServerContext server, boolean acceptsFrames) {
+      Exchange exchange, HttpConnection connection, ServerContext server, Request request) {
     this.exchange = exchange;
     this.connection = connection;
     this.server = server;
-    this.acceptsFrames = acceptsFrames;
+    acceptsFrames = request.acceptsFrames();
+    administrator = request.findAdministrator();
+  }
+
+  @Override
+  public @Nullable String findAdministrator() {
+    return administrator;
   }
 
   @Override

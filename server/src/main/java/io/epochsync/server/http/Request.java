@@ -39,6 +39,11 @@ public record Request(
     return requireNonNull(principal).caller();
   }
 
+  /** Returns the user of an administrator's or a reviewer's token, or null. */
+  public @Nullable String findAdministrator() {
+    return principal == null || principal.isDeviceOnly() ? null : principal.caller().user();
+  }
+
   public AdminCall getCall() {
     return requireNonNull(call);
   }

@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One operation of the API.
  *
  * @param segments the path's segments, in which {@code {name}} stands for an identifier
  * @param permissions a token needs any one of them. If there are none, no token is needed.
+ * @param userCheck precedes the action for the token of an administrator or a reviewer
  */
 public record Route(
     String method,
@@ -24,7 +26,8 @@ public record Route(
     List<String> queryParameters,
     List<Permission> permissions,
     Set<Option> options,
-    Action action) {
+    Action action,
+    @Nullable UserCheck userCheck) {
   /** Deviations from the ordinary handling of a request. */
   public enum Option {
     /** The request is refused if it names another history than the cluster's. */
@@ -52,6 +55,11 @@ public record Route(
     void handleRequest(Request request, ResponseChannel channel);
   }
 
+  /** Fails with {@link ApiException} if {@code user} may not call a route. It must not block. */
+  public interface UserCheck {
+    CompletableFuture<Void> authorizeUser(String user);
+  }
+
   /** Returns a route for a {@code signature} such as {@code GET /v1/teams/{team}?after&limit}. */
   public static Route create(String signature, Handler handler, Permission... permissions) {
     return parseSignature(signature, handler, permissions);
@@ -71,11 +79,13 @@ public record Route(
         parts.subList(2, parts.size()),
         List.of(permissions),
         Set.of(),
-        action);
+        action,
+        null);
   }
 
   public Route withOptions(Option... newOptions) {
-    return new Route(method, segments, queryParameters, permissions, Set.of(newOptions), action);
+    return new Route(
+        method, segments, queryParameters, permissions, Set.of(newOptions), action, userCheck);
   }
 
   /** Returns the method and the path's pattern. */
@@ -91,7 +101,11 @@ public record Route(
   }
 
   public Route withHandler(Handler handler) {
-    return new Route(method, segments, queryParameters, permissions, options, handler);
+    return new Route(method, segments, queryParameters, permissions, options, handler, userCheck);
+  }
+
+  public Route withUserCheck(UserCheck check) {
+    return new Route(method, segments, queryParameters, permissions, options, action, check);
   }
 
   /** Throws {@link ApiException} unless {@code principal} may call this route. */

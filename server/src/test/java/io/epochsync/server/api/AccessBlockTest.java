@@ -33,6 +33,38 @@ class AccessBlockTest {
   }
 
   @Test
+  void suspendedAdministratorIsRefusedUntilAnotherOneResumesThem() throws Exception {
+    node.createTeam("office", "clerk", "p-office", "note");
+    String token = node.createAdminToken("manager", "admin");
+    String suspension = " /v1/admin/users/manager/suspension";
+    String read = "GET /v1/admin/patients/p-office";
+    node.callSuccessfully(read, "", token);
+    assertThat(node.sendRequest("PUT" + suspension, "", token).statusCode()).isEqualTo(409);
+    node.callSuccessfully(read, "", token);
+
+    node.callAsAdmin("PUT" + suspension, "");
+
+    for (String call :
+        List.of(
+            read,
+            "DELETE" + suspension,
+            "PUT /v1/admin/users/operator/suspension",
+            "GET /v1/admin/patients/unknown",
+            "GET /v1/admin/export/patients/p-office",
+            "PUT /v1/admin/teams/office/members/accomplice",
+            "POST /v1/admin/batch",
+            "POST /v1/push",
+            "GET /v1/admin/session",
+            "GET /v1/admin/cluster")) {
+      var refusal = node.sendRequest(call, "", token);
+      assertThat(refusal.statusCode()).as(call).isEqualTo(403);
+      assertThat(refusal.body()).contains("user manager is suspended");
+    }
+    node.callAsAdmin("DELETE" + suspension, "");
+    node.callSuccessfully(read, "", token);
+  }
+
+  @Test
   void rosterSyncTakesEffectOnlyAfterTheSuspension() throws Exception {
     node.createTeam("kept", "leaver", "p1", "note");
     node.createTeam("lost", "leaver", "p2", "note");

@@ -30,6 +30,11 @@ public final class SimulatedSocket implements ResponseChannel {
     default void onRefusal(ApiException refusal) {}
 
     default void onReset() {}
+
+    /** Returns the user whose suspension ends an administrator's read, or null. */
+    default String findAdministrator() {
+      return null;
+    }
   }
 
   /**
@@ -102,6 +107,11 @@ public final class SimulatedSocket implements ResponseChannel {
     violations = checkers.violations();
     loop = node.getMachine().getLoop();
     node.getProcessExit().thenRun(this::resetConnection);
+  }
+
+  @Override
+  public String findAdministrator() {
+    return receiver.findAdministrator();
   }
 
   @Override

@@ -268,21 +268,7 @@ public final class HeldWrites implements HeldWriteService {
   }
 
   private CompletableFuture<Void> authorizeReviewer(@Nullable Reviewer reviewer) {
-    if (reviewer == null) {
-      return CompletableFuture.allOf();
-    }
-    String user = reviewer.user();
-    return requireOpenCluster()
-        .thenCompose(
-            _ ->
-                router.callLeader(
-                    directories.getPartition(user), DeviceLookup.READ_USER, Target.ofUser(user)))
-        .thenAccept(
-            listing -> {
-              if (listing.suspendedTeams() != null) {
-                throw new ApiException(ErrorCode.FORBIDDEN, "user " + user + " is suspended");
-              }
-            });
+    return reviewer == null ? CompletableFuture.allOf() : requireOpenCluster();
   }
 
   /** After a restore, the teams of patients and users are outdated until the cluster is opened. */

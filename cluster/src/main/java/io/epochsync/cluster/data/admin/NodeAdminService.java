@@ -10,6 +10,7 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
+import io.epochsync.cluster.data.fence.SuspensionFence;
 import io.epochsync.cluster.data.maintenance.Retention;
 import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
@@ -42,6 +43,7 @@ public final class NodeAdminService implements AdminService {
   private final PartitionRouter router;
   private final AdminRouter adminRouter;
   private final Directories directories;
+  private final SuspensionFence suspensions;
   private final AdmissionQueue importedPatients;
   private final PatientRead.Factory patientReads;
   private final Purges purges;
@@ -55,6 +57,7 @@ public final class NodeAdminService implements AdminService {
       PartitionRouter router,
       AdminRouter adminRouter,
       Directories directories,
+      SuspensionFence suspensions,
       AdmissionQueue importedPatients,
       DeviceConfirmations devices,
       PatientRead.Factory patientReads) {
@@ -64,6 +67,7 @@ public final class NodeAdminService implements AdminService {
     this.router = router;
     this.adminRouter = adminRouter;
     this.directories = directories;
+    this.suspensions = suspensions;
     this.importedPatients = importedPatients;
     this.patientReads = patientReads;
     purges = new Purges(view, hashes, router, directories, devices);
@@ -152,9 +156,26 @@ public final class NodeAdminService implements AdminService {
   public CompletableFuture<AccessResult> setSuspension(
       AdminCall call, String user, boolean isSuspended) {
     return runOnLoop(
-        () ->
-            directories.runCall(
-                call, Target.ofUser(user), new AccessOperation.SetSuspension(isSuspended)));
+        () -> {
+          if (isSuspended && user.equals(call.actor())) {
+            throw new ApiException(
+                ErrorCode.CONFLICT,
+                "user " + user + " is the caller, and only another administrator can suspend them");
+          }
+          return directories
+              .runCall(call, Target.ofUser(user), new AccessOperation.SetSuspension(isSuspended))
+              // A repeat fences again, because the first call can have ended before its fence.
+              .thenCompose(
+                  result ->
+                      isSuspended
+                          ? suspensions.awaitFence(user).thenApply(_ -> result)
+                          : completedFuture(result));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> authorizeUser(String user) {
+    return runOnLoop(() -> suspensions.authorizeUser(user));
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.cluster.data.fence.PageMemory;
+import io.epochsync.cluster.data.fence.SuspensionFence;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
@@ -44,6 +45,7 @@ public final class PatientRead implements GatedTransmission.Sender {
   private final DataPlaneConfig config;
   private final PartitionRouter router;
   private final Directories directories;
+  private final SuspensionFence suspensions;
   private final PageMemory pageMemory;
   private final IntFunction<PatientRead.Factory> ownerReads;
   private final String patient;
@@ -66,6 +68,7 @@ public final class PatientRead implements GatedTransmission.Sender {
       DataPlaneConfig config,
       PartitionRouter router,
       Directories directories,
+      SuspensionFence suspensions,
       PageMemory pageMemory,
       IntFunction<PatientRead.Factory> ownerReads,
       String patient,
@@ -76,6 +79,7 @@ public final class PatientRead implements GatedTransmission.Sender {
     this.config = config;
     this.router = router;
     this.directories = directories;
+    this.suspensions = suspensions;
     this.pageMemory = pageMemory;
     this.ownerReads = ownerReads;
     this.patient = patient;
@@ -119,6 +123,7 @@ public final class PatientRead implements GatedTransmission.Sender {
     return replica
         .leases
         .acquire()
+        .thenCompose(_ -> suspensions.authorizeReader(replica, channel))
         .thenCompose(_ -> replica.loader.findCopy(home.name(), patient))
         .thenCompose(
             found -> {

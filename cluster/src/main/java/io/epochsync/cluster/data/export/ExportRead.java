@@ -10,6 +10,7 @@ import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.data.BulkLoad;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.cluster.data.fence.PageMemory;
+import io.epochsync.cluster.data.fence.SuspensionFence;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
@@ -58,6 +59,7 @@ public final class ExportRead implements GatedTransmission.Sender {
   private final Hashes hashes;
   private final PartitionRouter router;
   private final Directories directories;
+  private final SuspensionFence suspensions;
   private final PageMemory pageMemory;
   private final BulkLoad bulkLoad;
   private final IntFunction<ExportRead.Factory> ownerExports;
@@ -88,6 +90,7 @@ public final class ExportRead implements GatedTransmission.Sender {
       Hashes hashes,
       PartitionRouter router,
       Directories directories,
+      SuspensionFence suspensions,
       PageMemory pageMemory,
       BulkLoad bulkLoad,
       IntFunction<ExportRead.Factory> ownerExports,
@@ -99,6 +102,7 @@ public final class ExportRead implements GatedTransmission.Sender {
     this.hashes = hashes;
     this.router = router;
     this.directories = directories;
+    this.suspensions = suspensions;
     this.pageMemory = pageMemory;
     this.bulkLoad = bulkLoad;
     this.ownerExports = ownerExports;
@@ -201,6 +205,7 @@ public final class ExportRead implements GatedTransmission.Sender {
     return replica
         .leases
         .acquire()
+        .thenCompose(_ -> suspensions.authorizeReader(replica, channel))
         .thenRun(() -> check.accept(replica.getState()))
         .thenCompose(
             _ ->

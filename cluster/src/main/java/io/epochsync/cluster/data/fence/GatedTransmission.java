@@ -96,6 +96,10 @@ public final class GatedTransmission implements Transmission {
     return requireNonNull(permit).scope;
   }
 
+  @Nullable String findAdministrator() {
+    return channel.findAdministrator();
+  }
+
   public void start() {
     if (permit != null) {
       SendGate gate = permit.gate;

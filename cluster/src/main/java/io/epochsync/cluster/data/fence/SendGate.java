@@ -33,6 +33,8 @@ public final class SendGate {
   /** The rest of a lease that is kept for aborting its transmissions. */
   private static final long RESERVED_LEASE_MILLIS = DRAIN_MILLIS + LEASE_CHECK_MILLIS;
 
+  final AdministratorCache administrators = new AdministratorCache();
+
   private final EventLoop loop;
   private final DataPlaneConfig config;
   private final LeaseHolder leases;
@@ -65,8 +67,8 @@ public final class SendGate {
   }
 
   /**
-   * Sends {@code response} and takes over its {@code memory}, unless the gate is closed or {@code
-   * scope} is no longer visible.
+   * Sends {@code response} and takes over its {@code memory}, unless the gate is closed, {@code
+   * scope} is no longer visible, or the reader needs {@link SuspensionFence#authorizeReader}.
    */
   public boolean trySend(
       GatedResponse response,
@@ -74,7 +76,10 @@ public final class SendGate {
       PageMemory.Reservation memory,
       ResponseChannel channel,
       GatedTransmission.Sender sender) {
-    if (!isOpen() || !scope.isStillVisible()) {
+    String administrator = channel.findAdministrator();
+    if (!isOpen()
+        || !scope.isStillVisible()
+        || (administrator != null && !administrators.isAuthorized(administrator))) {
       return false;
     }
     GatedTransmission transmission =
@@ -98,6 +103,21 @@ public final class SendGate {
         .filter(transmission -> isAffected.test(transmission.getScope()))
         .toList()
         .forEach(this::abort);
+  }
+
+  /** Aborts the transmissions to administrator {@code user}, who must be authorized again. */
+  public void abortAdministrator(String user) {
+    administrators.invalidateUser(user);
+    activeByTeam.values().stream()
+        .flatMap(Set::stream)
+        .filter(transmission -> user.equals(transmission.findAdministrator()))
+        .toList()
+        .forEach(this::abort);
+  }
+
+  /** A snapshot can contain the fence of any suspension. */
+  public void invalidateAdministrators() {
+    administrators.invalidateAll();
   }
 
   /** Aborts every transmission, and completes when all have finished. */

@@ -143,6 +143,11 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   }
 
   @Override
+  public void onUserSuspended(String user) {
+    gate.abortAdministrator(user);
+  }
+
+  @Override
   public void onMessageQueued(Outbox outbox) {
     if (leadership != null) {
       leadership.shipper.scheduleDelivery(outbox);
@@ -251,6 +256,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   /** Ends every read of the current state. The replica must have stopped serving. */
   CompletableFuture<Void> interruptReads() {
     watchers.wakeAll();
+    gate.invalidateAdministrators();
     return CompletableFuture.allOf(gate.abortAll(), store.awaitRunningJobs())
         .thenRun(() -> builds.discardPartition(partition));
   }
