@@ -24,11 +24,8 @@ export function listFiles(path) {
   return readdirSync(dirname(path)).map((name) => join(dirname(path), name));
 }
 
-/** The reserve has only random bytes, which contain any text of three characters in 3% of runs. */
 function hasText(path, text) {
-  return listFiles(path).some(
-    (file) => file !== `${path}-reserve` && readFileSync(file).includes(text),
-  );
+  return listFiles(path).some((file) => readFileSync(file).includes(text));
 }
 
 export function createBatch(keys, value) {
@@ -158,6 +155,8 @@ export function defineSqliteTests(openStore) {
   });
 
   it('erases every remnant in steps that are far smaller than the store', async (context) => {
+    // A reserve of random bytes contains a given text of three characters in 3% of runs.
+    context.mock.method(Math, 'random', () => 0);
     const path = createPath();
     const store = await openStore(path);
     context.after(() => store.close());
