@@ -161,7 +161,14 @@ Two platforms have no call that syncs a truncation.
 
 Both need one write when the store opens. The first version refused to open if that failed, which kept queued notes from being
 pushed and protected nothing: a store that was refused shows its old data at the next start too. It now opens with the markers set, and
-stores that without a sync. A power loss that reverts this leaves the store as if that session had never run.
+stores that without a sync. Every commit of such a session therefore also records that they are set: the session ID in WebKitGTK, and a
+segment for each marker in Expo. Before that segment, a session could pull, fail to commit a removal, and lose its marker in a power loss.
+
+A session that commits nothing cannot be protected. After a power loss, its disk can equal that of a store on which it never ran, and that store
+must show its patients offline. Not pulling would leave the same disk. Such a session confirms no removal, so a purge still lists the device as pending.
+
+Expo's store first opened in the document directory, which both systems back up. expo-file-system 59.0.5 and expo-sqlite 59.0.4 have no
+call for a backup exclusion, and the system can evict queued writes from the cache directory. A native module could not be tested without a device, so the application must name a directory.
 
 ## Forms and dependencies
 

@@ -3,4 +3,8 @@ import { openExpoSqliteStore } from '@epochsync/client/expo-sqlite';
 import * as FileSystem from 'expo-file-system';
 import * as SQLite from 'expo-sqlite';
 
-export const store = openExpoSqliteStore('tablet.db', { SQLite, FileSystem });
+export const store = openExpoSqliteStore(
+  'tablet.db',
+  { SQLite, FileSystem },
+  { noBackupDirectory: new FileSystem.Directory(FileSystem.Paths.document, 'no-backup').uri },
+);

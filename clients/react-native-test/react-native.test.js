@@ -14,6 +14,7 @@ import { createTemporaryDirectory } from '../typescript/test/support/files.js';
 import { createApplication } from '../typescript/test/support/platform-application.js';
 import { definePlatformTests } from '../typescript/test/support/platform-suite.js';
 import {
+  createBatch,
   createPath,
   defineSqliteTests,
   listFiles,
@@ -96,16 +97,37 @@ describe('Hermes, without WebAssembly or a streaming fetch', () => {
 });
 
 describe('expo-sqlite', () => {
-  const openStore = (path) => {
-    NATIVE_MODULES.FileSystem.documentDirectory = `${pathToFileURL(dirname(path))}/`;
-    return openExpoSqliteStore(basename(path), modules);
-  };
+  const documentDirectory = `${pathToFileURL(createTemporaryDirectory())}/`;
+  const cacheDirectory = `${pathToFileURL(createTemporaryDirectory())}/`;
+  Object.assign(NATIVE_MODULES.FileSystem, { documentDirectory, cacheDirectory });
+  const openStore = (path) =>
+    openExpoSqliteStore(basename(path), modules, {
+      noBackupDirectory: pathToFileURL(dirname(path)).href,
+    });
   const directory = createTemporaryDirectory();
   const application = createApplication((name) => openStore(join(directory, name)));
 
   it('names the invalid argument', async () => {
     await assert.rejects(openExpoSqliteStore('../tablet.db', modules), /name must be a file name/);
     await assert.rejects(openExpoSqliteStore('tablet.db'), /modules must be/);
+  });
+
+  it('opens in no default directory', async () => {
+    for (const [noBackupDirectory, expectedError] of [
+      [undefined, /options.noBackupDirectory must be the file: URI/],
+      ['private', /options.noBackupDirectory must be the file: URI/],
+      [documentDirectory, /must not be the document directory/],
+      [documentDirectory.slice(0, -1), /must not be the document directory/],
+      [cacheDirectory, /must not be in the cache directory/],
+      [`${cacheDirectory}store`, /must not be in the cache directory/],
+    ]) {
+      await assert.rejects(
+        openExpoSqliteStore('tablet.db', modules, { noBackupDirectory }),
+        expectedError,
+      );
+    }
+    await assert.rejects(openExpoSqliteStore('tablet.db', modules), /noBackupDirectory must be/);
+    assert.deepEqual(listFiles(fileURLToPath(`${documentDirectory}tablet.db`)), []);
   });
 
   it('keeps a marker set after a power loss that reverts all writes of expo-file-system', async (context) => {
@@ -166,6 +188,25 @@ describe('expo-sqlite', () => {
     fault.restore();
 
     assert.deepEqual(await readMarkers(path), [true, true]);
+  });
+
+  it('keeps the markers set if a power loss keeps a commit and reverts their truncation', async (context) => {
+    const path = createPath();
+    await readMarkers(path);
+    const fault = failJournalWrites(context, () => true);
+    context.mock.method(NATIVE_MODULES.FileSystem.FileSystemFile.prototype, 'writeSync', () => {});
+
+    let store = await openStore(path);
+    await store.commit(createBatch(['page'], Buffer.of(1)));
+    await store.removalMarker.write(true);
+    await store.close();
+    fault.restore();
+
+    assert.deepEqual(await readMarkers(path), [true, true]);
+    store = await openStore(path);
+    await store.removalMarker.write(false);
+    await store.close();
+    assert.deepEqual(await readMarkers(path), [false, true]);
   });
 
   defineSqliteTests(openStore);

@@ -19,9 +19,18 @@ export interface ExpoModules {
     readonly File: new (directory: string, name: string) => ExpoFile;
     readonly Paths: {
       readonly document: { readonly uri: string };
+      readonly cache: { readonly uri: string };
       readonly availableDiskSpace: number;
     };
   };
+}
+
+export interface ExpoStoreOptions {
+  /**
+   * The `file:` URI of a directory that the application has excluded from iCloud and Android backups,
+   * which no purge can erase. Expo can neither set nor read that exclusion.
+   */
+  readonly noBackupDirectory: string;
 }
 
 interface ExpoDatabase {
@@ -40,8 +49,12 @@ interface ExpoFile {
   delete(): void;
 }
 
-/** Opens the database `name` in the application's document directory, and creates it if it is missing. */
-export function openExpoSqliteStore(name: string, modules: ExpoModules): Promise<Store> {
+/** Opens the database `name` in `options.noBackupDirectory`, and creates it if it is missing. */
+export function openExpoSqliteStore(
+  name: string,
+  modules: ExpoModules,
+  options: ExpoStoreOptions,
+): Promise<Store> {
   return runAsPromise(() => {
     // The two packages escape other characters differently.
     if (typeof name !== 'string' || !/^\w[\w.-]*$/.test(name)) {
@@ -52,8 +65,37 @@ export function openExpoSqliteStore(name: string, modules: ExpoModules): Promise
         'modules must be {SQLite, FileSystem}: expo-sqlite and expo-file-system of Expo SDK 58 or later',
       );
     }
-    return createSqliteStore(name, openDriver(name, modules), createSiblingFiles(name, modules));
+    const directory = requireDirectory(modules, options);
+    return createSqliteStore(
+      name,
+      openDriver(directory, name, modules),
+      createSiblingFiles(directory, name, modules),
+    );
   });
+}
+
+function requireDirectory(
+  { FileSystem: { Paths } }: ExpoModules,
+  { noBackupDirectory }: Partial<ExpoStoreOptions> = {},
+): string {
+  if (typeof noBackupDirectory !== 'string' || !noBackupDirectory.startsWith('file:///')) {
+    throw new TypeError(
+      'options.noBackupDirectory must be the file: URI of a directory that the application excludes from iCloud and Android backups, because no purge can erase a backup',
+    );
+  }
+  const addSlash = (uri: string): string => uri.replace(/\/*$/, '/');
+  const directory = addSlash(noBackupDirectory);
+  if (directory === addSlash(Paths.document.uri)) {
+    throw new TypeError(
+      'options.noBackupDirectory must not be the document directory, which is backed up; exclude a subdirectory',
+    );
+  }
+  if (directory.startsWith(addSlash(Paths.cache.uri))) {
+    throw new TypeError(
+      'options.noBackupDirectory must not be in the cache directory, where the system can delete queued writes',
+    );
+  }
+  return directory;
 }
 
 function hasRequiredModules({ SQLite, FileSystem }: Partial<ExpoModules> = {}): boolean {
@@ -62,8 +104,7 @@ function hasRequiredModules({ SQLite, FileSystem }: Partial<ExpoModules> = {}): 
   );
 }
 
-function openDriver(name: string, { SQLite, FileSystem }: ExpoModules): SqliteDriver {
-  const directory = FileSystem.Paths.document.uri;
+function openDriver(directory: string, name: string, { SQLite }: ExpoModules): SqliteDriver {
   // A shared connection would let a second client use the store.
   const database = SQLite.openDatabaseSync(name, { useNewConnection: true }, directory);
   return {
@@ -82,9 +123,9 @@ function openDriver(name: string, { SQLite, FileSystem }: ExpoModules): SqliteDr
   };
 }
 
-function createSiblingFiles(name: string, modules: ExpoModules): SiblingFiles {
+function createSiblingFiles(directory: string, name: string, modules: ExpoModules): SiblingFiles {
   const { File, Paths } = modules.FileSystem;
-  const getFile = (suffix: string): ExpoFile => new File(Paths.document.uri, `${name}-${suffix}`);
+  const getFile = (suffix: string): ExpoFile => new File(directory, `${name}-${suffix}`);
   const findFile = (suffix: string): ExpoFile | undefined => {
     const file = getFile(suffix);
     return file.exists ? file : undefined;
@@ -96,7 +137,7 @@ function createSiblingFiles(name: string, modules: ExpoModules): SiblingFiles {
     openMarker: (suffix, releaseReserve) =>
       new JournalMarker(
         {
-          openDriver: () => openDriver(`${name}-${suffix}`, modules),
+          openDriver: () => openDriver(directory, `${name}-${suffix}`, modules),
           getLength: (ending) => findFile(suffix + ending)?.size,
           truncateFile: (ending) => getFile(suffix + ending).writeSync(new Uint8Array()),
         },

@@ -20,6 +20,7 @@ export class JournalMarker implements MarkerFile {
   private driver: SqliteDriver | undefined;
   private isSet: boolean | undefined;
   private isInTransaction = false;
+  private hasBegunTransaction = false;
 
   /** Sets the marker if its journal cannot be written, because it could not be set later. */
   constructor(
@@ -53,6 +54,10 @@ export class JournalMarker implements MarkerFile {
     this.isSet = isSet;
   }
 
+  isSetWithoutSync(): boolean {
+    return !this.hasBegunTransaction;
+  }
+
   close(): void {
     this.driver?.close();
   }
@@ -81,6 +86,7 @@ export class JournalMarker implements MarkerFile {
       throw error;
     }
     this.isInTransaction = true;
+    this.hasBegunTransaction = true;
   }
 }
 

@@ -33,5 +33,7 @@ export interface SiblingFiles {
 export interface MarkerFile {
   read(): boolean | undefined;
   write(isSet: boolean): void;
+  /** Returns whether the marker was set when it was opened, and a power loss may still clear it. */
+  isSetWithoutSync?(): boolean;
   close?(): void;
 }

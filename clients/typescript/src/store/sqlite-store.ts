@@ -2,7 +2,8 @@ import { unzlibSync, zlibSync } from 'fflate';
 import { runAsPromise } from '../promises.js';
 import { decodeUtf8, encodeUtf8 } from '../protocol/utf8.js';
 import { DiskSpace } from './disk-space.js';
-import type { MarkerFile, SiblingFiles, SqliteDriver } from './sqlite-driver.js';
+import type { SiblingFiles, SqliteDriver } from './sqlite-driver.js';
+import { SqliteMarker } from './sqlite-marker.js';
 import { SqliteTables } from './sqlite-tables.js';
 import { WriteBatch } from './store.js';
 import type { Marker, Store } from './store.js';
@@ -43,7 +44,7 @@ class SqliteStore implements Store {
   readonly identityMarker: Marker | undefined;
   private readonly tables: SqliteTables;
   private readonly disk: DiskSpace | undefined;
-  private readonly markerFiles: MarkerFile[] = [];
+  private readonly markers: SqliteMarker[] = [];
   private nextMaintenanceMillis = 0;
   /** Whether the files are known to have no remnant of an erased row. */
   private isErased = false;
@@ -82,6 +83,7 @@ class SqliteStore implements Store {
         this.isErased &&= !batch.erasesData;
         // The batch may reuse one of their keys.
         this.finishPendingDeletes();
+        this.markers.forEach((marker) => marker.prepareCommit(batch));
         this.writeWithinFreeSpace(batch);
       }
       if (batch.erasesData || performance.now() >= this.nextMaintenanceMillis) {
@@ -96,18 +98,18 @@ class SqliteStore implements Store {
 
   close(): Promise<void> {
     return runAsPromise(() => {
-      this.markerFiles.splice(0).forEach((file) => file.close?.());
+      this.markers.splice(0).forEach((marker) => marker.close());
       this.driver.close();
     });
   }
 
   private openMarker(files: SiblingFiles, suffix: string): Marker {
     const file = files.openMarker(suffix, () => this.disk?.releaseReserve());
-    this.markerFiles.push(file);
-    return {
-      read: () => runAsPromise(() => file.read()),
-      write: (isSet) => runAsPromise(() => file.write(isSet)),
-    };
+    const marker = new SqliteMarker(file, `marker:${suffix}`, this.tables, (batch) =>
+      this.writeWithoutZeroing(batch),
+    );
+    this.markers.push(marker);
+    return marker;
   }
 
   /**
