@@ -10,6 +10,7 @@ import org.rocksdb.RateLimiterMode;
  * Thread-safe.
  */
 final class CompactionThrottle implements AutoCloseable {
+  static final long SATURATED_BYTES_PER_SECOND = 2L << 20;
   static final long BACKGROUND_BYTES_PER_SECOND = 16L << 20;
   static final long IDLE_BYTES_PER_SECOND = 128L << 20;
   static final long MIN_ERASURE_BYTES_PER_SECOND = 48L << 20;
@@ -18,6 +19,7 @@ final class CompactionThrottle implements AutoCloseable {
   static final long MAX_FULL_READ_SECONDS = 300;
 
   private static final double MAX_IDLE_CPU_LOAD = 0.4;
+  private static final double MIN_SATURATED_CPU_LOAD = 0.85;
   private static final int MAX_DOUBLING_COUNT = 10;
   private static final long REFILL_PERIOD_MICROS = 10_000;
 
@@ -31,6 +33,7 @@ final class CompactionThrottle implements AutoCloseable {
   private int levelZeroFileCount;
   private long tableBytes;
   private boolean isIdle;
+  private boolean isSaturated;
 
   /** The most urgent compaction that runs or waits sets the rate. */
   enum Urgency {
@@ -49,9 +52,13 @@ final class CompactionThrottle implements AutoCloseable {
     updateRate();
   }
 
-  /** An idle machine finishes its compactions, so that the next burst finds none. */
+  /**
+   * An idle machine finishes its compactions, so that the next burst finds none. A saturated one
+   * postpones them.
+   */
   synchronized void setCpuLoad(double cpuLoad) {
     isIdle = cpuLoad >= 0 && cpuLoad < MAX_IDLE_CPU_LOAD;
+    isSaturated = cpuLoad >= MIN_SATURATED_CPU_LOAD;
     updateRate();
   }
 
@@ -67,10 +74,12 @@ final class CompactionThrottle implements AutoCloseable {
   }
 
   private void updateRate() {
+    long backgroundBytesPerSecond =
+        isSaturated ? SATURATED_BYTES_PER_SECOND : BACKGROUND_BYTES_PER_SECOND;
     long bytesPerSecond =
         hasDemand(Urgency.ERASURE)
             ? Math.max(MIN_ERASURE_BYTES_PER_SECOND, tableBytes / MAX_FULL_READ_SECONDS)
-            : BACKGROUND_BYTES_PER_SECOND;
+            : backgroundBytesPerSecond;
     int doublingCount =
         hasDemand(Urgency.UNLIMITED)
             ? MAX_DOUBLING_COUNT

@@ -24,6 +24,24 @@ class CompactionThrottleTest {
   }
 
   @Test
+  void saturationLowersTheLimitUntilLevelZeroGrowsOrAnErasureWaits() {
+    NativeLibrary.load();
+    try (CompactionThrottle throttle = new CompactionThrottle()) {
+      throttle.setCpuLoad(0.95);
+      assertThat(throttle.getLimiter().getBytesPerSecond()).isLessThan(BACKGROUND_BYTES_PER_SECOND);
+
+      throttle.setDatabaseSize(2 * CompactionPlanner.SPLIT_FILE_COUNT, 0);
+      assertThat(throttle.getLimiter().getBytesPerSecond())
+          .isGreaterThan(CompactionThrottle.IDLE_BYTES_PER_SECOND);
+
+      throttle.setDatabaseSize(0, 0);
+      throttle.addDemand(Urgency.ERASURE, 1);
+      assertThat(throttle.getLimiter().getBytesPerSecond())
+          .isEqualTo(CompactionThrottle.MIN_ERASURE_BYTES_PER_SECOND);
+    }
+  }
+
+  @Test
   void limitOfAnErasureGrowsWithALargeDatabase() {
     NativeLibrary.load();
     try (CompactionThrottle throttle = new CompactionThrottle()) {
