@@ -152,12 +152,24 @@ final class GatedChannel implements ResponseChannel {
     if (recordBytes <= MAX_URGENT_PAGE_BYTES) {
       writeChunk(transmission, buffers, null);
     } else {
-      // A catch-up keeps its position, so it ends before its team changes much. The far more
-      // numerous pages of a resync each wait again.
       connection.executeInEgressWindow(
           () -> writeChunk(transmission, buffers, null),
-          page.isResync() ? System.nanoTime() : startNanos);
+          selectQueueNanos(page, recordBytes, startNanos, System.nanoTime()));
     }
+  }
+
+  /**
+   * Returns the time by which {@code page} is ordered in the egress queue. A response that ends
+   * with one slice, such as an online tablet's poll, waits for no catch-up. A catch-up keeps its
+   * position, so it ends before its team changes much. The far more numerous pages of a resync each
+   * wait again.
+   */
+  static long selectQueueNanos(
+      GatedResponse.Frames page, long byteCount, long startNanos, long nowNanos) {
+    if (page.isLast() && byteCount <= IoThread.DEFAULT_SLICE_BYTES) {
+      return EgressWindow.STARTED;
+    }
+    return page.isResync() ? nowNanos : startNanos;
   }
 
   private void sendJson(Transmission transmission, GatedJson json) {
