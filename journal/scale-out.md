@@ -159,6 +159,28 @@ These are extrapolations from the measured costs.
 - Disk: 2 TB with three replicas, which a sweep rewrites if purges touched all of it.
 - 20,000 teams are a tenth of the controller's limit.
 
+## Copysets
+
+These are simulated runs of the production code with its checkers, one seed each: 25,000 writes/s for 2 s, 5% of them mirrored, two teams per partition,
+one shard, one zone, and the 5 ms of batching of a busy node. The table has the peer frames that a node sends per second, and in brackets those after 5% of the nodes (one of 12) were killed.
+
+| Nodes, partitions | Today's placement | Two overlapping copysets per node | Disjoint copysets |
+| --- | --- | --- | --- |
+| 12, 64 | 1,121 (1,005) | 564 (521) | 440 (403) |
+| 48, 256 | 1,419 (1,364) | 564 (542) | 387 (369) |
+| 300, 1,000 | 515 (499) | 342 (327) | 277 (263) |
+
+- Copysets save 60 to 73% of the frames at 48 nodes. At 300, a node has only 83 writes/s, so few frames are shared under any placement. Write latency was the same.
+- With today's placement, two of 48 and 15 of 300 killed nodes left 0.4% and 0.8% of the writes unapplied, as expected if some partitions lose their majority. Disjoint
+  copysets left none in these draws. They lose a majority less often, and then for more partitions.
+- They were not adopted. They gained nothing in a skeleton of the storm on 12 servers, and a lost or slow node's leaders would go to two peers instead of up to ten.
+  The prototype changed only the initial placement.
+
+With 5,000 writes/s, 300 nodes formed in 6.6 simulated seconds. The 15 killed ones were ready 0.6 s after their restart, and 10 s later every node led 3 or 4 partitions.
+The runs at 25,000 writes/s were stopped before that step, because the checker takes minutes for 2,000 teams.
+
+15 processes on 6 cores ran the storm at scale 0.015 with one killed and restarted: catch-up p99 5.7 s and zero violations. Memory allowed no more.
+
 ## Results of release 0.1.0
 
 Each is a single run with TLS, three replicas and zero violations. Generators had 42 to 56 cores for each 48 server cores, and

@@ -28,3 +28,33 @@ many TLS handshakes, at 1.7 ms each. Pulls and large pushes now start theirs aft
 
 Streams that follow start no watch, because they are silent most of the time, and 380,000 tablets would double their connections.
 They still move after their read timeout.
+
+## Inside the cluster
+
+Each shard remembered the last leader of each partition until a call to it failed. After a silent loss, every such hint cost its own timeout of
+1.5 s, also minutes later, and a revoke crosses up to three. A failed call now discards all hints that name its node, and a hint expires after 1.5 s, when the
+controller's table is as current. `SilentLossTest` has the slowest of 24 revokes:
+
+| Start of the revokes | Before, s | After, s |
+| --- | --- | --- |
+| At the loss | 6.1 | under 3.5 |
+| 10 s later | 4.6 | under 0.5 |
+
+A first version discarded a hint when the table's leader changed. Revokes 10 s after the loss still took 1.6 s, probably because a table can return to its earlier value.
+
+## Runs
+
+| Cluster | Build | Catch-up p99, s | Revoke p99, s | Live write p99, s |
+| --- | --- | --- | --- | --- |
+| 4 × 1 core, scale 0.04, short backlog, SIGSTOP at 1 s | Before these changes | 13.1 | 2.8 | 19.7 |
+| The same | All of them | 14.5 | 2.8 | 8.2 |
+| Full size, one machine cut off at 4 s | With the hints, without the two changes below | 44.8 | 6.7 | 5.1 |
+
+Each is one run with zero violations. Locally, the 11 s of silence set the catch-up p99, and busy hints were corrected at once even before.
+The live writes had taken turns on the generator's shared connections, each for one silence, which no real tablet does.
+
+At full size the five elections took 1.6 to 1.9 s. The controller then made seven more transfers to even the counts, so twelve leaders started
+cold, and each waited 1.7 s for the lost node's lease before it finished a fence. Transfers now [wait for the storm's end](slow-nodes.md). The index loads of
+admitted bulk writes also run ahead of page builds, because their commands hold the admission window. The gain of neither was measured alone.
+
+Not changed: the order of succession ignores leader counts, so one node took three of the five partitions.

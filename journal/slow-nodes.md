@@ -1,0 +1,52 @@
+# Slow and restarted nodes
+
+## Problem
+
+One server that the live load had already saturated kept its leaders, and raised the full-size storm's p99 from 26 to 44 s
+([team-order.md](team-order.md)). A restarted node is slow in the same way until its code is compiled.
+
+## The signal
+
+Only the last option was built.
+
+| Option | Outcome |
+| --- | --- |
+| The machine's CPU load | Compilers, warmers and compaction fill every machine. |
+| A synthetic benchmark | It needs no load, but misses slow memory, and that server's collections took three times as long. |
+| The latency of live writes | It includes the followers and mirrors, and stays flat until saturation. |
+| **Run time and run-queue wait of the state and HTTP threads, per core that the hypervisor did not take** | It rises with slower, fewer and contended cores. It needs load. |
+
+The planners add a slow node's penalty to its leader count, so a penalty of 1 gives the remainder of 64 / 12 to the other nodes. The penalty travels in heartbeats,
+so no stored format changed.
+
+## Wrong guess: seconds of evidence are enough
+
+The first version acted on 1.4 times the median for 4 s, so that it would fire within a benchmark's warm-up. On 12 healthy virtual machines with restarted processes,
+ratios of 1.3 to 2 came and went. It made 15 transfers in the 18 s before the storm, partly to even the shards again. The new leaders loaded their indexes and filtered their blocks
+in the storm, whose p99 was **47 s**, against 28.5 s without the penalties.
+
+A penalty now needs a minute at 1.55. Storms, imports and waves are no evidence, and transfers wait for their end. Under load, the shard and load planners wait until the counts
+have been stable for a minute. The price is that a machine that turns slow less than a minute or two before a storm keeps its leaders, and that differences below 1.3 are ignored.
+
+| 4 × 1 core, scale 0.06, short backlog, a busy loop on one server's core | Catch-up p99, s | Live write p99, ms |
+| --- | --- | --- |
+| 80 s of warm-up, too short for a penalty | 9.2 | 218 |
+| 150 s; three leaders moved after 102 s | 5.5 | 170 |
+
+Each is one run with zero violations. A slow disk was tested only in the simulation.
+
+## Rolling restart
+
+A restarted node got all its leaders in one round, while it still interpreted its code. It was then penalized, and the next stopping node gave it leaders again. It now
+gets them gradually, and is not penalized until it has its share. A stopping node prefers peers that have run for a minute.
+
+| Four servers | Total, s | Live write p99, ms | Worst 5 s, ms |
+| --- | --- | --- | --- |
+| Before: one core each, 1,600 writes/s, a restart every 20 s whether settled or not | | 8,831 | 21,185 |
+| Gradual: six shared cores with the generator, 2,000 writes/s, the next restart as soon as the cluster has settled | 45 | 226 | 2,136 |
+| The same with a pause of 8 s | 67 | 114 | 847 |
+
+Each is one run with zero violations. The first row's setup differs, so it shows the fault and not the gain. Without a restart, the p99 of 5 s was 42 to 95 ms in the second run
+and 24 to 35 ms in the third, so the pause explains only a part of their difference. About 1% of the writes met a closed port, and waited for the client's first backoff of 50 to 100 ms.
+
+Not built: loading a partition's indexes on its next leader before a planned transfer.
