@@ -120,3 +120,8 @@ access. [The journal](peers.md) has the profiles of the misses.
 | `admin batch`, reassigning every patient | 2,106 (2,439) | 4,620 (4,687) | 10,096 (11,016) | 2,830 (3,216) |
 | Pulling the gained patients, JSON | 10 (12) | 739 (772) | 1,490 (1,652) | 162 (175) |
 | Removing and erasing the lost patients, Java client | 21 (34) | 467 (560) | 560 (631) | 77 (111) |
+
+## Peers and extreme shapes of `8a15ea3`
+
+On a busy machine, it had 10.1 million changes after a wave (7.4 times PostgreSQL), 7,410 single writes (1.2 times) and 17,900 queued writes per CPU-second.
+Its slowest unrelated writes took 1,126 ms in `held_count` and 1,044 ms in `patient_teams`.
