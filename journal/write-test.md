@@ -65,3 +65,11 @@ The proxy changed each pushed mutation of the new clients, for the seeds 1 to 12
   earlier delete after that author's later write.
 - It expected a pull to hide a tablet's own queued text in a purged record. If the tablet never had that record, only a
   push or a status call can tell it.
+
+## Open
+
+- Seed 2089 fails `no_needless_holds`. A form from before a restore is saved after its patient has left the form's team, and is held as `base_lost`,
+  although its base had survived. [That limit](../docs/restore-rules.md#restored-versions) is documented and loses nothing. The oracle
+  allows it only for a reassignment before the restore, and was not widened. It was 1 of 420 fresh seeds.
+- A retained write can still keep purged text across a team's resync in two cases, which were found by reading and have no test: its result
+  arrives after its patient's state, or the Java client restarts within a resync of several pages, before the first state of a patient that it admitted.
