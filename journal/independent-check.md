@@ -77,4 +77,6 @@ A reading of the changes after `f8533d50` found no violation of an invariant:
 | A forwarding mirror acknowledges from its own inbox. | It has applied the last fragment of the message. After a timeout, the push is repeated with a new ID and waits at the home. |
 | Outbox batches overlap. | Each starts at the first undelivered message, as a retry already did. A patient has one purge at a time, so no decision can match a later one. |
 
-It found that two TypeScript stores no longer opened on a full disk, which is fixed, and that a suspension does not fence a running review, which is a documented limit.
+It found that two TypeScript stores no longer opened on a full disk, and that a suspension did not fence a running review. Both are fixed.
+It also found that a new test had overwritten `GatedChannelTest`, which has the fence's tests on real sockets. They are restored, and pass.
+A third history, of 170 s at `77cbb41e`, had no violation in 10,822 applied writes under 12 faults.
