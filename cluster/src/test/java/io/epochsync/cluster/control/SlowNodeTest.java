@@ -154,6 +154,23 @@ final class SlowNodeTest {
   }
 
   @Test
+  void shortStallsOfTheDestinationDoNotRestartThePostponement() {
+    cluster.getNodes().forEach(node -> setSlowdown(node, 1));
+    cluster.getNodes().forEach(node -> node.setBulkLoad(true));
+    cluster.runFor(2_000);
+    TestNode restartedNode = cluster.getNode(2);
+    cluster.stopNode(restartedNode);
+    restartedNode.startProcess(false);
+    for (int minute = 0; minute < 6; minute++) {
+      restartedNode.setCpuPressure(() -> 1_000);
+      cluster.runFor(5_000);
+      setSlowdown(restartedNode, 1);
+      cluster.runFor(55_000);
+    }
+    assertThat(countLeaders(restartedNode)).isBetween(5, 6);
+  }
+
+  @Test
   void followerWithASlowDiskDelaysNoCommit() {
     TestNode slowNode = cluster.getNode(2);
     setSyncMillis(slowNode, 400);

@@ -20,7 +20,11 @@ final class BulkPeriod {
   /** A load that outlasts this postponement needs every node's share of the leaders. */
   private static final int MAX_POSTPONED_ROUNDS = 600;
 
+  /** A plan is also empty while its destination stalls, which must not restart the postponement. */
+  private static final int MAX_EMPTY_ROUNDS = 120;
+
   private int remainingRounds;
+  private long lastDueRound;
   private long firstDueRound = Long.MAX_VALUE;
 
   /** Call it once per round. The bulk load of a few nodes can be the effect of their slowness. */
@@ -36,10 +40,13 @@ final class BulkPeriod {
 
   /** Call it for each plan. {@code isDue} is whether the plan of {@code round} changes anything. */
   boolean permitsRebalancing(boolean isDue, long round) {
-    if (!isDue || !isActive()) {
+    if (!isActive() || round - lastDueRound > MAX_EMPTY_ROUNDS) {
       firstDueRound = Long.MAX_VALUE;
+    }
+    if (!isDue || !isActive()) {
       return isDue;
     }
+    lastDueRound = round;
     if (firstDueRound > round) {
       firstDueRound = round;
       LOGGER.info("Rebalancing waits for the end of the cluster's bulk load");
