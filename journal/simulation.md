@@ -67,6 +67,8 @@ No seed has lost an acknowledged write, skipped a change or sent revoked data on
 - The first check that no write is applied after its rejection failed 20 of 722 seeds. A repeat of a held write gets
   `purged` once one of its records is purged, but an administrator can still release its other operations, as
   designed. The check now covers pushes only.
+- Seeds 209000 to 209999 on `7cc10598` printed nothing for 520 s on a small machine, which looked like a livelock. They pass in
+  1,077 CPU-seconds. The runner had reported progress only every 5,000 seeds. It now does so every 250, and fails a seed after a timeout.
 - The target was 0.2 CPU-seconds per seed. The profile is flat, with no method above 5%, so the cost stayed at 0.35.
 
 ## Checks of the tests themselves
@@ -146,6 +148,12 @@ a server that still had the old conflict rules, and none among 15,333 applied an
 Seed 103992 failed in the model, not in the server. A dependency without an acknowledged version had been applied, and its key forgotten, so
 a reviewer's copy of the group copied its dependent. The model took that for a release, and refused the later status `discarded`. It now reads
 from the entry which writes were copied, and requires a cause for each copy and none for each release.
+
+Seed 211196 on `7cc10598` was the same gap in another check. A release was refused with "copy or discard it" because of such a dependency,
+and the reviewer's check did not know that cause. The first fix had only marked a write as possibly affected, so every check needed its own exemption.
+The model now reads from the hold's entry which dependencies the server did not find, and requires each applied one to be unacknowledged and 14 days old.
+From then on it is exact about groups, copies and conflicts, and the exemptions are gone. Only tablets could reach the case.
+The direct writer now omits half of its acknowledged versions, and seeds 0 to 99 hold 8 such writes.
 
 ## What the seeds reach
 

@@ -37,6 +37,7 @@ final class SimulatorTest {
             "duplicates with purged records",
             "erased purges",
             "held admissions",
+            "held writes with forgotten dependencies",
             "imports that filled a patient",
             "late attempts of administrators' calls",
             "later chunks of states",

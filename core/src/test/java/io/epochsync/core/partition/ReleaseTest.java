@@ -263,6 +263,26 @@ final class ReleaseTest extends PatientFixture {
     assertThat(readRecords().get("chart")).containsEntry("dose", "10");
   }
 
+  @Test
+  void writeWhoseUnacknowledgedDependencyHasExpiredCanOnlyBeCopied() {
+    String key = createTimestampedKey(0);
+    writeAfter(key, 1, List.of(), updateChart("dose", 1));
+    cluster.advanceTime(2 * IdempotencyKeys.RETENTION_MILLIS);
+    writeOperations(createTimestampedKey(0), updateChart("bed", 1));
+    writeAfter("a", 2, List.of(dependOn(key)), updateChart("unit", 2));
+
+    assertThat(releaseWrites(null, "a"))
+        .containsExactly(
+            new WriteOutcome.Decided(
+                MutationResult.refused(Reason.DEPENDS_ON_HELD, "copy or discard it")));
+    assertThat(
+            commitDecision(
+                team ->
+                    new Command.Review(
+                        team, "p1", Action.COPY, List.of("a"), null, "admin", null, ++lastCallId)))
+        .containsExactly(createReleased(4));
+  }
+
   private static WriteOutcome createReleased(long version) {
     return new WriteOutcome.Decided(createApplied(version));
   }

@@ -125,11 +125,11 @@ public final class LogChecker {
     switch (command) {
       case Command.EncodedPush push -> {
         writes.setCommandTime(push.timeMillis());
-        checkOutcomes(decodePush(push), outcomes);
+        checkPush(push.authority(), decodeWrites(push), outcomes);
       }
-      case Command.Push push when push.authority() instanceof Authority.AsImporter ->
-          checkImport(push.mutations().getFirst().patient(), outcomes.getFirst());
-      case Command.Push push -> checkPush(push, outcomes);
+      case Command.Push push ->
+          checkPush(
+              push.authority(), push.mutations().stream().map(LoggedWrite::new).toList(), outcomes);
       case Command.DecidedReview decided ->
           checkReview(decided.review(), decided.steps(), outcomes);
       case Command.Review review -> checkReview(review, List.of(), outcomes);
@@ -150,26 +150,33 @@ public final class LogChecker {
     }
   }
 
-  /** Returns the patients of {@code push}, with the keys and operations that its entry has. */
-  private static Command.Push decodePush(Command.EncodedPush push) {
-    List<Mutation> mutations = new ArrayList<>();
+  private static List<LoggedWrite> decodeWrites(Command.EncodedPush push) {
+    List<LoggedWrite> logged = new ArrayList<>();
     EncodedChange change = new EncodedChange("", 0, 0, 0);
     for (DecidedWrites.Cursor write = push.writes().new Cursor(); write.next(); ) {
-      mutations.add(
+      logged.add(
           switch (write.getForm()) {
-            case SKIP -> Mutation.of("", write.decodePatient(), Operations.EMPTY);
-            case HOLD, OTHER -> write.decodeWrite().mutation();
+            case SKIP -> new LoggedWrite(Mutation.of("", write.decodePatient(), Operations.EMPTY));
+            case HOLD, OTHER -> LoggedWrite.of(write.decodeWrite());
             case CHANGE -> {
               write.selectChange(change, 0);
-              yield Mutation.of(
-                  change.decodeEntry().key(), write.decodePatient(), change.decodeOperations());
+              yield new LoggedWrite(
+                  Mutation.of(
+                      change.decodeEntry().key(),
+                      write.decodePatient(),
+                      change.decodeOperations()));
             }
           });
     }
-    return new Command.Push(push.team(), push.author(), push.authority(), mutations);
+    return logged;
   }
 
-  private void checkPush(Command.Push push, List<WriteOutcome> outcomes) {
+  private void checkPush(
+      Authority authority, List<LoggedWrite> logged, List<WriteOutcome> outcomes) {
+    if (authority instanceof Authority.AsImporter) {
+      checkImport(logged.getFirst().mutation().patient(), outcomes.getFirst());
+      return;
+    }
     for (int index = 0; index < outcomes.size(); index++) {
       if (outcomes.get(index) instanceof WriteOutcome.Decided(MutationResult result)) {
         statistics.countEvent(
@@ -177,7 +184,7 @@ public final class LogChecker {
                 + (result.duplicate()
                     ? "DUPLICATE"
                     : Objects.requireNonNullElse(result.reason(), result.status())));
-        new PushChecker(checkers, push.mutations().get(index), result).checkResult();
+        new PushChecker(checkers, logged.get(index), result).checkResult();
       }
     }
   }

@@ -24,19 +24,23 @@ final class PushChecker {
   private final MutationResult result;
   private final List<Operation> operations;
   private final AuthorView view;
+  private final Set<String> forgottenDependencies;
   private final Set<String> unappliedDependencies;
   private final Set<Conflict> conflicts;
 
-  /** {@code logged} only says which copy of the mutation the server has received. */
-  PushChecker(Checkers checkers, Mutation logged, MutationResult result) {
+  /**
+   * {@code logged} only says which copy of the mutation the server has received, and which of the
+   * dependencies' keys it has forgotten.
+   */
+  PushChecker(Checkers checkers, LoggedWrite logged, MutationResult result) {
     this.checkers = checkers;
     this.result = result;
     access = checkers.access();
     writes = checkers.writes();
-    write = writes.getTrace(logged.key());
+    write = writes.getTrace(logged.mutation().key());
     mutation = write.mutation;
     patient = writes.getHistory(mutation.patient());
-    List<String> records = WriteChecker.listRecords(logged.operations().decode());
+    List<String> records = WriteChecker.listRecords(logged.mutation().operations().decode());
     operations =
         mutation.operations().decode().stream()
             .filter(operation -> records.contains(operation.record()) || !isPurgeStarted(operation))
@@ -46,6 +50,7 @@ final class PushChecker {
             write.getSeenVersion(),
             write.resolveDependencies(writes::findVersion),
             revision -> write.hasSeenWritesOf(revision.author()));
+    forgottenDependencies = findForgottenDependencies(logged);
     unappliedDependencies = findUnappliedDependencies();
     conflicts = findConflicts(view);
   }
@@ -68,7 +73,7 @@ final class PushChecker {
     } else if (result.reason() == Reason.KEY_EXPIRED && !write.isHeld()) {
       require(write.mayBeForgotten(writes.getMaxEntryMillis()), "I4: a key is forgotten too early");
       checkers.statistics().countEvent("repeats of forgotten keys");
-      writes.recordHold(write, operations, result.reason(), unappliedDependencies);
+      recordHold();
     } else {
       require(
           result.reason() == write.getReason()
@@ -99,8 +104,7 @@ final class PushChecker {
           result.reason() == Reason.CONFLICT
               && conflicts.stream().allMatch(conflict -> conflict.field() == null),
           "writes held for a conflict of a whole record");
-      write.mayDependOnUnknownKey = mayDependOnUnknownKey();
-      writes.recordHold(write, operations, result.reason(), unappliedDependencies);
+      recordHold();
     }
   }
 
@@ -162,7 +166,7 @@ final class PushChecker {
                   .isCertainSince(write.firstPushTime)
               : !access.hasCertainAccess(write.author, mutation.patient(), write.firstPushTime);
       case DEVICE_REVOKED -> access.getLifetime(write.author).isRevokeStarted();
-      case DEPENDS_ON_HELD -> !unappliedDependencies.isEmpty() || mayDependOnUnknownKey();
+      case DEPENDS_ON_HELD -> !unappliedDependencies.isEmpty();
       case CONFLICT -> mutation.holdOnConflict() && !conflicts.isEmpty();
       case RECORD_DELETED, RECORD_NOT_FOUND -> listRecordFaults().contains(result.reason());
       case RECORD_PURGED ->
@@ -173,12 +177,24 @@ final class PushChecker {
   }
 
   /** Without its key or an acknowledged version, nothing proves that a dependency was applied. */
-  private boolean mayDependOnUnknownKey() {
-    return mutation.after() != null
-        && mutation.after().stream()
-            .filter(entry -> entry.version() == Dependency.UNACKNOWLEDGED)
-            .map(entry -> writes.getTrace(entry.key()))
-            .anyMatch(other -> other != null && other.mayBeForgotten(writes.getMaxEntryMillis()));
+  private Set<String> findForgottenDependencies(LoggedWrite logged) {
+    Set<String> keys = new TreeSet<>();
+    for (Dependency entry : Objects.requireNonNullElse(mutation.after(), List.<Dependency>of())) {
+      if (logged.hasUnappliedSource(entry.key()) && writes.findVersion(entry.key()) > 0) {
+        require(
+            entry.version() == Dependency.UNACKNOWLEDGED
+                && writes.getTrace(entry.key()).mayBeForgotten(writes.getMaxEntryMillis()),
+            "I6: an applied dependency counts as missing although it is acknowledged or recent");
+        keys.add(entry.key());
+      }
+    }
+    return keys;
+  }
+
+  private void recordHold() {
+    countEventIf(!forgottenDependencies.isEmpty(), "held writes with forgotten dependencies");
+    writes.recordHold(
+        write, operations, result.reason(), unappliedDependencies, forgottenDependencies);
   }
 
   /**
@@ -216,7 +232,7 @@ final class PushChecker {
   }
 
   private Set<String> findUnappliedDependencies() {
-    Set<String> keys = new TreeSet<>();
+    Set<String> keys = new TreeSet<>(forgottenDependencies);
     view.after().stream()
         .filter(entry -> entry.version() < 0)
         .forEach(entry -> keys.add(entry.key()));

@@ -143,15 +143,15 @@ final class ReleaseChecker {
   private void recordApplication(long version, WriteTrace write) {
     boolean needsCopy =
         write.getReason() == MutationResult.Reason.KEY_EXPIRED
-            || write.unappliedDependencies.stream().anyMatch(key -> writes.findVersion(key) <= 0);
+            || write.unappliedDependencies.stream()
+                .anyMatch(key -> writes.findDependencyVersion(write, key) <= 0);
     if (!copiedKeys.contains(write.mutation.key())) {
       require(!needsCopy, "I13: a write is released without one that it was built on");
       writes.recordApplication(write, write.committedOperations, version);
       return;
     }
     require(
-        release.action() == Command.Review.Action.COPY
-            && (needsCopy || write.mayDependOnUnknownKey),
+        release.action() == Command.Review.Action.COPY && needsCopy,
         "I6: a write is copied without cause");
     checkers
         .statistics()
@@ -190,7 +190,6 @@ final class ReleaseChecker {
 
   private boolean mayNeedCopy(String key) {
     return writes.needsCopy(key)
-        || writes.getTrace(key).mayDependOnUnknownKey
         || writes.mayBeFullyPurged(key)
         || writes.getTrace(key).unappliedDependencies.stream()
             .filter(writes::isHeld)

@@ -54,7 +54,7 @@ final class ReleaseModel {
     if (!write.unappliedDependencies.contains(key)) {
       return writes.getTrace(key).version;
     }
-    long applied = writes.findVersion(key);
+    long applied = writes.findDependencyVersion(write, key);
     return plannedVersions.getOrDefault(key, applied <= version ? applied : -1);
   }
 }

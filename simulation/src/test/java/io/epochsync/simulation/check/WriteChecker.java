@@ -194,9 +194,15 @@ public final class WriteChecker {
    * one.
    */
   public boolean needsCopy(String key) {
-    return getReason(key) == Reason.KEY_EXPIRED
-        || getTrace(key).unappliedDependencies.stream()
-            .anyMatch(other -> !isHeld(other) && findVersion(other) < 0);
+    WriteTrace write = getTrace(key);
+    return write.getReason() == Reason.KEY_EXPIRED
+        || write.unappliedDependencies.stream()
+            .anyMatch(other -> !isHeld(other) && findDependencyVersion(write, other) < 0);
+  }
+
+  /** As {@link #findVersion}, but -1 if {@code key} was forgotten when {@code write} was held. */
+  long findDependencyVersion(WriteTrace write, String key) {
+    return write.forgottenDependencies.contains(key) ? -1 : findVersion(key);
   }
 
   /** Returns the version of {@code key} if it is applied now, and otherwise -1. */
@@ -273,7 +279,9 @@ public final class WriteChecker {
       WriteTrace write,
       List<Operation> operations,
       Reason reason,
-      Set<String> unappliedDependencies) {
+      Set<String> unappliedDependencies,
+      Set<String> forgottenDependencies) {
+    write.forgottenDependencies = forgottenDependencies;
     write.unappliedDependencies = unappliedDependencies;
     write.outcomes.add(new WriteTrace.Outcome(reason, entryMillis));
     write.committedOperations = operations;

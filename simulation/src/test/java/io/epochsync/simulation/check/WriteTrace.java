@@ -57,11 +57,11 @@ final class WriteTrace {
   /** The position among all held writes, in the order of their arrival. */
   int arrivalIndex;
 
-  /** The keys of the writes that it depends on, and that were not applied when it was held. */
+  /** The keys of its dependencies that were not provably applied when it was held. */
   Set<String> unappliedDependencies = Set.of();
 
-  /** Whether the server may have forgotten the key of a dependency when it held this write. */
-  boolean mayDependOnUnknownKey;
+  /** Those of {@link #unappliedDependencies} that were applied, but unacknowledged and expired. */
+  Set<String> forgottenDependencies = Set.of();
 
   boolean isRejected;
 

@@ -102,8 +102,10 @@ final class DirectWriter {
         deletions.add(operation.record());
       }
     }
-    long version = Math.max(Dependency.UNACKNOWLEDGED, checkers.writes().findVersion(other.key()));
-    return new Dependency(other.key(), version, fields, deletions);
+    long version = checkers.writes().findVersion(other.key());
+    boolean isAcknowledged = version > 0 && choices.drawBoolean(0.5);
+    return new Dependency(
+        other.key(), isAcknowledged ? version : Dependency.UNACKNOWLEDGED, fields, deletions);
   }
 
   /** Returns a key without a timestamp, or a UUIDv7 of the present, the past or the future. */
