@@ -8,7 +8,8 @@ package io.epochsync.core.store;
 public interface StoreProvider extends AutoCloseable {
   /**
    * Returns the store of {@code groupId}, which is empty if it was never written or was destroyed.
-   * Repeated calls return the same store until {@link #destroyStore}.
+   * Repeated calls return the same store until {@link #destroyStore}. The rows that it has at the
+   * first call are durable.
    */
   Store openStore(int groupId);
 

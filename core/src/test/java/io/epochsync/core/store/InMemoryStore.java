@@ -21,6 +21,7 @@ public final class InMemoryStore implements Store {
   private final List<List<RowBatch.Write>> undoBatches = new ArrayList<>();
 
   private final List<byte[]> obsoleteValues = new ArrayList<>();
+  private boolean wasOpened;
   private boolean closed;
 
   @Override
@@ -176,6 +177,14 @@ public final class InMemoryStore implements Store {
   public synchronized void scanDisk(Consumer<byte[]> visitor) {
     rows.values().forEach(value -> visitor.accept(value.clone()));
     obsoleteValues.forEach(value -> visitor.accept(value.clone()));
+  }
+
+  /** A process can find only rows that have reached the disk, also in a copy of a live store. */
+  synchronized void open() {
+    if (!wasOpened) {
+      wasOpened = true;
+      sync();
+    }
   }
 
   synchronized void close() {

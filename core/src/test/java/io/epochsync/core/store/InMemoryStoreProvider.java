@@ -15,7 +15,9 @@ public final class InMemoryStoreProvider implements StoreProvider {
 
   @Override
   public synchronized InMemoryStore openStore(int groupId) {
-    return stores.computeIfAbsent(groupId, _ -> new InMemoryStore());
+    InMemoryStore store = stores.computeIfAbsent(groupId, _ -> new InMemoryStore());
+    store.open();
+    return store;
   }
 
   @Override

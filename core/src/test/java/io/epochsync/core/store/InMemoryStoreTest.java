@@ -45,6 +45,20 @@ class InMemoryStoreTest extends StoreContract {
   }
 
   @Test
+  void powerLossKeepsTheRowsWithWhichACopyWasOpened() {
+    writeRows(store, "a", "1");
+    Set<String> outcomes = new HashSet<>();
+    for (int attempt = 0; attempt < 50; attempt++) {
+      InMemoryStoreProvider copy = disk.copy();
+      writeRows(copy.openStore(1), "b", "2");
+      copy.openStore(1);
+      copy.simulatePowerLoss(random);
+      outcomes.add(readRows(copy.openStore(1)).toString());
+    }
+    assertThat(outcomes).containsExactlyInAnyOrder("{a=1}", "{a=1, b=2}");
+  }
+
+  @Test
   void wipeRemovesSyncedRows() {
     writeRows(store, "a", "1");
     store.sync();
