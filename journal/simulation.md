@@ -69,6 +69,11 @@ No seed has lost an acknowledged write, skipped a change or sent revoked data on
   designed. The check now covers pushes only.
 - Seeds 209000 to 209999 on `7cc10598` printed nothing for 520 s on a small machine, which looked like a livelock. They pass in
   1,077 CPU-seconds. The runner had reported progress only every 5,000 seeds. It now does so every 250, and fails a seed after a timeout.
+- Seed 301426 on `8ff301cb` left a partition without a leader, because a store ended before its log began. The simulator's old disk
+  was a copy of a live store, whose unsynced batches a later power loss could still drop, after the restarted node had compacted its log.
+  RocksDB runs without its own log, so a process finds only durable rows. The simulated store now does the same, and the seed passes.
+  The outage itself is real for a corrupt store: its replica reports the longest log but cannot lead, and a restarted peer waits for that log.
+  Reporting only the commit index would end the wait, but would silently lose acknowledged writes if a peer's disk is old too. The operator decides instead.
 - The target was 0.2 CPU-seconds per seed. The profile is flat, with no method above 5%, so the cost stayed at 0.35.
 
 ## Checks of the tests themselves

@@ -105,6 +105,29 @@ final class DiskFaultTest {
         .contains("its state ends at index 0");
   }
 
+  /** The restarted peers cannot tell whether they have acknowledged the last entry. */
+  @Test
+  void damagedReplicaWithTheLongestLogBlocksRestartedPeersUntilItIsWiped() {
+    long index = cluster.writeEntries(400);
+    cluster.scheduler.runFor(2_000);
+    cluster.isolateNodes(0);
+    cluster.propose(leader, 0, "marker");
+    cluster.scheduler.runFor(100);
+    cluster.nodes.forEach(node -> node.machine.cutPower());
+    cluster.network.unblockLinks();
+    leader.machine.getDisk().deleteFile("state-0");
+    cluster.nodes.forEach(TestNode::start);
+    cluster.scheduler.runFor(30_000);
+    assertThat(cluster.findLeader(0)).isEmpty();
+    assertThat(leader.hasOnDisk("marker")).isTrue();
+
+    leader.machine.killProcess();
+    leader.machine.getDisk().wipe();
+    leader.start();
+    assertThat(cluster.writeEntries(1)).isGreaterThan(index);
+    cluster.awaitConvergence();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void failedReplicasAreRebuiltOnlyIfMajorityIsHealthy(int failedCount) {
