@@ -68,8 +68,8 @@ public final class Feed extends Persistent {
       long estimatedBytes) {}
 
   /**
-   * Work for any thread that returns the visible changes before {@code endOffset}, or null if they
-   * were deleted.
+   * Work for any thread that returns the changes before {@code endOffset}, or null if they were
+   * deleted. They can include removed data, which must not be sent.
    */
   public record Range(long endOffset, Function<Store, @Nullable List<Event.Change>> reader) {}
 
@@ -201,7 +201,8 @@ public final class Feed extends Persistent {
   /** Returns the rest of the block at {@code offset}, which is as in {@link #selectSegment}. */
   public Range selectRange(long offset) {
     FeedBlock block = findBlock(offset);
-    return new Range(block.getEndOffset(), block.createReader(offset, block.getEndOffset()));
+    return new Range(
+        block.getEndOffset(), block.createUnfilteredReader(offset, block.getEndOffset()));
   }
 
   /** Returns work for any thread that finds the offset after the changes before a time. */

@@ -125,24 +125,33 @@ final class FeedBlock implements SharedBuild<Payload> {
 
   /** Returns work for any thread that reads the visible changes of a range. */
   Function<Store, @Nullable List<Event.Change>> createReader(long fromOffset, long toOffset) {
+    Supplier<VisibilityFilter> filter =
+        accessLog.feedRemovals.captureFilter(cleanEpoch, fromOffset, toOffset);
+    Function<Store, @Nullable List<Event.Change>> reader =
+        createUnfilteredReader(fromOffset, toOffset);
+    return store -> {
+      List<Event.Change> changes = reader.apply(store);
+      return changes == null ? null : ChangeBlock.filterChanges(changes, filter.get());
+    };
+  }
+
+  /** As {@link #createReader}, with the removed changes that are not erased yet. */
+  Function<Store, @Nullable List<Event.Change>> createUnfilteredReader(
+      long fromOffset, long toOffset) {
     if (isDeleted) {
       return store -> null;
     }
-    Supplier<VisibilityFilter> filter =
-        accessLog.feedRemovals.captureFilter(cleanEpoch, fromOffset, toOffset);
     if (rows != null) {
       Supplier<ChangeRows> range = rows.captureRows(fromOffset, toOffset);
-      return store -> ChangeBlock.filterChanges(range.get().decode(), filter.get());
+      return store -> range.get().decode();
     }
     return store -> {
       byte[] payload = store.get(createPayloadKey());
       return payload == null
           ? null
-          : ChangeBlock.filterChanges(
-              ChangeBlock.decode(payload, fromOffset).stream()
-                  .filter(change -> change.offset() < toOffset)
-                  .toList(),
-              filter.get());
+          : ChangeBlock.decode(payload, fromOffset).stream()
+              .filter(change -> change.offset() < toOffset)
+              .toList();
     };
   }
 

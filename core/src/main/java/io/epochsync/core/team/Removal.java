@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * fromOffset} up to, but not including, {@code toOffset}.
  *
  * @param record the purged record, or null if the whole patient left the team
+ * @param evictedCopy null for a record, and in a removal that release 0.2.0 or earlier has stored
  */
 public record Removal(
     String team,
@@ -19,7 +20,11 @@ public record Removal(
     @Nullable String record,
     boolean isPurge,
     long fromOffset,
-    long toOffset) {
+    long toOffset,
+    @Nullable EvictedCopy evictedCopy) {
+  /** The admission epoch and the last version of the copy that left the team. */
+  public record EvictedCopy(long admissionEpoch, long version) {}
+
   public boolean overlaps(long startOffset, long endOffset) {
     return Math.max(fromOffset, startOffset) < Math.min(toOffset, endOffset);
   }

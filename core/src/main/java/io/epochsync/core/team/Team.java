@@ -317,7 +317,7 @@ public final class Team extends Persistent {
    */
   public Removal invalidateReads(String patient) {
     readEpoch++;
-    return new Removal(getName(), getAccessEpoch(), patient, "", true, 0, 0);
+    return new Removal(getName(), getAccessEpoch(), patient, "", true, 0, 0, null);
   }
 
   /** Returns the number of {@link #invalidateReads} calls since this team was loaded. */
@@ -372,7 +372,10 @@ public final class Team extends Persistent {
             record,
             isPurge,
             copy.getAdmission().offset(),
-            copy.getChangeEndOffset());
+            copy.getChangeEndOffset(),
+            record == null
+                ? new Removal.EvictedCopy(copy.getAdmission().epoch(), copy.getVersion())
+                : null);
     addRemoval(removal);
     changes.getDigest().add(accessEpoch, feed.getHeadOffset());
     changes.markDirty(this);

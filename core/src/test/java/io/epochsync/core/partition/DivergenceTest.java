@@ -63,18 +63,65 @@ final class DivergenceTest {
     assertThat(findVersion(team, cursor, "unchanged")).isEqualTo(expectedVersion);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "2, false", "2, true"})
+  void patientThatLeftTheTeamKeepsItsRestoredVersion(int writeCount, boolean hasReturned) {
+    List<Long> backup = createBackup(NORTH);
+    writeDose("p1", "2");
+    Cursor cursor = pullCursor(NORTH);
+
+    restoreBackup(backup);
+    writeDose("unchanged", "2");
+    for (int index = 0; index < writeCount; index++) {
+      writeDose("p1", "3" + index);
+    }
+    cluster.assignPatient("unchanged", SOUTH);
+    cluster.assignPatient("p1", SOUTH);
+    if (hasReturned) {
+      cluster.assignPatient("p1", NORTH);
+      writeDose("p1", "4");
+    }
+
+    assertThat(findVersion(NORTH, cursor, "p1")).isOne();
+  }
+
   @Test
-  void patientThatJoinedTheTeamAfterTheRestoreHasNoRestoredVersion() {
+  void changesThatTheFeedHasErasedDoNotCountAsRestored() {
     List<Long> backup = createBackup(NORTH);
     writeDose("p1", "2");
     Cursor cursor = pullCursor(NORTH);
 
     restoreBackup(backup);
     writeDose("p1", "3");
+    writeDose("unchanged", "2");
+    writeDose("p1", "4");
     cluster.assignPatient("p1", SOUTH);
     cluster.assignPatient("p1", NORTH);
+    writeDose("p1", "5");
+    cluster.getTeam(NORTH).getFeed().startScrub();
+    cluster.getLeader(NORTH).writeCheckpoint();
 
-    assertThat(findVersion(NORTH, cursor, "p1")).isZero();
+    Feed.Range range = cluster.getTeam(NORTH).getFeed().selectRange(0);
+    assertThat(range.reader().apply(cluster.getLeader(NORTH).getStore())).hasSize(3);
+    assertThat(findVersion(NORTH, cursor, "p1")).isOne();
+    assertThat(findVersion(NORTH, cursor, "unchanged")).isOne();
+  }
+
+  @Test
+  void patientThatJoinedTheTeamAfterTheRestoreHasNoRestoredVersion() {
+    List<Long> backup = createBackup(NORTH);
+    cluster.assignPatient("p2", NORTH);
+    writeDose("p2", "1");
+    Cursor cursor = pullCursor(NORTH);
+
+    restoreBackup(backup);
+    cluster.assignPatient("p2", SOUTH);
+    cluster.writeRecords(SOUTH, "p2", Operation.create("visit"));
+    cluster.assignPatient("p2", NORTH);
+    assertThat(findVersion(NORTH, cursor, "p2")).isZero();
+
+    cluster.assignPatient("p2", SOUTH);
+    assertThat(findVersion(NORTH, cursor, "p2")).isZero();
   }
 
   @Test
