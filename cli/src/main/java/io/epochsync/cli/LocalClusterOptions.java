@@ -1,12 +1,15 @@
 package io.epochsync.cli;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -43,6 +46,9 @@ public record LocalClusterOptions(
       Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final String DEFAULT_EPHEMERAL_RANGE = "32768 65535";
 
+  /** Keeps the sockets of {@link #tryReservePort} open. */
+  private static final Queue<DatagramSocket> RESERVATIONS = new ConcurrentLinkedQueue<>();
+
   public LocalClusterOptions {
     requireRange("node count", nodeCount, PEER_PORT_OFFSET);
     requireRange("partition count", partitionCount, 4096);
@@ -68,8 +74,9 @@ public record LocalClusterOptions(
   }
 
   /**
-   * Returns a base port whose ports for {@code nodeCount} are free. They are outside the ephemeral
-   * range if possible, because an outgoing connection could take the port of a stopped node.
+   * Returns a base port whose ports for {@code nodeCount} are free, and reserves them. They are
+   * outside the ephemeral range if possible, because an outgoing connection could take the port of
+   * a stopped node.
    */
   public static int findFreeBasePort(int nodeCount) throws IOException {
     requireRange("node count", nodeCount, PEER_PORT_OFFSET);
@@ -81,7 +88,7 @@ public record LocalClusterOptions(
     for (int attempt = 0; attempt < 100; attempt++) {
       int basePort = candidates[ThreadLocalRandom.current().nextInt(candidates.length)];
       if (IntStream.range(basePort, basePort + nodeCount)
-          .allMatch(port -> isPortFree(port) && isPortFree(port + PEER_PORT_OFFSET))) {
+          .allMatch(port -> tryReservePort(port) && tryReservePort(port + PEER_PORT_OFFSET))) {
         return basePort;
       }
     }
@@ -174,6 +181,20 @@ public record LocalClusterOptions(
         commandPrefix,
         jvmOptions,
         overrides);
+  }
+
+  /**
+   * Reserves the free TCP {@code port} until this process exits. A node binds it only seconds
+   * later, and releases it while it is stopped, so the UDP port of that number is the lock between
+   * processes.
+   */
+  private static boolean tryReservePort(int port) {
+    try {
+      RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      return isPortFree(port);
+    } catch (IOException error) {
+      return false;
+    }
   }
 
   static boolean isPortFree(int port) {

@@ -2,6 +2,9 @@ package io.epochsync.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class LocalClusterOptionsTest {
@@ -11,6 +14,19 @@ final class LocalClusterOptionsTest {
     assertThat(LocalClusterOptions.listBasePorts("1024\t60999"))
         .startsWith(61_000)
         .endsWith(65_336);
+  }
+
+  @Test
+  void choosesNoPortTwiceAlthoughNoNodeHasBoundIt() throws IOException {
+    int nodeCount = 20;
+    List<Integer> ports = new ArrayList<>();
+    for (int clusterIndex = 0; clusterIndex < 40; clusterIndex++) {
+      int basePort = LocalClusterOptions.findFreeBasePort(nodeCount);
+      for (int port = basePort; port < basePort + nodeCount; port++) {
+        ports.addAll(List.of(port, port + LocalClusterOptions.PEER_PORT_OFFSET));
+      }
+    }
+    assertThat(ports).doesNotHaveDuplicates();
   }
 
   @Test
